@@ -1,0 +1,1 @@
+"""Caravel: a workflow engine with no central scheduler."""

@@ -1,0 +1,1 @@
+"""Message structs, identifiers, errors and limits."""
