@@ -1,0 +1,258 @@
+"""Messages between a client and a store replica."""
+
+import enum
+
+import msgspec
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.plan import Plan
+from caravel.protocol.structs import Message, Record
+from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
+
+CLIENT_CHANNEL = "client"
+
+
+class RunStatus(enum.StrEnum):
+    PENDING = "pending"
+    RUNNING = "running"
+    COMPLETED = "completed"
+    FAILED = "failed"
+
+    @property
+    def is_final(self) -> bool:
+        return self in (RunStatus.COMPLETED, RunStatus.FAILED)
+
+
+class RunFailure(Record):
+    task_index: int | None  # None for a cancelled run.
+    task_name: str | None
+    attempt_count: int
+    failure: TaskFailure
+
+
+class FunctionProgress(Record):
+    name: str
+    task_count: int
+    committed_count: int
+
+
+class RunInfo(Record):
+    id: RunId
+    name: str | None
+    user: str
+    priority: int
+    status: RunStatus
+    task_count: int
+    committed_count: int
+    submitted_at: float
+    finished_at: float | None
+    failure: RunFailure | None
+    functions: list[FunctionProgress]
+    stall_reason: str | None = None  # Why an unfinished run is not moving.
+
+
+class TaskInfo(Record):
+    """Times are Unix times. `ready_index` and `commit_index` are positions in the shard's log."""
+
+    index: int
+    name: str
+    inputs: list[int]
+    worker: WorkerId | None
+    attempts: int
+    ready_at: float | None
+    started_at: float | None
+    finished_at: float | None
+    committed_at: float | None
+    fetch_s: float | None
+    digest: str | None
+    size: int | None
+    ready_index: int | None
+    commit_index: int | None
+    loss_count: int  # Owners that were lost while they held the task.
+    restore_count: int  # Recomputations of the committed output.
+
+
+class TaskLog(Record):
+    task_index: int
+    task_name: str
+    text: str
+
+
+class RunResult(Record):
+    """`outputs`, in the order of `Plan.output_indices`, and `metadata` are set once final."""
+
+    info: RunInfo
+    outputs: list[OutputReference]
+    metadata: bytes
+
+
+class WorkerInfo(Record):
+    id: WorkerId
+    name: str
+    slot_count: int
+    busy_slot_count: int
+    queued_task_count: int
+    memory_size: int
+    is_draining: bool
+
+
+class ReplicaStatus(Record):
+    shard_index: int
+    replica_index: int
+    is_leader: bool
+    leader_index: int | None
+    is_verified: bool
+    term: int
+    applied_index: int
+    stall_reason: str | None
+    shards: list[list[str]]
+    worker_count: int
+    active_run_count: int
+    outstanding_task_count: int
+    committed_task_count: int  # Since the shard was created.
+
+
+class UserInfo(Record):
+    name: str
+    role: str
+    credential_id: str
+    is_revoked: bool
+
+
+class SubmitRun(Message):
+    """Returns a run ID: `run_id`, or that of the user's earlier run with `idempotency_key`."""
+
+    run_id: RunId
+    plan: Plan
+    receipts: list[BlobReceipt]  # Each covers all of `plan.stored_blob_ids`.
+    name: str | None
+    priority: int
+    idempotency_key: str | None
+    python_version: str
+    user: str | None = None  # Only an admin may submit for another user.
+
+
+class RetryRun(Message):
+    """Returns `new_run_id`, which is on the same shard as `run_id`."""
+
+    run_id: RunId
+    new_run_id: RunId
+
+
+class WatchRun(Message):
+    """Returns `RunResult` when the run is final or after `timeout_s`, which may be 0."""
+
+    run_id: RunId
+    timeout_s: float
+    include_outputs: bool
+
+
+class ListRuns(Message):
+    """Returns `list[RunInfo]`, newest first."""
+
+    limit: int
+    user: str | None = None
+    status: RunStatus | None = None
+    name_prefix: str | None = None
+    submitted_before: float | None = None
+
+
+class ListTasks(Message):
+    """Returns `list[TaskInfo]` for the task indices `start` to `stop`, exclusive."""
+
+    run_id: RunId
+    start: int
+    stop: int
+
+
+class GetLogs(Message):
+    """Returns `list[TaskLog]`."""
+
+    run_id: RunId
+
+
+class CancelRun(Message):
+    """Returns None. A final run keeps its status."""
+
+    run_id: RunId
+
+
+class DeleteRun(Message):
+    """Returns None, also for a run that is already deleted. The run must be final."""
+
+    run_id: RunId
+
+
+class ListWorkers(Message):
+    """Returns `list[WorkerInfo]`."""
+
+
+class DrainWorker(Message):
+    """Returns the ID of the worker with the name, address or ID `worker`."""
+
+    worker: str
+
+
+class GetReplicaStatus(Message):
+    """Returns `ReplicaStatus`. Any replica answers."""
+
+
+class SetShardAddresses(Message):
+    """Adds a shard to the shard map or changes its addresses. Returns None."""
+
+    shard_index: int
+    addresses: list[str]
+
+
+class PutUser(Message):
+    """Records or revokes a credential. Returns None."""
+
+    user: UserInfo
+
+
+class ListUsers(Message):
+    """Returns `list[UserInfo]`."""
+
+
+RequestBody = (
+    SubmitRun
+    | RetryRun
+    | WatchRun
+    | ListRuns
+    | ListTasks
+    | GetLogs
+    | CancelRun
+    | DeleteRun
+    | ListWorkers
+    | DrainWorker
+    | GetReplicaStatus
+    | SetShardAddresses
+    | PutUser
+    | ListUsers
+)
+
+
+class Request(Message):
+    request_id: int
+    body: RequestBody
+
+
+class Reply(Message):
+    request_id: int
+    value: msgspec.Raw
+
+
+class ErrorReply(Message):
+    request_id: int
+    type_name: str  # A class in `caravel.protocol.errors`.
+    message: str
+    retry_after_s: float | None = None
+
+
+class Redirect(Message):
+    """The replica does not lead. Unanswered requests go to the leader on a new connection."""
+
+    leader_address: str | None
+
+
+StoreToClient = Reply | ErrorReply | Redirect

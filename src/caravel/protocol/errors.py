@@ -1,0 +1,74 @@
+"""Every exception that Caravel raises."""
+
+
+class CaravelError(Exception):
+    """Base class of all Caravel errors."""
+
+
+class ConfigurationError(CaravelError):
+    """A cluster file, directory or option is invalid."""
+
+
+class AuthenticationError(CaravelError):
+    """A peer rejected the credentials, or could not prove its own."""
+
+
+class PermissionDeniedError(CaravelError):
+    """The authenticated user may not perform the operation."""
+
+
+class IncompatibleVersionError(CaravelError):
+    """A protocol, format or Python version differs from the required one."""
+
+
+class GraphError(CaravelError, ValueError):
+    """A graph has a cycle, an unknown key or an invalid option."""
+
+
+class GraphTooLargeError(GraphError):
+    """A graph exceeds a limit in `caravel.protocol.limits`."""
+
+
+class SerializationError(CaravelError):
+    """A function, argument or output cannot be serialized or deserialized."""
+
+
+class RunNotFoundError(CaravelError, LookupError):
+    """No run has the given ID."""
+
+
+class RunStateError(CaravelError):
+    """The operation is not valid in the run's current status."""
+
+
+class RunFailedError(CaravelError):
+    """The run failed or was cancelled."""
+
+    def __init__(self, message: str, run_id: str = "", task_name: str | None = None) -> None:
+        super().__init__(message)
+        self.run_id = run_id
+        self.task_name = task_name
+
+
+class ClusterUnavailableError(CaravelError):
+    """The store did not answer in time. `run_id` is set if a run may have been saved."""
+
+    def __init__(self, message: str, run_id: str | None = None) -> None:
+        super().__init__(message)
+        self.run_id = run_id
+
+
+class ClusterOverloadedError(CaravelError):
+    """The run was refused and not saved. Submit it again after `retry_after_s`."""
+
+    def __init__(self, message: str, retry_after_s: float = 1.0) -> None:
+        super().__init__(message)
+        self.retry_after_s = retry_after_s
+
+
+class NotLeaderError(CaravelError):
+    """This replica does not lead its shard."""
+
+
+class CorruptStateError(CaravelError):
+    """Stored state is missing, outdated or fails its checksum."""

@@ -1,0 +1,69 @@
+"""Run, worker and blob identifiers."""
+
+import hashlib
+import os
+import re
+import time
+
+import xxhash
+
+from caravel.protocol.errors import RunNotFoundError
+
+RunId = str
+"""28 hexadecimal digits: shard index (2), creation time in seconds (8), random (18)."""
+
+WorkerId = str
+"""`host:port/incarnation`. A restarted worker has a new incarnation."""
+
+BlobId = bytes
+"""A kind prefix, then a SHA-256 hash (content) or an output digest and its run ID (output)."""
+
+DIGEST_SIZE = 16
+_CONTENT_PREFIX = b"c"
+_OUTPUT_PREFIX = b"o"
+_RUN_ID_PATTERN = re.compile(r"[0-9a-f]{28}")
+
+
+def generate_run_id(shard_index: int) -> RunId:
+    return f"{shard_index:02x}{int(time.time()):08x}{os.urandom(9).hex()}"
+
+
+def parse_run_id(text: str) -> RunId:
+    """Return the canonical form of a run ID that a user typed."""
+    run_id = str(text).strip().lower()
+    if not _RUN_ID_PATTERN.fullmatch(run_id):
+        raise RunNotFoundError(f"run_id={text!r:.80} is not 28 hexadecimal digits")
+    return run_id
+
+
+def get_shard_index(run_id: RunId) -> int:
+    return int(run_id[:2], 16)
+
+
+def generate_worker_id(address: str) -> WorkerId:
+    return f"{address}/{os.urandom(4).hex()}"
+
+
+def get_worker_address(worker_id: WorkerId) -> str:
+    return worker_id.partition("/")[0]
+
+
+def compute_digest(data: bytes | bytearray | memoryview) -> bytes:
+    """Return the digest that a commit records for the serialized output `data`."""
+    return xxhash.xxh3_128_digest(data)
+
+
+def compute_content_blob_id(data: bytes | bytearray | memoryview) -> BlobId:
+    """Return the ID of code or a literal. Runs share these, so the hash is cryptographic."""
+    return _CONTENT_PREFIX + hashlib.sha256(data).digest()
+
+
+def build_output_blob_id(run_id: RunId, digest: bytes) -> BlobId:
+    """Return the ID of a durable output. `digest` is not cryptographic, so runs never share it."""
+    return _OUTPUT_PREFIX + digest + bytes.fromhex(run_id)
+
+
+def is_blob_intact(blob_id: BlobId, data: bytes | bytearray | memoryview) -> bool:
+    if blob_id.startswith(_OUTPUT_PREFIX):
+        return blob_id[1 : 1 + DIGEST_SIZE] == compute_digest(data)
+    return blob_id == compute_content_blob_id(data)

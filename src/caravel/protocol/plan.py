@@ -1,0 +1,52 @@
+"""The compiled form of a graph, as the client submits it and the store keeps it."""
+
+from array import array
+from collections.abc import Iterable, Sequence
+
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.structs import Record
+
+
+class TaskTemplate(Record, frozen=True):
+    """What the tasks of one function with one set of options have in common."""
+
+    name: str
+    function_blob_id: BlobId
+    environment_blob_id: BlobId | None  # Shipped modules and environment variables.
+    retries: int
+    timeout_s: float | None
+    is_checkpoint: bool
+
+
+class Plan(Record):
+    """Tasks in depth-first topological order, as flat arrays.
+
+    Fields named `*_offsets` and `*_indices` are packed by `pack_indices`. An offsets array has
+    `task_count + 1` items and delimits each task's part of the field after it (CSR).
+    """
+
+    task_count: int
+    templates: list[TaskTemplate]
+    template_indices: bytes
+    input_offsets: bytes
+    input_indices: bytes  # Distinct within a task, and each less than the task's index.
+    successor_offsets: bytes
+    successor_indices: bytes  # The transpose of the inputs, ascending within a task.
+    argument_offsets: bytes
+    arguments: bytes  # Opaque outside `caravel.serialization`.
+    literal_offsets: bytes
+    literal_indices: bytes  # Into `literal_blob_ids`: the blobs that a task's arguments refer to.
+    literal_blob_ids: list[BlobId]
+    output_indices: bytes  # Distinct. Every task is an output or an ancestor of one.
+    inline_blobs: dict[BlobId, bytes]
+    stored_blob_ids: list[BlobId]  # Every referenced blob that is not in `inline_blobs`.
+    metadata: bytes  # Opaque outside the client: the result shape and the task keys.
+
+
+def pack_indices(values: Iterable[int]) -> bytes:
+    """Pack `values` as little-endian unsigned 32-bit integers."""
+    return array("I", values).tobytes()
+
+
+def unpack_indices(data: bytes) -> Sequence[int]:
+    return memoryview(data).cast("I")

@@ -1,0 +1,11 @@
+"""Base classes of everything that is encoded for the wire or the disk."""
+
+import msgspec
+
+
+class Record(msgspec.Struct, array_like=True, gc=False):
+    """Encoded by position: a new field goes last and has a default."""
+
+
+class Message(Record, tag=True):
+    """A record tagged with its class name, so that it can be a member of a union."""

@@ -1,0 +1,76 @@
+"""Records that describe one task to the workers."""
+
+from typing import Literal
+
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.structs import Record
+
+Ticket = tuple[float, int, int]
+"""`(deadline, task_index, epoch)`: the right to claim a task while its epoch is unchanged."""
+
+
+class BlobReceipt(Record, frozen=True):
+    """A replica's statement that it synced a set of blobs."""
+
+    replica_index: int
+    nonce: int
+    gc_epoch: int
+
+
+class OutputReference(Record):
+    """A committed output and its location."""
+
+    task_index: int
+    digest: bytes
+    size: int
+    holder: WorkerId | None
+    generation: int  # Advances whenever `holder` changes.
+    inline_data: bytes | None
+    is_stored: bool  # A durable blob under `build_output_blob_id` holds the output.
+
+
+class TaskSpec(Record):
+    """Everything that the owner of a task needs to execute it."""
+
+    run_id: RunId
+    task_index: int
+    epoch: int
+    deadline: float  # Queue order only; no safety property depends on it.
+    template: TaskTemplate
+    arguments: bytes
+    literal_blob_ids: list[BlobId]
+    inputs: list[OutputReference]
+    is_durable: bool  # A run output or a checkpoint: inline or uploaded before it commits.
+    expected_digest: bytes | None = None  # Set for a restore.
+    is_isolated: bool = False  # See `ISOLATION_LOSS_COUNT`.
+
+
+class TaskOutput(Record):
+    """The result of one successful execution."""
+
+    digest: bytes
+    size: int
+    inline_data: bytes | None
+    started_at: float  # Unix time.
+    duration_s: float
+    receipts: list[BlobReceipt] | None = None  # Of the upload of a durable output.
+    log_text: str = ""  # Standard output and standard error, bounded.
+    fetch_s: float = 0.0
+
+
+FailureKind = Literal[
+    "exception", "timeout", "crash", "serialization", "worker_loss", "digest_mismatch", "cancelled"
+]
+
+
+class TaskFailure(Record):
+    """`exception` and `timeout` spend a retry, `crash` has its own bound, the rest are final."""
+
+    kind: FailureKind
+    type_name: str
+    message: str
+    traceback_text: str = ""
+    arguments_text: str = ""
+    pickled_exception: bytes | None = None
+    log_text: str = ""

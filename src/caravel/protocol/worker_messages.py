@@ -1,0 +1,133 @@
+"""Messages between a worker and a shard leader, and between workers."""
+
+from caravel.protocol.client_messages import Redirect
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.structs import Message
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec, Ticket
+
+WORKER_CHANNEL = "worker"
+PEER_CHANNEL = "peer"
+
+
+class TaskCommand(Message):
+    """A logged command. Its sender repeats it until a `CommandResult` has its `request_id`."""
+
+    worker_id: WorkerId
+    request_id: int
+    run_id: RunId
+
+
+class CommitTask(TaskCommand):
+    """Commit a first execution or, with `is_restore`, a re-execution."""
+
+    task_index: int
+    output: TaskOutput
+    is_restore: bool
+    spec_count: int  # How many of the ready successors the worker can start at once.
+
+
+class ClaimTasks(TaskCommand):
+    tickets: list[Ticket]
+    is_isolated: bool = False  # The worker is about to run the task alone.
+
+
+class FailAttempt(TaskCommand):
+    task_index: int
+    epoch: int
+    failure: TaskFailure
+
+
+class RestoreOutputs(TaskCommand):
+    outputs: list[tuple[int, int]]  # (task_index, generation) of each unreachable output.
+
+
+class Register(Message):
+    """The first message on a connection. The reply is `Membership` or `Redirect`."""
+
+    worker_id: WorkerId
+    name: str
+    slot_count: int
+    python_version: str
+
+
+class Heartbeat(Message):
+    """Asks, outside the log, what the worker owns. The reply is `Ownership`."""
+
+    run_ids: list[RunId]  # The shard's runs for which the worker has any state.
+    busy_slot_count: int
+    queued_task_count: int
+    memory_size: int
+    needs_peers: bool  # Also reply with `Membership`.
+    is_draining: bool  # Offer it nothing, and leave it out of peer samples.
+
+
+class AdoptOutputs(TaskCommand):
+    """Make the sender the holder of outputs that it copied from a draining worker."""
+
+    outputs: list[tuple[int, int]]  # (task_index, generation)
+
+
+AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs
+WorkerToStore = AnyTaskCommand | Register | Heartbeat
+
+
+class CommandResult(Message):
+    """The tasks that a command made the sender's own. Those in `tickets` need a claim to run."""
+
+    request_id: int
+    specs: list[TaskSpec]
+    tickets: list[Ticket]
+    is_output_rejected: bool = False  # Another output is the committed one.
+    are_receipts_stale: bool = False  # Upload the output again, then commit again.
+    retry_delay_s: float = 0.0
+
+
+class OutputsMoved(Message):
+    """The current locations of outputs that the recipient reported in `RestoreOutputs`."""
+
+    run_id: RunId
+    outputs: list[OutputReference]
+
+
+class OutputsConsumed(Message):
+    """Every successor of these large outputs has committed, so the holder may evict them."""
+
+    run_id: RunId
+    task_indices: list[int]
+
+
+class Ownership(Message):
+    owned_tickets: dict[RunId, list[Ticket]]
+    finished_run_ids: list[RunId]
+    # For a draining worker: the outputs it holds that an uncommitted task still needs.
+    needed_outputs: dict[RunId, list[OutputReference]]
+
+
+class Membership(Message):
+    peer_ids: list[WorkerId]  # A random sample of at most 32 other live workers.
+    worker_count: int
+    shards: list[list[str]]
+
+
+class DrainRequest(Message):
+    """Tells the worker to hand over its tasks and outputs, then exit."""
+
+
+class Delegate(Message):
+    """Tasks for the recipient to place. A shard leader offers unowned tasks the same way."""
+
+    run_id: RunId
+    tickets: list[Ticket]
+    forward_count: int = 0
+
+
+StoreToWorker = (
+    CommandResult
+    | OutputsMoved
+    | OutputsConsumed
+    | Ownership
+    | Membership
+    | DrainRequest
+    | Delegate
+    | Redirect
+)

@@ -1,0 +1,1 @@
+"""Sans-I/O task ownership and placement."""

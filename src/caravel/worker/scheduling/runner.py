@@ -1,0 +1,48 @@
+"""The boundary between the scheduler and the code that moves data and executes functions."""
+
+from typing import Protocol
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+
+
+class RunnerListener(Protocol):
+    """Receives a runner's events, never from inside a call to the runner."""
+
+    def handle_inputs_fetched(self, spec: TaskSpec, missing: list[OutputReference]) -> None:
+        """The fetch ended. No holder or copy supplied the inputs in `missing`."""
+
+    def handle_slot_released(self, spec: TaskSpec) -> None:
+        """The function returned, and the upload of its durable output began."""
+
+    def handle_task_success(self, spec: TaskSpec, output: TaskOutput) -> None: ...
+
+    def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None: ...
+
+    def handle_task_interrupted(self, spec: TaskSpec) -> None:
+        """The task must start again through no fault of its own, e.g. an input was evicted."""
+
+
+class Runner(Protocol):
+    def fetch_inputs(self, spec: TaskSpec, source_hint: WorkerId | None) -> bool:
+        """Return True if inputs and blobs are local; otherwise `handle_inputs_fetched` follows.
+
+        `source_hint` sent the task here, so it may have the inputs or be fetching them.
+        """
+
+    def execute_task(self, spec: TaskSpec) -> None:
+        """Run `spec` in a free slot. Success, failure or interruption follows."""
+
+    def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
+        """Upload a durable output again. Success or interruption follows."""
+
+    def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None: ...
+
+    def mark_consumed(self, run_id: RunId, task_indices: list[int]) -> None: ...
+
+    def release_run(self, run_id: RunId) -> None:
+        """Stop the run's fetches and tasks, with no further event, and free its data."""
+
+    def is_memory_scarce(self) -> bool: ...
+
+    def get_memory_size(self) -> int: ...
