@@ -197,6 +197,10 @@ class GetReplicaStatus(Message):
     """Returns `ReplicaStatus`. Any replica answers."""
 
 
+class PingLeader(Message):
+    """Returns None. Only the leader answers."""
+
+
 class SetShardAddresses(Message):
     """Adds a shard to the shard map or changes its addresses. Returns None."""
 
@@ -226,6 +230,7 @@ RequestBody = (
     | ListWorkers
     | DrainWorker
     | GetReplicaStatus
+    | PingLeader
     | SetShardAddresses
     | PutUser
     | ListUsers

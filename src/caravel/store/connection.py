@@ -1,0 +1,164 @@
+"""Requests from a client to the leader of one shard."""
+
+import asyncio
+import dataclasses
+import itertools
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from caravel.protocol import errors
+from caravel.protocol.client_messages import (
+    CLIENT_CHANNEL,
+    ErrorReply,
+    PingLeader,
+    Reply,
+    Request,
+    RequestBody,
+    RetryRun,
+    StoreToClient,
+    SubmitRun,
+)
+from caravel.store.leader_link import LeaderLink
+from caravel.store.probe import probe_replica
+from caravel.transport.credentials import Credentials
+
+__all__ = ["ShardConnection", "probe_replica"]
+
+PING_INTERVAL_S = 0.4
+_PING = Request(0, PingLeader())
+
+
+@dataclasses.dataclass(slots=True)
+class _PendingCall:
+    request: Request
+    future: asyncio.Future[msgspec.Raw]
+    was_sent: bool = False
+
+
+class ShardConnection:
+    """Resends each request to the current leader until it is answered. Connects on first use."""
+
+    def __init__(self, addresses: list[str], credentials: Credentials) -> None:
+        self._link = LeaderLink(
+            addresses,
+            credentials,
+            CLIENT_CHANNEL,
+            StoreToClient,
+            self._handle_connect,
+            self._handle_reply,
+        )
+        self._link.on_fatal_error = lambda error: self._fail_calls(lambda call: error)
+        self._calls: dict[int, _PendingCall] = {}
+        self._request_ids = itertools.count(_PING.request_id + 1)
+        self._ping_timer: asyncio.TimerHandle | None = None
+        self._is_leader_confirmed = False
+        self._is_closed = False
+
+    @property
+    def addresses(self) -> list[str]:
+        return self._link.addresses
+
+    @addresses.setter
+    def addresses(self, addresses: list[str]) -> None:
+        self._link.addresses = addresses
+
+    @property
+    def has_leader(self) -> bool:
+        return self._is_leader_confirmed and self._link.is_connected
+
+    async def call(self, body: RequestBody, result_type: Any, timeout_s: float | None) -> Any:
+        """Return the leader's reply to `body`, decoded as `result_type`."""
+        loop = asyncio.get_running_loop()
+        request_id = next(self._request_ids)
+        call = _PendingCall(Request(request_id, body), loop.create_future())
+        if self._is_closed:
+            raise self._build_closed_error(call)
+        self._calls[request_id] = call
+        try:
+            self._link.start()
+            self._send_call(call)
+            self._schedule_ping()
+            async with asyncio.timeout(timeout_s):
+                value = await call.future
+        except TimeoutError:
+            reason = (
+                f"no leader among addresses={self.addresses} answered within "
+                f"timeout_s={timeout_s:.3g}; check the replicas with `caravel nodes`"
+            )
+            raise _build_unavailable_error(call, reason) from None
+        finally:
+            del self._calls[request_id]
+        return msgspec.msgpack.decode(value, type=result_type)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._link.close()
+        if self._ping_timer is not None:
+            self._ping_timer.cancel()
+        self._fail_calls(self._build_closed_error)
+
+    def _build_closed_error(self, call: _PendingCall) -> errors.CaravelError:
+        reason = f"the connection to addresses={self.addresses} is closed"
+        return _build_unavailable_error(call, reason)
+
+    def _fail_calls(self, build_error: Callable[[_PendingCall], errors.CaravelError]) -> None:
+        for call in self._calls.values():
+            if not call.future.done():
+                call.future.set_exception(build_error(call))
+
+    def _send_call(self, call: _PendingCall) -> None:
+        if self.has_leader:
+            call.was_sent = True
+            self._link.send(call.request)
+
+    def _handle_connect(self) -> None:
+        # Requests wait for the ping's reply, so a shard without a leader never makes a submission
+        # ambiguous and the client may choose another shard.
+        self._is_leader_confirmed = False
+        self._link.send(_PING)
+
+    def _handle_reply(self, reply: Reply | ErrorReply) -> None:
+        if not self._is_leader_confirmed:
+            self._is_leader_confirmed = True
+            for pending_call in self._calls.values():
+                self._send_call(pending_call)
+        call = self._calls.get(reply.request_id)
+        if call is None or call.future.done():
+            return
+        if isinstance(reply, Reply):
+            call.future.set_result(reply.value)
+        else:
+            call.future.set_exception(_decode_error(reply))
+
+    def _schedule_ping(self) -> None:
+        if self._ping_timer is None:
+            loop = asyncio.get_running_loop()
+            self._ping_timer = loop.call_later(PING_INTERVAL_S, self._send_ping)
+
+    def _send_ping(self) -> None:
+        """Let the link tell a long watch from a paused leader."""
+        self._ping_timer = None
+        if self._calls:
+            self._link.send(_PING)
+            self._schedule_ping()
+
+
+def _build_unavailable_error(call: _PendingCall, reason: str) -> errors.ClusterUnavailableError:
+    body = call.request.body
+    if not isinstance(body, SubmitRun | RetryRun):
+        return errors.ClusterUnavailableError(reason)
+    if not call.was_sent:
+        return errors.ClusterUnavailableError(f"the run was not saved: {reason}")
+    run_id = body.run_id if isinstance(body, SubmitRun) else body.new_run_id
+    return errors.ClusterUnavailableError(
+        f"the run may have been saved (`caravel status {run_id}` reports it): {reason}", run_id
+    )
+
+
+def _decode_error(reply: ErrorReply) -> errors.CaravelError:
+    if reply.retry_after_s is not None:
+        return errors.ClusterOverloadedError(reply.message, reply.retry_after_s)
+    error_type: type[errors.CaravelError] = getattr(errors, reply.type_name, errors.CaravelError)
+    return error_type(reply.message)
