@@ -1,0 +1,1 @@
+"""Starting, supervising and stopping the node processes of one machine."""

@@ -1,0 +1,98 @@
+"""The cluster file: replica addresses and the credentials of one principal."""
+
+import os
+import tomllib
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from caravel.configuration.private_files import write_private_file
+from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
+from caravel.protocol.limits import MAX_SHARD_COUNT
+from caravel.transport.addresses import split_address
+from caravel.transport.credentials import SECRET_SIZE, Credentials, validate_principal
+
+FORMAT_VERSION = 1
+CLUSTER_FILE_NAME = "cluster.toml"
+CLUSTER_FILE_VARIABLE = "CARAVEL_CLUSTER"
+DEFAULT_DIRECTORY = Path(".caravel")
+
+
+class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    cluster_id: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{1,64}\Z")]
+    shards: list[list[str]]  # shards[shard_index][replica_index] is a "host:port" address.
+    credentials: Credentials
+
+
+def resolve_cluster_file(cluster_file: str | Path | None = None) -> Path:
+    """Return `cluster_file`, else $CARAVEL_CLUSTER, else ./.caravel/cluster.toml."""
+    path = cluster_file or os.environ.get(CLUSTER_FILE_VARIABLE)
+    return Path(path or DEFAULT_DIRECTORY / CLUSTER_FILE_NAME).expanduser().absolute()
+
+
+def load_cluster_config(cluster_file: str | Path | None = None) -> ClusterConfig:
+    path = resolve_cluster_file(cluster_file)
+    try:
+        config = _decode_cluster_config(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot read cluster_file={path}: {error.strerror}; start a cluster with "
+            f"`caravel up`, or name its file with --cluster or ${CLUSTER_FILE_VARIABLE}"
+        ) from None
+    except UnicodeDecodeError:
+        raise ConfigurationError(f"cluster_file={path} is not UTF-8; save it as UTF-8") from None
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError, ConfigurationError) as error:
+        raise ConfigurationError(f"cluster_file={path} is invalid: {error}") from None
+    if (certificate_file := config.credentials.certificate_file) is not None:
+        config = _replace_certificate_file(config, str(path.parent / certificate_file))
+    return config
+
+
+def save_cluster_config(config: ClusterConfig, cluster_file: Path) -> None:
+    """Write `config`, which contains a secret, with mode 0600."""
+    validate_shards(config.shards)
+    if (certificate_file := config.credentials.certificate_file) is not None:
+        # A relative path stays valid when the directory is copied to another machine.
+        relative_path = os.path.relpath(certificate_file, cluster_file.parent)
+        config = _replace_certificate_file(config, relative_path)
+    document = {"format_version": FORMAT_VERSION, **msgspec.to_builtins(config)}
+    write_private_file(cluster_file, msgspec.toml.encode(document))
+
+
+def validate_shards(shards: list[list[str]]) -> None:
+    if not 1 <= len(shards) <= MAX_SHARD_COUNT:
+        raise ConfigurationError(f"shard_count={len(shards)} must be from 1 to {MAX_SHARD_COUNT}")
+    if [] in shards:
+        raise ConfigurationError(f"shards[{shards.index([])}] has no replica address")
+    for address, count in Counter(address for shard in shards for address in shard).items():
+        try:
+            _, port = split_address(address)
+        except ValueError as error:
+            raise ConfigurationError(str(error)) from None
+        if port == 0 or count > 1:
+            raise ConfigurationError(f"address={address}: each replica needs its own fixed port")
+
+
+def _decode_cluster_config(text: str) -> ClusterConfig:
+    document = tomllib.loads(text)
+    format_version = document.pop("format_version", None)
+    if format_version is None:
+        raise ConfigurationError(f"the line `format_version = {FORMAT_VERSION}` is missing")
+    if format_version != FORMAT_VERSION:
+        raise IncompatibleVersionError(
+            f"the cluster file has format_version={format_version!r} and this release reads "
+            f"format_version={FORMAT_VERSION}; install the release that wrote the file"
+        )
+    config = msgspec.convert(document, ClusterConfig)
+    validate_shards(config.shards)
+    validate_principal(config.credentials.principal)
+    if len(config.credentials.secret) != SECRET_SIZE:
+        raise ConfigurationError(f"credentials.secret must be {SECRET_SIZE} bytes in base64")
+    return config
+
+
+def _replace_certificate_file(config: ClusterConfig, certificate_file: str) -> ClusterConfig:
+    credentials = msgspec.structs.replace(config.credentials, certificate_file=certificate_file)
+    return msgspec.structs.replace(config, credentials=credentials)

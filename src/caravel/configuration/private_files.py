@@ -1,0 +1,24 @@
+"""Files that only their owner can read."""
+
+import os
+import tempfile
+from pathlib import Path
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Replace `path` with `content` atomically and durably, with mode 0600."""
+    file_descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with open(file_descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file_descriptor)
+        os.replace(temporary_path, path)
+    except BaseException:
+        os.unlink(temporary_path)
+        raise
+    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)

@@ -1,0 +1,14 @@
+"""Settings of one worker process."""
+
+from pathlib import Path
+
+import msgspec
+
+
+class WorkerSettings(msgspec.Struct, frozen=True):
+    name: str
+    host: str  # The worker listens on this host and advertises it to its peers.
+    slots: int
+    memory_limit: int  # Bytes.
+    directory: Path  # Spill files.
+    fork_server_path: str

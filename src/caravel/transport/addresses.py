@@ -1,0 +1,37 @@
+"""Conversion between "host:port" strings and socket addresses."""
+
+import ipaddress
+import socket
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Return the host and port of `address`. An IPv6 host is written in brackets."""
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ValueError(f"address={address!r} is not HOST:PORT with a port from 0 to 65535")
+    return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def bind_socket(address: str) -> socket.socket:
+    """Return a TCP socket that is bound to `address` and is not listening yet."""
+    host, port = split_address(address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    bound_socket = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+    try:
+        bound_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        bound_socket.bind((host, port))
+    except OSError as error:
+        bound_socket.close()
+        raise OSError(error.errno, f"cannot bind address={address}: {error.strerror}") from None
+    return bound_socket

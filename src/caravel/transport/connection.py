@@ -1,0 +1,256 @@
+"""Authenticated connections, and the client side of the handshake."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable
+from typing import Any, cast
+
+from caravel.protocol.errors import AuthenticationError, IncompatibleVersionError
+from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_WRITE_BUFFER_SIZE
+from caravel.transport import handshake
+from caravel.transport.addresses import split_address
+from caravel.transport.credentials import NODE_PRINCIPAL, Credentials, Principal
+from caravel.transport.framing import BATCH_SIZE, FrameDecoder, FrameEncoder, FrameError
+from caravel.transport.tls import NODE_SERVER_NAME, get_client_context
+
+logger = logging.getLogger(__name__)
+
+# Everything that opening a connection raises. TimeoutError is an OSError.
+CONNECT_ERRORS = (OSError, AuthenticationError, IncompatibleVersionError)
+
+_CLOSE_TIMEOUT_S = 10.0
+
+
+def _ignore_event(*_: Any) -> None:
+    pass
+
+
+class Connection(asyncio.Protocol):
+    """Framed messages on an authenticated transport. `principal` is the peer's identity.
+
+    `on_close` is called exactly once, and never from inside `send` or `close`.
+    `on_message` is not called once `is_closed` is true.
+    """
+
+    def __init__(
+        self,
+        transport: asyncio.Transport,
+        principal: Principal,
+        message_type: Any,
+        unsent_proof: bytes = b"",
+    ) -> None:
+        self.principal = principal
+        self.is_closed = False
+        self.is_writing_paused = False
+        self.on_message: Callable[[Any], None] = _ignore_event
+        self.on_close: Callable[[], None] = _ignore_event
+        self._loop = asyncio.get_running_loop()
+        self._transport = transport
+        self._encoder = FrameEncoder()
+        self._decoder = FrameDecoder(message_type)
+        self._unsent_proof = unsent_proof
+        self._writing_resumed: asyncio.Event | None = None
+        transport.set_protocol(self)
+
+    def send(self, message: Any) -> None:
+        """Encode `message` now and write it with the others of this event loop iteration."""
+        if self.is_closed:
+            return
+        encoder = self._encoder
+        try:
+            frame_size = encoder.add_message(message)
+        except FrameError:
+            logger.exception("closing the connection to %s", self._describe_peer())
+            self.close()
+            return
+        if frame_size >= BATCH_SIZE:
+            self.flush()
+        elif encoder.message_count == 1:
+            self._loop.call_soon(self.flush)
+
+    def flush(self) -> None:
+        """Write the queued messages without waiting for the end of the loop iteration."""
+        data: bytes | bytearray = self._encoder.take_frame() if self._encoder.message_count else b""
+        if self._unsent_proof:
+            data, self._unsent_proof = self._unsent_proof + data, b""
+        if not data or self._transport.is_closing():
+            return
+        self._transport.write(data)
+        if self.is_writing_paused and self.get_write_buffer_size() > MAX_WRITE_BUFFER_SIZE:
+            self._abort(f"unsent data exceeds max_write_buffer_size={MAX_WRITE_BUFFER_SIZE}")
+
+    async def drain(self) -> None:
+        """Wait until the write buffer is below its low-water mark or the connection is closed."""
+        self.flush()
+        if self._writing_resumed is not None and not self.is_closed:
+            await self._writing_resumed.wait()
+
+    def get_write_buffer_size(self) -> int:
+        return 0 if self.is_closed else self._transport.get_write_buffer_size()
+
+    def pause_reading(self) -> None:
+        """Stop reading from the socket. Messages that were already read are still delivered."""
+        if not self._transport.is_closing():
+            self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        if not self._transport.is_closing():
+            self._transport.resume_reading()
+
+    def close(self) -> None:
+        """Close the connection after writing the queued messages."""
+        self.flush()
+        if self.is_closed:
+            return
+        if self.get_write_buffer_size():
+            # A peer that never reads must not hold the socket and its buffer forever.
+            self._loop.call_later(_CLOSE_TIMEOUT_S, self._transport.abort)
+        self._transport.close()
+        self._mark_closed()
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            messages = self._decoder.decode_messages(data)
+        except FrameError as error:
+            self._abort(str(error))
+            return
+        for message in messages:
+            if self.is_closed:
+                return
+            self.on_message(message)
+
+    def eof_received(self) -> None:
+        self.close()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._mark_closed()
+
+    def pause_writing(self) -> None:
+        self.is_writing_paused = True
+        self._writing_resumed = asyncio.Event()
+
+    def resume_writing(self) -> None:
+        self.is_writing_paused = False
+        if self._writing_resumed is not None:
+            self._writing_resumed.set()
+
+    def _abort(self, reason: str) -> None:
+        logger.warning("closing the connection to %s: %s", self._describe_peer(), reason)
+        self._transport.abort()
+        self._mark_closed()
+
+    def _mark_closed(self) -> None:
+        if not self.is_closed:
+            self.is_closed = True
+            self.resume_writing()
+            self._loop.call_soon(self._report_close)
+
+    def _report_close(self) -> None:
+        on_close = self.on_close
+        # The callbacks usually refer back to this object; dropping them avoids a reference cycle.
+        self.on_message = self.on_close = _ignore_event
+        on_close()
+
+    def _describe_peer(self) -> str:
+        return f"{self.principal.name!r} at {self._transport.get_extra_info('peername')}"
+
+
+class _ClientHandshake(asyncio.Protocol):
+    """Sends the hello and resolves `outcome` with the client proof or the failure."""
+
+    def __init__(self, credentials: Credentials, channel: str) -> None:
+        self.outcome: asyncio.Future[bytes | Exception] = asyncio.Future()
+        self._secret = credentials.secret
+        self._hello = handshake.encode_hello(credentials.principal, channel)
+        self._received = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        cast(asyncio.Transport, transport).write(self._hello)
+
+    def data_received(self, data: bytes) -> None:
+        self._received += data
+        try:
+            proof = handshake.answer_challenge(self._secret, self._hello, self._received)
+        except CONNECT_ERRORS as error:
+            self._set_outcome(error)
+            return
+        if proof is not None:
+            self._set_outcome(proof)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._set_outcome(ConnectionResetError("the peer closed the connection in the handshake"))
+
+    def _set_outcome(self, outcome: bytes | Exception) -> None:
+        if not self.outcome.done():
+            self.outcome.set_result(outcome)
+
+
+async def _authenticate_node(
+    address: str, credentials: Credentials, channel: str, timeout_s: float
+) -> tuple[asyncio.Transport, bytes]:
+    """Return a transport to the verified node at `address`, and the proof to send first."""
+    host, port = split_address(address)
+    context = get_client_context(credentials)
+    transport = None
+    try:
+        async with asyncio.timeout(timeout_s):
+            transport, protocol = await asyncio.get_running_loop().create_connection(
+                lambda: _ClientHandshake(credentials, channel),
+                host,
+                port,
+                ssl=context,
+                server_hostname=NODE_SERVER_NAME if context else None,
+            )
+            outcome = await protocol.outcome
+        if isinstance(outcome, Exception):
+            raise type(outcome)(f"cannot connect to address={address}: {outcome}")
+        if transport.is_closing():
+            raise ConnectionResetError(f"address={address} closed the connection in the handshake")
+    except ssl.SSLCertVerificationError as error:
+        raise AuthenticationError(
+            f"the certificate of address={address} does not verify: {error.verify_message}; "
+            "check that the cluster file is this cluster's"
+        ) from None
+    except BaseException:
+        if transport is not None:
+            transport.abort()
+        raise
+    return transport, outcome
+
+
+async def open_connection(
+    address: str,
+    credentials: Credentials,
+    channel: str,
+    message_type: Any,
+    on_message: Callable[[Any], None],
+    on_close: Callable[[], None],
+    timeout_s: float = HANDSHAKE_TIMEOUT_S,
+) -> Connection:
+    """Connect to `channel` at `address`, or raise one of `CONNECT_ERRORS`.
+
+    `message_type` is the type of the received messages. No callback runs before this returns.
+    """
+    transport, proof = await _authenticate_node(address, credentials, channel, timeout_s)
+    connection = Connection(transport, NODE_PRINCIPAL, message_type, unsent_proof=proof)
+    connection.on_message = on_message
+    connection.on_close = on_close
+    # Deferred, so that the proof and the caller's first message share one write.
+    asyncio.get_running_loop().call_soon(connection.flush)
+    return connection
+
+
+async def open_raw_connection(
+    address: str,
+    credentials: Credentials,
+    channel: str,
+    protocol: asyncio.BaseProtocol,
+    timeout_s: float = HANDSHAKE_TIMEOUT_S,
+    initial_data: bytes = b"",
+) -> None:
+    """Connect `protocol` to a raw channel. `initial_data` shares one write with the proof."""
+    transport, proof = await _authenticate_node(address, credentials, channel, timeout_s)
+    transport.set_protocol(protocol)
+    transport.write(proof + initial_data)
+    protocol.connection_made(transport)

@@ -1,0 +1,105 @@
+"""Frames, without I/O: a 4-byte big-endian length, then a MessagePack array of messages.
+
+One frame carries all messages of one event loop iteration, so the receiver decodes them in one
+call.
+"""
+
+import functools
+import struct
+from typing import Any
+
+import msgspec
+
+from caravel.protocol.limits import MAX_FRAME_SIZE
+
+# A sender ends a frame once it has this size, so a frame exceeds its last message by less.
+BATCH_SIZE = 256 * 1024
+
+_LENGTH = struct.Struct("!I")
+_LENGTH_SIZE = _LENGTH.size
+_HEADER = struct.Struct("!IBI")
+_MSGPACK_ARRAY32 = 0xDD
+_encode_into = msgspec.msgpack.Encoder().encode_into
+
+
+class FrameError(ValueError):
+    """A message cannot be encoded, or a frame cannot be decoded."""
+
+
+@functools.lru_cache(maxsize=256)
+def get_decoder(message_type: Any) -> msgspec.msgpack.Decoder[list[Any]]:
+    return msgspec.msgpack.Decoder(list[message_type])
+
+
+class FrameEncoder:
+    """Accumulates messages into one frame."""
+
+    __slots__ = ("_buffer", "message_count")
+
+    def __init__(self) -> None:
+        self._buffer = bytearray(_HEADER.size)
+        self.message_count = 0
+
+    def add_message(self, message: Any) -> int:
+        """Append `message` and return the frame size. A `FrameError` leaves the frame unchanged."""
+        buffer = self._buffer
+        offset = len(buffer)
+        try:
+            _encode_into(message, buffer, offset)
+        except (TypeError, ValueError, OverflowError, RecursionError, msgspec.EncodeError) as error:
+            del buffer[offset:]
+            raise FrameError(f"cannot encode {type(message).__name__}: {error}") from error
+        frame_size = len(buffer)
+        if frame_size - offset > MAX_FRAME_SIZE:
+            del buffer[offset:]
+            raise FrameError(
+                f"{type(message).__name__} with message_size={frame_size - offset} exceeds "
+                f"max_frame_size={MAX_FRAME_SIZE}"
+            )
+        self.message_count += 1
+        return frame_size
+
+    def take_frame(self) -> bytearray:
+        frame, self._buffer = self._buffer, bytearray(_HEADER.size)
+        body_size = len(frame) - _LENGTH_SIZE
+        _HEADER.pack_into(frame, 0, body_size, _MSGPACK_ARRAY32, self.message_count)
+        self.message_count = 0
+        return frame
+
+
+class FrameDecoder:
+    """Turns a byte stream, split at any offsets, into messages of `message_type`."""
+
+    __slots__ = ("_decode", "_partial_frame")
+
+    def __init__(self, message_type: Any) -> None:
+        self._decode = get_decoder(message_type).decode
+        self._partial_frame = bytearray()
+
+    def decode_messages(self, data: bytes) -> list[Any]:
+        """Return the messages that `data` completes. The stream is unusable after `FrameError`."""
+        stream: bytes | bytearray = data
+        if self._partial_frame:
+            self._partial_frame += data
+            stream = self._partial_frame
+        messages: list[Any] = []
+        offset, size = 0, len(stream)
+        while size - offset >= _LENGTH_SIZE:
+            (body_size,) = _LENGTH.unpack_from(stream, offset)
+            if body_size > MAX_FRAME_SIZE + BATCH_SIZE:
+                raise FrameError(f"frame_size={body_size} exceeds max_frame_size={MAX_FRAME_SIZE}")
+            end = offset + _LENGTH_SIZE + body_size
+            if end > size:
+                break
+            try:
+                messages += self._decode(memoryview(stream)[offset + _LENGTH_SIZE : end])
+            except (msgspec.DecodeError, ValueError, TypeError, RecursionError) as error:
+                raise FrameError(f"cannot decode a frame: {error}") from error
+            offset = end
+        # A decoded memoryview field refers to `stream`, so a consumed buffer is never reused.
+        if stream is data:
+            if offset < size:
+                self._partial_frame += memoryview(data)[offset:]
+        elif offset:
+            self._partial_frame = self._partial_frame[offset:]
+        return messages

@@ -1,0 +1,230 @@
+"""One listening port with several named channels, and the server side of the handshake."""
+
+import asyncio
+import hmac
+import logging
+import socket
+from collections.abc import Callable, Collection
+from typing import Any, NamedTuple, cast
+
+from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
+from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_PENDING_HANDSHAKES
+from caravel.transport import handshake
+from caravel.transport.addresses import bind_socket, join_address, split_address
+from caravel.transport.connection import Connection
+from caravel.transport.credentials import Credentials, Principal, derive_secret
+from caravel.transport.handshake import PROOF_SIZE, Status
+from caravel.transport.tls import create_server_context
+
+logger = logging.getLogger(__name__)
+
+
+class _Channel(NamedTuple):
+    roles: Collection[str]
+    attach_protocol: Callable[[asyncio.Transport, Principal], asyncio.BaseProtocol]
+
+
+class Listener:
+    """Accepts connections and passes each to its channel once the peer is authenticated."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        if credentials.principal.role != "node":
+            raise ConfigurationError(
+                f"role={credentials.principal.role!r} cannot run a node; "
+                "use the cluster file that `caravel init` or `caravel up` wrote"
+            )
+        self.address = ""
+        self.is_revoked: Callable[[Principal], bool] = lambda principal: False
+        self._credentials = credentials
+        self._channels: dict[str, _Channel] = {}
+        self._pending = _PendingHandshakes()
+        self._server: asyncio.Server | None = None
+
+    def add_channel(
+        self,
+        channel: str,
+        message_type: Any,
+        on_connection: Callable[[Connection], None],
+        roles: Collection[str] = ("node",),
+    ) -> None:
+        """Receive `message_type` on `channel`. `on_connection` sets the connection's callbacks."""
+
+        def attach_protocol(transport: asyncio.Transport, principal: Principal) -> Connection:
+            connection = Connection(transport, principal, message_type)
+            on_connection(connection)
+            return connection
+
+        self._register_channel(channel, _Channel(roles, attach_protocol))
+
+    def add_raw_channel(
+        self,
+        channel: str,
+        protocol_factory: Callable[[Principal], asyncio.BaseProtocol],
+        roles: Collection[str] = ("node",),
+    ) -> None:
+        """Serve `channel` without framing, with a `Protocol` or a `BufferedProtocol`."""
+
+        def attach_protocol(
+            transport: asyncio.Transport, principal: Principal
+        ) -> asyncio.BaseProtocol:
+            protocol = protocol_factory(principal)
+            transport.set_protocol(protocol)
+            protocol.connection_made(transport)
+            return protocol
+
+        self._register_channel(channel, _Channel(roles, attach_protocol))
+
+    async def start(self, address: str) -> None:
+        """Listen on `address`. Port 0 selects a free port, which `self.address` then names."""
+        context = create_server_context(self._credentials)
+        server_socket = bind_socket(address)
+        # Accepted sockets inherit this, which releases those of peers that lost power.
+        server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
+        self.address = join_address(split_address(address)[0], server_socket.getsockname()[1])
+        self._server = await asyncio.get_running_loop().create_server(
+            lambda: _ServerHandshake(self),
+            sock=server_socket,
+            backlog=MAX_PENDING_HANDSHAKES,
+            ssl=context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if context else None,
+        )
+
+    def close(self) -> None:
+        """Stop accepting. Authenticated connections belong to their channels and stay open."""
+        if self._server is not None:
+            self._server.close()
+        self._pending.abort_all()
+
+    def _register_channel(self, name: str, channel: _Channel) -> None:
+        if len(name.encode()) > handshake.MAX_CHANNEL_SIZE:
+            raise ValueError(f"channel={name!r} exceeds {handshake.MAX_CHANNEL_SIZE} bytes")
+        self._channels[name] = channel
+
+    def _authorize_principal(self, principal: Principal, channel: str) -> Status:
+        if channel not in self._channels:
+            return Status.UNKNOWN_CHANNEL
+        if principal.role not in self._channels[channel].roles:
+            return Status.ROLE_REFUSED
+        if principal.role != "node" and self.is_revoked(principal):
+            return Status.REVOKED
+        return Status.ACCEPTED
+
+
+class _PendingHandshakes:
+    """Bounds the number and the age of unauthenticated connections, with one shared timer."""
+
+    def __init__(self) -> None:
+        self._deadlines: dict[asyncio.Transport, float] = {}  # Oldest first.
+        self._timer: asyncio.TimerHandle | None = None
+
+    def add(self, transport: asyncio.Transport) -> None:
+        if len(self._deadlines) >= MAX_PENDING_HANDSHAKES:
+            self._abort_oldest()
+        loop = asyncio.get_running_loop()
+        self._deadlines[transport] = loop.time() + HANDSHAKE_TIMEOUT_S
+        if self._timer is None:
+            self._timer = loop.call_later(HANDSHAKE_TIMEOUT_S, self._abort_expired)
+
+    def discard(self, transport: asyncio.Transport) -> None:
+        self._deadlines.pop(transport, None)
+
+    def abort_all(self) -> None:
+        while self._deadlines:
+            self._abort_oldest()
+
+    def _abort_oldest(self) -> None:
+        transport = next(iter(self._deadlines))
+        del self._deadlines[transport]
+        transport.abort()
+
+    def _abort_expired(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._timer = None
+        while self._deadlines:
+            remaining_s = next(iter(self._deadlines.values())) - loop.time()
+            if remaining_s > 0:
+                self._timer = loop.call_later(remaining_s, self._abort_expired)
+                return
+            self._abort_oldest()
+
+
+class _ServerHandshake(asyncio.Protocol):
+    """Reads the hello, sends the challenge and verifies the client proof."""
+
+    _transport: asyncio.Transport
+    _principal: Principal
+    _channel: str
+
+    def __init__(self, listener: Listener) -> None:
+        self._listener = listener
+        self._received = b""
+        self._expected_proof = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._listener._pending.add(self._transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._listener._pending.discard(self._transport)
+
+    def data_received(self, data: bytes) -> None:
+        if self._transport.is_closing():
+            return
+        self._received += data
+        if not self._expected_proof:
+            self._answer_hello()
+        elif len(self._received) >= PROOF_SIZE:
+            self._verify_proof()
+
+    def _answer_hello(self) -> None:
+        try:
+            hello = handshake.decode_hello(self._received)
+        except IncompatibleVersionError as error:
+            self._transport.write(handshake.VERSION_REFUSAL)
+            self._refuse_peer(str(error))
+            return
+        except ConnectionError as error:
+            self._refuse_peer(str(error))
+            return
+        if hello is None:
+            return
+        self._principal, self._channel = hello
+        status = self._listener._authorize_principal(self._principal, self._channel)
+        secret = derive_secret(self._listener._credentials.secret, self._principal)
+        challenge, expected_proof = handshake.encode_challenge(secret, self._received, status)
+        self._transport.write(challenge)
+        if status is Status.ACCEPTED:
+            self._received, self._expected_proof = b"", expected_proof
+        else:
+            self._refuse_peer(status.name)
+
+    def _verify_proof(self) -> None:
+        if not hmac.compare_digest(self._received[:PROOF_SIZE], self._expected_proof):
+            self._refuse_peer("the client proof is wrong")
+            return
+        self._listener._pending.discard(self._transport)
+        channel = self._listener._channels[self._channel]
+        protocol = channel.attach_protocol(self._transport, self._principal)
+        _deliver_data(self._transport, protocol, self._received[PROOF_SIZE:])
+
+    def _refuse_peer(self, reason: str) -> None:
+        # Debug level: an unauthenticated peer must not be able to fill the log.
+        logger.debug("refused peer=%s: %s", self._transport.get_extra_info("peername"), reason)
+        self._transport.close()
+
+
+def _deliver_data(
+    transport: asyncio.Transport, protocol: asyncio.BaseProtocol, data: bytes
+) -> None:
+    """Pass `protocol` the bytes that arrived in the same read as the client proof."""
+    if isinstance(protocol, asyncio.BufferedProtocol):
+        remaining = memoryview(data)
+        while remaining and not transport.is_closing():
+            with memoryview(protocol.get_buffer(len(remaining))) as buffer:
+                byte_count = min(len(buffer), len(remaining))
+                buffer[:byte_count] = remaining[:byte_count]
+            protocol.buffer_updated(byte_count)
+            remaining = remaining[byte_count:]
+    elif data:
+        cast(asyncio.Protocol, protocol).data_received(data)

@@ -1,0 +1,45 @@
+"""TLS 1.3 contexts. TLS authenticates the node; the handshake then authenticates the caller."""
+
+import functools
+import ssl
+
+from caravel.protocol.errors import ConfigurationError
+from caravel.transport.credentials import Credentials
+
+# Every node presents this name, so a node can change its address without a new certificate.
+NODE_SERVER_NAME = "node.caravel.internal"
+
+
+def get_client_context(credentials: Credentials) -> ssl.SSLContext | None:
+    if credentials.ca_certificate is None:
+        return None
+    return _create_client_context(credentials.ca_certificate)
+
+
+@functools.lru_cache(maxsize=16)
+def _create_client_context(ca_certificate: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(cadata=ca_certificate)
+    except (ssl.SSLError, TypeError, ValueError) as error:
+        raise ConfigurationError(f"ca_certificate is not a PEM certificate: {error}") from None
+    return context
+
+
+def create_server_context(credentials: Credentials) -> ssl.SSLContext | None:
+    if not credentials.uses_tls:
+        return None
+    if credentials.certificate_file is None:
+        raise ConfigurationError("a node needs certificate_file when ca_certificate is set")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.num_tickets = 0  # asyncio clients cannot resume a session.
+    try:
+        context.load_cert_chain(credentials.certificate_file)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot load certificate_file={credentials.certificate_file}: {error}; "
+            "copy it from the directory that `caravel init` wrote"
+        ) from None
+    return context

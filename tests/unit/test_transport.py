@@ -1,0 +1,280 @@
+import asyncio
+import contextlib
+import os
+import struct
+
+import msgspec
+import pytest
+import uvloop
+
+from caravel.configuration.certificates import add_certificates
+from caravel.protocol.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    IncompatibleVersionError,
+)
+from caravel.protocol.limits import MAX_FRAME_SIZE, MIB
+from caravel.transport import connection as connection_module
+from caravel.transport import handshake
+from caravel.transport import listener as listener_module
+from caravel.transport.addresses import split_address
+from caravel.transport.connection import open_connection, open_raw_connection
+from caravel.transport.credentials import (
+    NODE_PRINCIPAL,
+    create_node_credentials,
+    issue_credentials,
+)
+from caravel.transport.framing import FrameEncoder
+from caravel.transport.listener import Listener
+from tests.support import wait_until_async
+
+
+class EchoServer:
+    def __init__(self, credentials):
+        self.credentials = credentials
+        self.connections = []
+        self.listener = Listener(credentials)
+        self.listener.add_channel("echo", bytes, self.accept_connection, roles=("node", "user"))
+        self.listener.add_channel("nodes", bytes, self.accept_connection)
+
+    def accept_connection(self, connection):
+        self.connections.append(connection)
+        connection.on_message = connection.send
+
+    async def connect(self, credentials=None, channel="echo"):
+        """Return a connection and the list of its events: messages, then "closed"."""
+        events = []
+        connection = await open_connection(
+            self.listener.address,
+            credentials or self.credentials,
+            channel,
+            bytes,
+            events.append,
+            lambda: events.append("closed"),
+        )
+        return connection, events
+
+    async def open_stream(self):
+        return await asyncio.open_connection(*split_address(self.listener.address))
+
+    async def assert_serving(self):
+        connection, events = await self.connect()
+        connection.send(b"ping")
+        assert await wait_until_async(lambda: events) == [b"ping"]
+        connection.close()
+
+
+def run_with_server(scenario, credentials=None, run_loop=uvloop.run):
+    async def run_scenario():
+        server = EchoServer(credentials or create_node_credentials())
+        await server.listener.start("127.0.0.1:0")
+        try:
+            await asyncio.wait_for(scenario(server), 120)
+        finally:
+            server.listener.close()
+            for connection in server.connections:
+                connection.close()
+
+    run_loop(run_scenario())
+
+
+async def read_until_closed(reader):
+    with contextlib.suppress(ConnectionError):
+        return await reader.read()
+    return b""
+
+
+@pytest.fixture(params=["plaintext", "tls"])
+def credentials(request, tmp_path):
+    credentials = create_node_credentials()
+    return add_certificates(credentials, tmp_path) if request.param == "tls" else credentials
+
+
+both_loops = pytest.mark.parametrize("run_loop", [uvloop.run, asyncio.run], ids=["uv", "asyncio"])
+
+
+@both_loops
+def test_messages_arrive_in_order_and_close_fires_once(credentials, run_loop):
+    async def check_echo(server):
+        connection, events = await server.connect()
+        expected = [os.urandom(size) for size in [0, 1, 3 * MIB, *range(2000), MIB]]
+        for message in expected:
+            connection.send(message)
+        await connection.drain()
+        await wait_until_async(lambda: len(events) == len(expected))
+        server.connections[0].send(b"last")
+        server.connections[0].close()
+        await wait_until_async(lambda: connection.is_closed)
+        connection.close()
+        connection.send(b"ignored")
+        await server.assert_serving()
+        assert events == [*expected, b"last", "closed"]
+
+    run_with_server(check_echo, credentials, run_loop)
+
+
+class BufferedReceiver(asyncio.BufferedProtocol):
+    def __init__(self):
+        self.buffer = bytearray(7)
+        self.received = bytearray()
+
+    def connection_made(self, transport):
+        self.transport = transport
+
+    def get_buffer(self, size_hint):
+        return self.buffer
+
+    def buffer_updated(self, byte_count):
+        self.received += self.buffer[:byte_count]
+
+
+@both_loops
+def test_raw_channel_delivers_data_sent_with_the_proof(credentials, run_loop):
+    async def check_raw_channel(server):
+        accepted, opened = BufferedReceiver(), BufferedReceiver()
+        server.listener.add_raw_channel("raw", lambda principal: accepted)
+        payload = os.urandom(5000)
+        await open_raw_connection(
+            server.listener.address, credentials, "raw", opened, initial_data=payload
+        )
+        await wait_until_async(lambda: accepted.received == payload)
+        opened.transport.write(payload)
+        accepted.transport.write(payload)
+        await wait_until_async(lambda: accepted.received == payload * 2)
+        await wait_until_async(lambda: opened.received == payload)
+        opened.transport.close()
+
+    run_with_server(check_raw_channel, credentials, run_loop)
+
+
+def test_wrong_secret_is_refused(credentials):
+    async def check_refusal(server):
+        with pytest.raises(AuthenticationError, match="secret does not match"):
+            await server.connect(msgspec.structs.replace(credentials, secret=os.urandom(32)))
+        assert not server.connections
+        await server.assert_serving()
+
+    run_with_server(check_refusal, credentials)
+
+
+def test_certificate_of_another_cluster_is_refused(tmp_path_factory):
+    base = create_node_credentials()
+    first, second = (add_certificates(base, tmp_path_factory.mktemp("tls")) for _ in range(2))
+
+    async def check_refusal(server):
+        with pytest.raises(AuthenticationError, match="certificate"):
+            await server.connect(second)
+
+    run_with_server(check_refusal, first)
+
+
+def test_user_credentials_prove_only_their_own_principal():
+    async def check_user(server):
+        user = issue_credentials(server.credentials, "zoë")
+        await server.connect(user)
+        await wait_until_async(lambda: server.connections)
+        assert server.connections[0].principal == user.principal
+        with pytest.raises(AuthenticationError, match="role may not use"):
+            await server.connect(user, "nodes")
+        with pytest.raises(AuthenticationError, match="does not serve"):
+            await server.connect(user, "missing")
+        for change in [{"role": "node"}, {"role": "user", "name": "bob"}, {"credential_id": "0"}]:
+            principal = msgspec.structs.replace(user.principal, **change)
+            with pytest.raises(AuthenticationError, match="secret does not match"):
+                await server.connect(msgspec.structs.replace(user, principal=principal))
+        server.listener.is_revoked = lambda principal: principal == user.principal
+        with pytest.raises(AuthenticationError, match="revoked"):
+            await server.connect(user)
+        with pytest.raises(ConfigurationError, match="cannot run a node"):
+            Listener(user)
+        with pytest.raises(ConfigurationError, match="cannot issue"):
+            issue_credentials(user, "bob")
+
+    run_with_server(check_user)
+
+
+def test_proof_is_valid_for_one_connection_only():
+    async def check_replay(server):
+        hello = handshake.encode_hello(NODE_PRINCIPAL, "echo")
+        encoder = FrameEncoder()
+        encoder.add_message(b"replayed")
+        reader, first_writer = await server.open_stream()
+        first_writer.write(hello)
+        challenge = await reader.readexactly(handshake.CHALLENGE_SIZE)
+        proof = handshake.answer_challenge(server.credentials.secret, hello, challenge)
+        reader, writer = await server.open_stream()
+        writer.write(hello)
+        await reader.readexactly(handshake.CHALLENGE_SIZE)
+        writer.write(proof + encoder.take_frame())
+        assert await read_until_closed(reader) == b""
+        assert not server.connections
+
+    run_with_server(check_replay)
+
+
+@pytest.mark.parametrize(
+    "garbage",
+    [b"GET / HTTP/1.1\r\n\r\n", b"\xff" * 10_000, b"CRV>\0\1".ljust(handshake.HELLO_SIZE, b"\xff")],
+    ids=["http", "binary", "malformed-hello"],
+)
+def test_garbage_closes_only_its_connection(credentials, garbage):
+    async def check_garbage(server):
+        reader, writer = await server.open_stream()
+        writer.write(garbage)
+        await read_until_closed(reader)
+        assert not server.connections
+        await server.assert_serving()
+
+    run_with_server(check_garbage, credentials)
+
+
+def test_protocol_version_mismatch_names_both_versions(monkeypatch):
+    async def check_version(server):
+        reader, writer = await server.open_stream()
+        writer.write(b"CRV>" + struct.pack("!H", 99))
+        refusal = await reader.read()
+        expected = f"protocol_version={handshake.PROTOCOL_VERSION} .* protocol_version=99"
+        monkeypatch.setattr(handshake, "PROTOCOL_VERSION", 99)
+        with pytest.raises(IncompatibleVersionError, match=expected):
+            handshake.answer_challenge(b"", b"", refusal)
+
+    run_with_server(check_version)
+
+
+def test_silent_peer_is_closed_after_the_handshake_timeout(monkeypatch):
+    monkeypatch.setattr(listener_module, "HANDSHAKE_TIMEOUT_S", 0.05)
+
+    async def check_timeout(server):
+        reader, _writer = await server.open_stream()
+        assert await read_until_closed(reader) == b""
+
+    run_with_server(check_timeout)
+
+
+def test_oversized_frame_closes_only_its_connection():
+    async def check_limit(server):
+        header = struct.pack("!I", 2 * MAX_FRAME_SIZE)
+        await open_raw_connection(
+            server.listener.address, server.credentials, "echo", asyncio.Protocol(), 10, header
+        )
+        await wait_until_async(lambda: server.connections and server.connections[0].is_closed)
+        connection, events = await server.connect()
+        connection.send(bytes(MAX_FRAME_SIZE + 1))
+        assert await wait_until_async(lambda: events) == ["closed"]
+        await server.assert_serving()
+
+    run_with_server(check_limit)
+
+
+def test_write_buffer_is_bounded(credentials, monkeypatch):
+    monkeypatch.setattr(connection_module, "MAX_WRITE_BUFFER_SIZE", MIB)
+
+    async def check_bound(server):
+        connection, _ = await server.connect()
+        await wait_until_async(lambda: server.connections)
+        server.connections[0].pause_reading()
+        for _ in range(100):
+            connection.send(bytes(MIB))
+        assert connection.is_closed
+
+    run_with_server(check_bound, credentials)
