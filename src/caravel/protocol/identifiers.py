@@ -19,6 +19,7 @@ BlobId = bytes
 """A kind prefix, then a SHA-256 hash (content) or an output digest and its run ID (output)."""
 
 DIGEST_SIZE = 16
+_NAMESPACE_OFFSET = 16
 _CONTENT_PREFIX = b"c"
 _OUTPUT_PREFIX = b"o"
 _RUN_ID_PATTERN = re.compile(r"[0-9a-f]{28}")
@@ -26,6 +27,11 @@ _RUN_ID_PATTERN = re.compile(r"[0-9a-f]{28}")
 
 def generate_run_id(shard_index: int) -> RunId:
     return f"{shard_index:02x}{int(time.time()):08x}{os.urandom(9).hex()}"
+
+
+def generate_retry_run_id(run_id: RunId) -> RunId:
+    """Return a new ID with the shard and the output blob namespace of `run_id`."""
+    return generate_run_id(get_shard_index(run_id))[:_NAMESPACE_OFFSET] + run_id[_NAMESPACE_OFFSET:]
 
 
 def parse_run_id(text: str) -> RunId:
@@ -59,8 +65,8 @@ def compute_content_blob_id(data: bytes | bytearray | memoryview) -> BlobId:
 
 
 def build_output_blob_id(run_id: RunId, digest: bytes) -> BlobId:
-    """Return the ID of a durable output. `digest` is not cryptographic, so runs never share it."""
-    return _OUTPUT_PREFIX + digest + bytes.fromhex(run_id)
+    """Return the ID of a durable output. Only a run and its retries share it."""
+    return _OUTPUT_PREFIX + digest + bytes.fromhex(run_id[_NAMESPACE_OFFSET:])
 
 
 def is_blob_intact(blob_id: BlobId, data: bytes | bytearray | memoryview) -> bool:

@@ -26,3 +26,30 @@ MAX_EXECUTOR_CRASH_COUNT = 4
 # workers from the tasks beside it. Only losses while it runs alone can fail its run.
 ISOLATION_LOSS_COUNT = 5
 MAX_ISOLATED_LOSS_COUNT = 4
+
+# Transport. The name size is part of the handshake layout.
+MAX_USER_NAME_SIZE = 64
+MAX_WRITE_BUFFER_SIZE = 4 * MAX_FRAME_SIZE
+MAX_PENDING_HANDSHAKES = 4096
+HANDSHAKE_TIMEOUT_S = 10.0
+
+# Of a task's standard output and standard error, the first and last half of this size are kept.
+MAX_TASK_LOG_SIZE = 16 * KIB
+# An output up to this size travels inside the executor's reply.
+MAX_EXECUTOR_REPLY_OUTPUT_SIZE = 64 * KIB
+# An executor copies an input up to this size, and maps a larger one.
+MAX_COPIED_INPUT_SIZE = 256 * KIB
+MAX_CACHED_FUNCTION_COUNT = 256
+# An executor is replaced when it has loaded this many environments.
+MAX_EXECUTOR_ENVIRONMENT_COUNT = 32
+# An executor is replaced when its memory has grown by its slot's share of the worker's memory
+# limit, but no sooner than at this size.
+MIN_EXECUTOR_GROWTH_LIMIT = 256 * MIB
+MAX_EXECUTOR_GROWTH_LIMIT = 1 * GIB
+
+# A node keeps its current log file and one older file, each up to this size.
+MAX_LOG_FILE_SIZE = 16 * MIB
+
+MAX_RUN_LOG_SIZE = 4 * MIB
+# From this size on, an output affects queue order and placement.
+LARGE_OUTPUT_SIZE = 512 * KIB

@@ -1,0 +1,1 @@
+"""The deterministic, sans-I/O state machine of runs."""

@@ -1,0 +1,21 @@
+"""The inputs and effects that all runs of a shard share while a log entry is applied."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from caravel.protocol.identifiers import BlobId, WorkerId
+from caravel.protocol.tasks import BlobReceipt
+from caravel.protocol.worker_messages import StoreToWorker
+from caravel.store.runs.record import RunRecord
+
+
+@dataclass(slots=True)
+class ApplyContext:
+    """The caller sets `log_index` and `now` from each entry, and drains the lists after it."""
+
+    are_receipts_current: Callable[[list[BlobReceipt]], bool]
+    log_index: int = 0
+    now: float = 0.0
+    outbox: list[tuple[WorkerId, StoreToWorker]] = field(default_factory=list)
+    finished_records: list[RunRecord] = field(default_factory=list)
+    new_blob_ids: list[BlobId] = field(default_factory=list)

@@ -1,0 +1,42 @@
+"""Queue order. A deadline is an attribute of a task; the store places nothing by it."""
+
+from caravel.protocol.limits import LARGE_OUTPUT_SIZE
+from caravel.protocol.plan import Plan, unpack_indices
+
+NOMINAL_TASK_DURATION_S = 0.425
+PRIORITY_STEP_S = 30.0
+RUN_SIZE_WEIGHT = 4.0
+USER_BACKLOG_WEIGHT = 2.0
+
+
+def compute_levels(plan: Plan) -> list[int]:
+    """Return the last stage at which each task can start without lengthening the run."""
+    offsets = unpack_indices(plan.successor_offsets)
+    successors = list(unpack_indices(plan.successor_indices))
+    heights = [0] * plan.task_count
+    stop = len(successors)
+    for task_index in reversed(range(plan.task_count)):
+        start = offsets[task_index]
+        if stop - start == 1:
+            heights[task_index] = heights[successors[start]] + 1
+        elif stop > start:
+            heights[task_index] = max(map(heights.__getitem__, successors[start:stop])) + 1
+        stop = start
+    max_height = max(heights, default=0)
+    return [max_height - height for height in heights]
+
+
+def compute_base_deadline(
+    now: float, priority: int, task_count: int, user_task_count: int, slot_count: int
+) -> float:
+    """Add slack in proportion to the cluster time of the run and of its user's backlog."""
+    weighted_count = RUN_SIZE_WEIGHT * task_count + USER_BACKLOG_WEIGHT * user_task_count
+    slack_s = weighted_count * NOMINAL_TASK_DURATION_S / max(slot_count, 1)
+    return now + slack_s - priority * PRIORITY_STEP_S
+
+
+def compute_task_deadline(base_deadline: float, level: int, input_size: int) -> float:
+    if input_size >= LARGE_OUTPUT_SIZE:
+        # Depth first: tasks that consume large data precede tasks that load more.
+        return base_deadline - level * 1e-6
+    return base_deadline + level * NOMINAL_TASK_DURATION_S

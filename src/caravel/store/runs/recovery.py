@@ -1,0 +1,176 @@
+"""Transitions of a run after a fault: retries, lost owners and lost outputs."""
+
+from msgspec.structs import replace
+
+from caravel.protocol import limits
+from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.tasks import OutputReference, TaskFailure
+from caravel.protocol.worker_messages import (
+    AdoptOutputs,
+    CommandResult,
+    CommitTask,
+    FailAttempt,
+    OutputsMoved,
+    RestoreOutputs,
+)
+from caravel.store.runs.record import Assignment
+from caravel.store.runs.run import ActiveRun
+
+FIRST_RETRY_DELAY_S = 0.1
+MAX_RETRY_DELAY_S = 30.0
+
+
+def commit_later_output(
+    run: ActiveRun, command: CommitTask, output: OutputReference
+) -> CommandResult:
+    """Handle a repeat, a duplicate execution or a restore of the committed `output`.
+
+    None of them decrements a counter, so a join cannot fire twice.
+    """
+    task_index = command.task_index
+    is_match = command.output.digest == output.digest
+    if task_index in run.record.assignments:
+        if is_match:
+            run.get_fault_counts(task_index).restore_count += 1
+            _move_output(run, output, command.worker_id)
+        elif command.is_restore:
+            message = (
+                f"the output of {run.get_template(task_index).name} was lost with its worker, and "
+                "recomputing it gave different bytes; make the function deterministic or set "
+                "checkpoint=True"
+            )
+            _fail_task(run, task_index, TaskFailure("digest_mismatch", "DigestMismatch", message))
+    assignments = run.record.assignments
+    # Tickets, not specs: the sender may already have delegated these successors.
+    tickets = [
+        run.ownership.get_ticket(successor)
+        for successor in (() if command.is_restore else run.get_successors(task_index))
+        if successor in assignments and assignments[successor].owner == command.worker_id
+    ]
+    return CommandResult(command.request_id, [], tickets, is_output_rejected=not is_match)
+
+
+def fail_attempt(run: ActiveRun, command: FailAttempt) -> CommandResult:
+    record, task_index, failure = run.record, command.task_index, command.failure
+    result = CommandResult(command.request_id, [], [])
+    if task_index not in record.assignments or record.epochs[task_index] != command.epoch:
+        return result
+    if failure.log_text:
+        run.append_log(task_index, failure.log_text)
+    faults = run.get_fault_counts(task_index)
+    retries = run.get_template(task_index).retries
+    if failure.kind == "crash":
+        faults.crash_count += 1
+        can_retry = faults.crash_count < max(limits.MAX_EXECUTOR_CRASH_COUNT, retries + 1)
+    else:
+        faults.failure_count += 1
+        can_retry = failure.kind in ("exception", "timeout") and faults.failure_count <= retries
+    if can_retry:
+        deadline = run.ownership.get_ticket(task_index)[0]
+        waiters = run.ownership.unassign_task(task_index).waiters
+        run.ownership.assign_task(task_index, command.worker_id, deadline).waiters = waiters
+        result.specs.append(run.build_spec(task_index))
+        exponent = min(faults.failure_count + faults.crash_count - 1, 16)
+        result.retry_delay_s = min(FIRST_RETRY_DELAY_S * 2**exponent, MAX_RETRY_DELAY_S)
+    else:
+        _fail_task(run, task_index, failure)
+    return result
+
+
+def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> CommandResult:
+    """Give the sender the re-execution of each output, its new location, or a wait for it."""
+    result = CommandResult(command.request_id, [], [])
+    moved_outputs = []
+    for task_index, generation in command.outputs:
+        output = run.record.outputs[task_index]
+        if output is None:
+            continue
+        if output.generation != generation or _is_durable(output):
+            moved_outputs.append(output)
+            continue
+        assignment = run.record.assignments.get(task_index)
+        if assignment is None:
+            assignment = _start_restore(run, task_index, command.worker_id)
+            result.tickets.append(run.ownership.get_ticket(task_index))
+        if assignment.waiters is None:
+            assignment.waiters = []
+        if command.worker_id not in assignment.waiters:
+            assignment.waiters.append(command.worker_id)
+    if moved_outputs:
+        run.context.outbox.append((command.worker_id, OutputsMoved(run.run_id, moved_outputs)))
+    return result
+
+
+def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> CommandResult:
+    for task_index, generation in command.outputs:
+        output = run.record.outputs[task_index]
+        if output is not None and output.generation == generation:
+            _move_output(run, output, command.worker_id)
+    return CommandResult(command.request_id, [], [])
+
+
+def release_worker(run: ActiveRun, worker_id: WorkerId) -> None:
+    """Make the tasks of a suspected worker unowned. Tickets in flight stay valid."""
+    record = run.record
+    for _, task_index, _ in run.ownership.list_tickets(worker_id):
+        assignment = record.assignments[task_index]
+        faults = run.get_fault_counts(task_index)
+        faults.loss_count += 1
+        faults.isolated_loss_count += assignment.is_isolated
+        assignment.is_isolated = False
+        run.ownership.set_owner(task_index, None)
+        if faults.isolated_loss_count >= limits.MAX_ISOLATED_LOSS_COUNT:
+            message = (
+                f"{faults.loss_count} workers were lost while they held the task, "
+                f"{faults.isolated_loss_count} of them while it ran alone"
+            )
+            _fail_task(run, task_index, TaskFailure("worker_loss", "WorkerLost", message))
+    # A join would notice these losses only when it fires, which is on the critical path. The
+    # holder stays on record, because the suspicion may be wrong.
+    for output in list_needed_outputs(run, worker_id):
+        if output.task_index not in record.assignments and any(
+            record.pending_input_counts[successor] > 0
+            for successor in run.get_successors(output.task_index)
+        ):
+            _start_restore(run, output.task_index, None)
+
+
+def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:
+    """Return the outputs that only `holder` is known to have and that a task has yet to read."""
+    reader_counts = run.record.pending_reader_counts
+    return [
+        output
+        for output in run.record.outputs
+        if output is not None
+        and output.holder == holder
+        and reader_counts[output.task_index]
+        and not _is_durable(output)
+    ]
+
+
+def _is_durable(output: OutputReference) -> bool:
+    return output.is_stored or output.inline_data is not None
+
+
+def _start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
+    # A restore is already late, so it goes without the run's slack.
+    deadline = min(run.record.submitted_at, run.record.base_deadline)
+    return run.ownership.assign_task(task_index, owner, deadline)
+
+
+def _move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> None:
+    moved_output = replace(output, holder=holder, generation=output.generation + 1)
+    run.record.outputs[output.task_index] = moved_output
+    if output.task_index in run.record.assignments:
+        for waiter in run.ownership.unassign_task(output.task_index).waiters or ():
+            run.context.outbox.append((waiter, OutputsMoved(run.run_id, [moved_output])))
+        run.finish_if_done()
+
+
+def _fail_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
+    if run.record.outputs[task_index] is None or run.record.assignments[task_index].waiters:
+        run.fail_task(task_index, failure)
+    else:
+        # No reader has reported the output as unreachable, so the run may not need this restore.
+        run.ownership.unassign_task(task_index)
+        run.finish_if_done()

@@ -1,0 +1,84 @@
+"""Read-only views of a run record, finished or not."""
+
+from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResult, TaskInfo
+from caravel.protocol.identifiers import BlobId, build_output_blob_id
+from caravel.protocol.plan import unpack_indices
+from caravel.store.runs.record import FaultCounts, RunRecord
+
+
+def build_run_info(record: RunRecord) -> RunInfo:
+    functions: dict[str, FunctionProgress] = {}
+    for template_index, template in enumerate(record.plan.templates):
+        progress = functions.setdefault(template.name, FunctionProgress(template.name, 0, 0))
+        progress.task_count += record.template_task_counts[template_index]
+        progress.committed_count += record.template_commit_counts[template_index]
+    header = record.header
+    return RunInfo(
+        id=header.run_id,
+        name=header.name,
+        user=header.user,
+        priority=header.priority,
+        status=record.status,
+        task_count=record.plan.task_count,
+        committed_count=sum(record.template_commit_counts),
+        submitted_at=record.submitted_at,
+        finished_at=record.finished_at,
+        failure=record.failure,
+        functions=list(functions.values()),
+    )
+
+
+def build_run_result(record: RunRecord) -> RunResult:
+    if not record.status.is_final:
+        return RunResult(build_run_info(record), [], b"")
+    outputs = (record.outputs[index] for index in unpack_indices(record.plan.output_indices))
+    committed_outputs = [output for output in outputs if output is not None]
+    return RunResult(build_run_info(record), committed_outputs, record.plan.metadata)
+
+
+def list_blob_ids(record: RunRecord) -> list[BlobId]:
+    """Return the durable blobs that the run references."""
+    return record.plan.stored_blob_ids + [
+        build_output_blob_id(record.header.run_id, output.digest)
+        for output in record.outputs
+        if output is not None and output.is_stored
+    ]
+
+
+def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
+    plan = record.plan
+    template_indices = unpack_indices(plan.template_indices)
+    offsets, input_indices = unpack_indices(plan.input_offsets), unpack_indices(plan.input_indices)
+    no_faults = FaultCounts()
+    tasks = []
+    for index in range(max(start, 0), min(stop, plan.task_count)):
+        inputs = list(input_indices[offsets[index] : offsets[index + 1]])
+        commit, output = record.commits[index], record.outputs[index]
+        assignment = record.assignments.get(index)
+        faults = record.fault_counts.get(index, no_faults)
+        ready_at = None
+        if record.ready_indices[index] is not None:
+            input_commits = filter(None, map(record.commits.__getitem__, inputs))
+            commit_times = (input_commit.committed_at for input_commit in input_commits)
+            ready_at = max(commit_times, default=record.submitted_at)
+        tasks.append(
+            TaskInfo(
+                index=index,
+                name=plan.templates[template_indices[index]].name,
+                inputs=inputs,
+                worker=commit.worker_id if commit else assignment.owner if assignment else None,
+                attempts=faults.failure_count + faults.crash_count + (commit is not None),
+                ready_at=ready_at,
+                started_at=commit.started_at if commit else None,
+                finished_at=commit.started_at + commit.duration_s if commit else None,
+                committed_at=commit.committed_at if commit else None,
+                fetch_s=commit.fetch_s if commit else None,
+                digest=output.digest.hex() if output else None,
+                size=output.size if output else None,
+                ready_index=record.ready_indices[index],
+                commit_index=commit.log_index if commit else None,
+                loss_count=faults.loss_count,
+                restore_count=faults.restore_count,
+            )
+        )
+    return tasks

@@ -1,0 +1,139 @@
+"""All unfinished runs of a shard: the entry point of the run state machine."""
+
+from caravel.protocol.client_messages import RunFailure, RunStatus
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.plan import Plan
+from caravel.protocol.structs import Record
+from caravel.protocol.tasks import TaskFailure, Ticket
+from caravel.protocol.worker_messages import (
+    AnyTaskCommand,
+    ClaimTasks,
+    CommandResult,
+    CommitTask,
+    FailAttempt,
+    Heartbeat,
+    Ownership,
+    RestoreOutputs,
+)
+from caravel.store.runs import recovery
+from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.deadlines import compute_base_deadline
+from caravel.store.runs.record import (
+    RunHeader,
+    RunRecord,
+    create_record,
+    decode_record,
+    encode_record,
+)
+from caravel.store.runs.reports import list_blob_ids
+from caravel.store.runs.reuse import reuse_durable_outputs
+from caravel.store.runs.run import ActiveRun
+
+
+class RunTableSnapshot(Record):
+    records: list[bytes]
+    worker_ids: list[WorkerId]
+    committed_task_count: int
+
+
+class RunTable:
+    def __init__(self, context: ApplyContext, snapshot: RunTableSnapshot | None = None) -> None:
+        snapshot = snapshot or RunTableSnapshot([], [], 0)
+        self.context = context
+        runs = (ActiveRun(decode_record(data), context) for data in snapshot.records)
+        self.runs: dict[RunId, ActiveRun] = {run.run_id: run for run in runs}
+        # Every worker that may be a recorded owner. The leader releases those that are not live.
+        self.worker_ids = set(snapshot.worker_ids)
+        self.committed_task_count = snapshot.committed_task_count
+
+    def create_snapshot(self) -> RunTableSnapshot:
+        records = [encode_record(run.record) for run in self.runs.values()]
+        return RunTableSnapshot(records, sorted(self.worker_ids), self.committed_task_count)
+
+    def add_run(
+        self, header: RunHeader, plan: Plan, slot_count: int, failed_record: RunRecord | None = None
+    ) -> None:
+        """Save a run with a new ID and a valid `plan`, on a cluster of `slot_count` slots."""
+        now = self.context.now
+        user_task_count = self.count_outstanding_tasks(header.user)
+        base_deadline = compute_base_deadline(
+            now, header.priority, plan.task_count, user_task_count, slot_count
+        )
+        run = ActiveRun(create_record(header, plan, now, base_deadline), self.context)
+        self.runs[header.run_id] = run
+        if failed_record is not None:
+            reuse_durable_outputs(run, failed_record)
+        self.context.new_blob_ids.extend(list_blob_ids(run.record))
+        run.start_roots()
+        self._remove_if_finished(run)
+
+    def apply_command(self, command: AnyTaskCommand) -> None:
+        """Apply `command` and put its result in the outbox. A finished run ignores it."""
+        run = self.runs.get(command.run_id)
+        if run is None:
+            result = CommandResult(command.request_id, [], [])
+        else:
+            self.worker_ids.add(command.worker_id)
+            if isinstance(command, CommitTask):
+                outputs = run.record.outputs
+                if (output := outputs[command.task_index]) is None:
+                    result = run.commit_first_output(command)
+                    self.committed_task_count += outputs[command.task_index] is not None
+                else:
+                    result = recovery.commit_later_output(run, command, output)
+            elif isinstance(command, ClaimTasks):
+                result = run.claim_tasks(command)
+            elif isinstance(command, FailAttempt):
+                result = recovery.fail_attempt(run, command)
+            elif isinstance(command, RestoreOutputs):
+                result = recovery.restore_outputs(run, command)
+            else:
+                result = recovery.adopt_outputs(run, command)
+            self._remove_if_finished(run)
+        self.context.outbox.append((command.worker_id, result))
+
+    def release_worker(self, worker_id: WorkerId) -> None:
+        self.worker_ids.discard(worker_id)
+        for run in list(self.runs.values()):
+            recovery.release_worker(run, worker_id)
+            self._remove_if_finished(run)
+
+    def cancel_run(self, run_id: RunId, user: str) -> None:
+        if run := self.runs.get(run_id):
+            failure = TaskFailure("cancelled", "Cancelled", f"cancelled by user={user!r}")
+            run.record.failure = RunFailure(None, None, 0, failure)
+            run.finish(RunStatus.FAILED)
+            self._remove_if_finished(run)
+
+    def _remove_if_finished(self, run: ActiveRun) -> None:
+        if run.record.finished_at is not None:
+            del self.runs[run.run_id]
+            self.context.finished_records.append(run.record)
+
+    def count_outstanding_tasks(self, user: str | None = None) -> int:
+        return sum(
+            run.record.plan.task_count - sum(run.record.template_commit_counts)
+            for run in self.runs.values()
+            if user is None or run.record.header.user == user
+        )
+
+    def is_participant(self, worker_id: WorkerId) -> bool:
+        """Return whether the worker has owned a task of an unfinished run. Not replicated."""
+        return any(run.ownership.is_participant(worker_id) for run in self.runs.values())
+
+    def list_unowned_tickets(self, run_id: RunId) -> list[Ticket]:
+        run = self.runs.get(run_id)
+        return run.ownership.list_tickets(None) if run else []
+
+    def get_ownership(self, worker_id: WorkerId, heartbeat: Heartbeat) -> Ownership:
+        """Answer a heartbeat. Send the outbox first: results must precede what they changed."""
+        ownership = Ownership({}, [], {})
+        for run_id in heartbeat.run_ids:
+            run = self.runs.get(run_id)
+            if run is None:
+                ownership.finished_run_ids.append(run_id)
+                continue
+            ownership.owned_tickets[run_id] = run.ownership.list_tickets(worker_id)
+            if heartbeat.is_draining and (outputs := recovery.list_needed_outputs(run, worker_id)):
+                ownership.needed_outputs[run_id] = outputs
+        return ownership

@@ -1,0 +1,85 @@
+"""Checks a plan before it is logged, so that applying it can neither fail nor hang."""
+
+import operator
+from collections.abc import Sequence
+
+from caravel.protocol import limits
+from caravel.protocol.errors import GraphError, GraphTooLargeError
+from caravel.protocol.identifiers import compute_content_blob_id
+from caravel.protocol.plan import Plan, unpack_indices
+
+
+def validate_plan(plan: Plan) -> None:
+    edge_count = len(plan.input_indices) // 4
+    for name, value, limit in (
+        ("task_count", plan.task_count, limits.MAX_TASK_COUNT),
+        ("edge_count", edge_count, limits.MAX_EDGE_COUNT),
+    ):
+        if value > limit:
+            raise GraphTooLargeError(f"{name}={value} exceeds max_{name}={limit}")
+    template_indices = _unpack_field(plan, "template_indices", len(plan.templates))
+    _require(len(template_indices) == plan.task_count, "template_indices")
+    literal_indices = _unpack_field(plan, "literal_indices", len(plan.literal_blob_ids))
+    _unpack_offsets(plan, "literal_offsets", len(literal_indices))
+    _unpack_offsets(plan, "argument_offsets", len(plan.arguments))
+    _validate_edges(plan)
+    _validate_blobs(plan)
+
+
+def _validate_edges(plan: Plan) -> None:
+    inputs = _unpack_field(plan, "input_indices", plan.task_count)
+    successors = _unpack_field(plan, "successor_indices", plan.task_count)
+    input_offsets = _unpack_offsets(plan, "input_offsets", len(inputs))
+    successor_offsets = _unpack_offsets(plan, "successor_offsets", len(inputs))
+    _require(len(successors) == len(inputs), "successor_indices")
+    outputs = _unpack_field(plan, "output_indices", plan.task_count)
+    output_set = set(outputs)
+    _require(len(output_set) == len(outputs), "output_indices")
+
+    cursors, stops = successor_offsets[:-1], successor_offsets[1:]
+    for task_index in range(plan.task_count):
+        if cursors[task_index] == stops[task_index]:
+            _require(task_index in output_set, "output_indices")
+        for input_index in inputs[input_offsets[task_index] : input_offsets[task_index + 1]]:
+            cursor = cursors[input_index]
+            if (
+                input_index >= task_index
+                or cursor == stops[input_index]
+                or successors[cursor] != task_index
+            ):
+                raise GraphError(f"plan has an invalid edge from {input_index=} to {task_index=}")
+            cursors[input_index] = cursor + 1
+
+
+def _validate_blobs(plan: Plan) -> None:
+    for blob_id, data in plan.inline_blobs.items():
+        _require(blob_id == compute_content_blob_id(data), "inline_blobs")
+    blob_ids = {None, *plan.inline_blobs, *plan.stored_blob_ids}
+    _require(blob_ids.issuperset(plan.literal_blob_ids), "literal_blob_ids")
+    for template in plan.templates:
+        _require({template.function_blob_id, template.environment_blob_id} <= blob_ids, "templates")
+
+
+def _unpack_field(plan: Plan, field_name: str, upper_bound: int) -> Sequence[int]:
+    data = getattr(plan, field_name)
+    _require(len(data) % 4 == 0, field_name)
+    values = unpack_indices(data)
+    _require(max(values, default=-1) < upper_bound, field_name)
+    return values
+
+
+def _unpack_offsets(plan: Plan, field_name: str, item_count: int) -> list[int]:
+    offsets = list(_unpack_field(plan, field_name, item_count + 1))
+    _require(
+        len(offsets) == plan.task_count + 1
+        and offsets[0] == 0
+        and offsets[-1] == item_count
+        and all(map(operator.le, offsets, offsets[1:])),
+        field_name,
+    )
+    return offsets
+
+
+def _require(is_valid: bool, field_name: str) -> None:
+    if not is_valid:
+        raise GraphError(f"plan field {field_name} is inconsistent with the other fields")
