@@ -45,7 +45,7 @@ MAX_EXECUTOR_ENVIRONMENT_COUNT = 32
 # An executor is replaced when its memory has grown by its slot's share of the worker's memory
 # limit, but no sooner than at this size.
 MIN_EXECUTOR_GROWTH_LIMIT = 256 * MIB
-MAX_EXECUTOR_GROWTH_LIMIT = 1 * GIB
+MAX_EXECUTOR_GROWTH_LIMIT = 512 * MIB
 
 # A node keeps its current log file and one older file, each up to this size.
 MAX_LOG_FILE_SIZE = 16 * MIB
@@ -53,3 +53,35 @@ MAX_LOG_FILE_SIZE = 16 * MIB
 MAX_RUN_LOG_SIZE = 4 * MIB
 # From this size on, an output affects queue order and placement.
 LARGE_OUTPUT_SIZE = 512 * KIB
+
+# Client.
+MAX_CONCURRENT_OUTPUT_READS = 16
+MAX_LISTED_RUN_COUNT = 10_000
+
+# Raft. A snapshot is taken after this many log bytes, or the last snapshot's size if larger.
+RAFT_SNAPSHOT_INTERVAL_BYTES = 16 * MIB
+RAFT_RETAINED_LOG_BYTES = 16 * MIB
+RAFT_SNAPSHOT_CHUNK_SIZE = 1 * MIB
+MAX_RAFT_PAYLOAD_SIZE = 48 * MIB
+MAX_RAFT_APPEND_BYTES = 1 * MIB
+MAX_RAFT_IN_FLIGHT_BYTES = 8 * MIB
+# Compaction waits for outgoing snapshots, whose recipients need the log next, up to this size.
+MAX_RAFT_LOG_BYTES = 512 * MIB
+
+# A worker keeps an object up to this size on its heap, and a larger one in its arena.
+MAX_HEAP_OBJECT_SIZE = 64 * KIB
+# Spill files leave this much of their file system free, or 5% of it if that is less.
+SPILL_DISK_RESERVE_SIZE = 4 * GIB
+# A worker sends an object of at least this size to a few readers, which relay it to the others.
+MIN_RELAYED_OBJECT_SIZE = 512 * KIB
+MAX_DIRECT_READER_COUNT = 3
+MAX_REDIRECT_COUNT = 32
+MAX_FAILED_RELAY_COUNT = 8
+# Fetches in flight, per worker.
+MAX_SMALL_FETCH_COUNT = 256
+MAX_BULK_FETCH_COUNT = 32
+MAX_IDLE_DATA_CONNECTION_COUNT = 64
+
+MAX_CLAIM_TICKET_COUNT = 1024
+# A command result adds no further spec once its specs have this many inputs.
+MAX_RESULT_INPUT_COUNT = 8192

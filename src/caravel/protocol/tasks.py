@@ -28,6 +28,7 @@ class OutputReference(Record):
     generation: int  # Advances whenever `holder` changes.
     inline_data: bytes | None
     is_stored: bool  # A durable blob under `build_output_blob_id` holds the output.
+    reader_count: int = 1  # The number of successors, or 1 if there is none.
 
 
 class TaskSpec(Record):

@@ -1,4 +1,4 @@
-"""Messages between a worker and a shard leader, and between workers."""
+"""Messages between a worker and a shard leader."""
 
 from caravel.protocol.client_messages import Redirect
 from caravel.protocol.identifiers import RunId, WorkerId
@@ -6,7 +6,6 @@ from caravel.protocol.structs import Message
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec, Ticket
 
 WORKER_CHANNEL = "worker"
-PEER_CHANNEL = "peer"
 
 
 class TaskCommand(Message):
@@ -118,7 +117,8 @@ class Delegate(Message):
 
     run_id: RunId
     tickets: list[Ticket]
-    forward_count: int = 0
+    forward_count: int = 0  # Full workers that have passed the tickets on.
+    share_count: int = 0  # The whole fan-out's size per worker; 0 at its origin.
 
 
 StoreToWorker = (

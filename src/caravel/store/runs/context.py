@@ -16,6 +16,7 @@ class ApplyContext:
     are_receipts_current: Callable[[list[BlobReceipt]], bool]
     log_index: int = 0
     now: float = 0.0
+    sends_results: bool = True  # A follower discards the outbox, so it builds no specs.
     outbox: list[tuple[WorkerId, StoreToWorker]] = field(default_factory=list)
     finished_records: list[RunRecord] = field(default_factory=list)
     new_blob_ids: list[BlobId] = field(default_factory=list)

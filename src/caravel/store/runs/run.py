@@ -81,8 +81,25 @@ class ActiveRun:
 
     def claim_tasks(self, command: ClaimTasks) -> CommandResult:
         self.record.status = RunStatus.RUNNING
-        specs = [self.build_spec(index) for index in self.ownership.claim_tasks(command)]
-        return CommandResult(command.request_id, specs, [])
+        task_indices = self.ownership.claim_tasks(command)
+        return self._build_result(command.request_id, task_indices, len(task_indices))
+
+    def _build_result(
+        self, request_id: int, task_indices: list[int], spec_count: int
+    ) -> CommandResult:
+        """Describe the first `spec_count` tasks in full, as far as one frame allows."""
+        result = CommandResult(request_id, [], [])
+        if not self.context.sends_results:
+            return result
+        input_count = 0
+        for task_index in task_indices:
+            if len(result.specs) < spec_count and input_count < limits.MAX_RESULT_INPUT_COUNT:
+                spec = self.build_spec(task_index)
+                input_count += len(spec.inputs)
+                result.specs.append(spec)
+            else:
+                result.tickets.append(self.ownership.get_ticket(task_index))
+        return result
 
     def commit_first_output(self, command: CommitTask) -> CommandResult:
         """Fix the output of an uncommitted task, and give its ready successors to the sender."""
@@ -102,8 +119,16 @@ class ActiveRun:
             context.new_blob_ids.append(build_output_blob_id(self.run_id, output.digest))
 
         holder = None if is_inline else worker_id
+        successors = self.get_successors(task_index)
         record.outputs[task_index] = OutputReference(
-            task_index, output.digest, output.size, holder, 0, output.inline_data, is_stored
+            task_index,
+            output.digest,
+            output.size,
+            holder,
+            0,
+            output.inline_data,
+            is_stored,
+            len(successors) or 1,
         )
         record.commits[task_index] = Commit(
             worker_id,
@@ -119,20 +144,17 @@ class ActiveRun:
             self.append_log(task_index, output.log_text)
         self._release_inputs(task_index)
 
-        result = CommandResult(command.request_id, [], [])
+        ready_indices = []
         pending_counts = record.pending_input_counts
-        for successor in self.get_successors(task_index):
+        for successor in successors:
             pending_counts[successor] -= 1
             if not pending_counts[successor]:
                 self._mark_ready(successor, worker_id, output.size)
-                if len(result.specs) < command.spec_count:
-                    result.specs.append(self.build_spec(successor))
-                else:
-                    result.tickets.append(self.ownership.get_ticket(successor))
+                ready_indices.append(successor)
         record.pending_output_count -= is_run_output
         if is_run_output or record.failure is not None:
             self.finish_if_done()
-        return result
+        return self._build_result(command.request_id, ready_indices, command.spec_count)
 
     def _mark_ready(self, task_index: int, owner: WorkerId | None, input_size: int) -> None:
         record = self.record

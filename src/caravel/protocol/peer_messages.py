@@ -1,0 +1,48 @@
+"""Messages between overlay neighbors. Any of them may be lost."""
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.structs import Message
+from caravel.protocol.tasks import OutputReference
+from caravel.protocol.worker_messages import Delegate
+
+PEER_CHANNEL = "peer"
+
+
+class Hello(Message):
+    """The first message in each direction."""
+
+    worker_id: WorkerId
+
+
+class Ping(Message):
+    is_reply: bool
+
+
+class Leave(Message):
+    """The sender is draining and takes no more tasks."""
+
+
+class Backlog(Message):
+    """The sender has queued tasks, of which the most urgent has `deadline`."""
+
+    deadline: float
+
+
+class Pull(Message):
+    task_count: int
+
+
+class PullReply(Message):
+    delegations: list[Delegate]
+    backlog_deadline: float | None
+
+
+class HandOver(Message):
+    """Asks the recipient to copy and adopt the outputs of the draining sender."""
+
+    run_id: RunId
+    outputs: list[OutputReference]
+
+
+PlacementMessage = Delegate | Backlog | Pull | PullReply
+PeerMessage = PlacementMessage | Hello | Ping | Leave | HandOver

@@ -1,0 +1,149 @@
+"""Wires the parts of a worker together, and runs them until the worker has drained."""
+
+import asyncio
+import gc
+import logging
+import random
+import signal
+from collections.abc import Callable
+from typing import cast
+
+import uvloop
+
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.configuration.worker_settings import WorkerSettings
+from caravel.protocol.errors import CaravelError
+from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
+from caravel.protocol.peer_messages import HandOver, PeerMessage, PlacementMessage
+from caravel.protocol.worker_messages import DrainRequest, Membership, StoreToWorker
+from caravel.store.blobs.client import BlobClient
+from caravel.transport.listener import Listener
+from caravel.transport.metrics import NodeMetrics, serve_metrics
+from caravel.worker.execution.task_runner import TaskRunner
+from caravel.worker.network import WorkerNetwork
+from caravel.worker.overlay import Overlay
+from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
+from caravel.worker.scheduling.scheduler import Scheduler
+
+logger = logging.getLogger(__name__)
+
+DRAIN_TIMEOUT_S = 300.0
+DRAIN_POLL_INTERVAL_S = 0.05
+GC_THRESHOLD = 20_000
+
+
+class WorkerNode:
+    def __init__(self, config: ClusterConfig, settings: WorkerSettings, listener: Listener) -> None:
+        worker_id = generate_worker_id(listener.address)
+        self._config = config
+        self._loop = asyncio.get_running_loop()
+        self._overlay = Overlay(worker_id, config.credentials, listener)
+        self._network = WorkerNetwork(worker_id, config, settings, self._overlay)
+        blob_client = BlobClient(self._network.shards, config.credentials)
+        self._runner = TaskRunner(settings, worker_id, config.credentials, listener, blob_client)
+        self._scheduler = Scheduler(
+            worker_id, settings.slots, self._network, self._runner, random.Random()
+        )
+        self._registration: asyncio.Future[None] = self._loop.create_future()
+        self._drain_request = asyncio.Event()
+        self._adoptions: dict[tuple[WorkerId, RunId], asyncio.Task[None]] = {}
+
+        self._runner.events = self._scheduler.dispatcher
+        self._overlay.on_message = self._handle_peer_message
+        self._overlay.on_neighbor_added = self._scheduler.add_neighbor
+        self._overlay.on_neighbor_removed = self._scheduler.remove_neighbor
+        self._network.on_store_connect = self._scheduler.handle_store_connect
+        self._network.on_store_message = self._handle_store_message
+        self._network.on_fatal_error = self._handle_fatal_error
+        serve_metrics(listener, self._collect_metrics)
+
+    async def run_until_drained(self, on_ready: Callable[[], None]) -> None:
+        self._loop.add_signal_handler(signal.SIGTERM, self._drain_request.set)
+        try:
+            await self._runner.start()
+            self._network.update_shards(self._config.shards)
+            await self._registration
+            on_ready()
+            self._loop.call_later(random.uniform(0, HEARTBEAT_INTERVAL_S), self._handle_tick)
+            await self._drain_request.wait()
+            await self._drain_worker()
+        finally:
+            self._network.close()
+            self._runner.close()
+
+    async def _drain_worker(self) -> None:
+        logger.info("draining")
+        self._overlay.announce_leave()
+        self._scheduler.start_drain()
+        try:
+            async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                while not self._scheduler.is_drained():
+                    await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+        except TimeoutError:
+            logger.warning("exiting after drain_timeout_s=%s; work will be redone", DRAIN_TIMEOUT_S)
+
+    def _handle_tick(self) -> None:
+        self._loop.call_later(HEARTBEAT_INTERVAL_S, self._handle_tick)
+        self._overlay.close_silent_links()
+        self._scheduler.handle_tick()
+
+    def _handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
+        if type(message) is Membership:
+            self._network.update_shards(message.shards)
+            self._overlay.handle_membership(message)
+            if not self._registration.done():
+                self._registration.set_result(None)
+        elif type(message) is DrainRequest:
+            self._drain_request.set()
+        self._scheduler.handle_store_message(shard_index, message)
+
+    def _handle_fatal_error(self, error: CaravelError) -> None:
+        if self._registration.done():
+            logger.error("a store replica refused this worker: %s", error)
+        else:
+            self._registration.set_exception(error)
+
+    def _handle_peer_message(self, peer_id: WorkerId, message: PeerMessage) -> None:
+        if not isinstance(message, HandOver):
+            self._scheduler.handle_peer_message(peer_id, cast(PlacementMessage, message))
+        elif (key := (peer_id, message.run_id)) not in self._adoptions:
+            task = self._adoptions[key] = self._loop.create_task(self._adopt_outputs(message))
+            task.add_done_callback(lambda _: self._adoptions.pop(key))
+
+    async def _adopt_outputs(self, message: HandOver) -> None:
+        self._scheduler.track_run(message.run_id)
+        outputs = await self._runner.copy_outputs(message.run_id, message.outputs)
+        if not self._drain_request.is_set():
+            self._scheduler.adopt_outputs(message.run_id, outputs)
+
+    def _collect_metrics(self) -> NodeMetrics:
+        dispatcher = self._scheduler.dispatcher
+        values: dict[str, float] = {
+            "worker_slots": dispatcher.slots.count,
+            "worker_busy_slots": dispatcher.slots.count - dispatcher.slots.count_free(),
+            "worker_queued_tasks": len(dispatcher.queue.entries),
+            "worker_runs": len(dispatcher.runs),
+            "worker_memory_bytes": self._runner.get_memory_size(),
+            "worker_neighbors": len(self._overlay.neighbor_ids),
+            "worker_tasks_executed_total": dispatcher.executed_task_count,
+            "worker_delegations_total": self._scheduler.placer.delegation_count,
+            "worker_peer_messages_total": self._overlay.sent_message_count,
+        }
+        unhealthy_reason = None if self._network.is_connected() else "no shard is reachable"
+        return NodeMetrics(values=values, unhealthy_reason=unhealthy_reason)
+
+
+def run_worker_node(
+    config: ClusterConfig, settings: WorkerSettings, on_ready: Callable[[str], None]
+) -> None:
+    async def run_node() -> None:
+        listener = Listener(config.credentials)
+        await listener.start(f"{settings.host}:0")
+        try:
+            node = WorkerNode(config, settings, listener)
+            await node.run_until_drained(lambda: on_ready(listener.address))
+        finally:
+            listener.close()
+
+    gc.set_threshold(GC_THRESHOLD)
+    uvloop.run(run_node())

@@ -1,0 +1,206 @@
+"""Takes owned tasks from the queue through fetch and execution to their commit."""
+
+from collections.abc import Callable
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.limits import LARGE_OUTPUT_SIZE
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
+from caravel.worker.scheduling.commands import CommandSender, ResultHandler
+from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.restores import RestoreTracker
+from caravel.worker.scheduling.runner import Runner
+from caravel.worker.scheduling.slots import Slots
+from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskQueue, TaskState
+
+FETCH_RESERVATION_S = 0.5
+COMMIT_RESERVATION_S = 0.1
+DURATION_SMOOTHING = 0.1
+
+
+class Dispatcher:
+    """Implements `RunnerListener`."""
+
+    def __init__(
+        self,
+        worker_id: WorkerId,
+        slot_count: int,
+        host: SchedulerHost,
+        runner: Runner,
+        commands: CommandSender,
+        accept_result: ResultHandler,
+        accept_restores: ResultHandler,
+        on_change: Callable[[], None],
+    ) -> None:
+        self.runs: dict[RunId, LocalRun] = {}
+        self.queue = TaskQueue()
+        self.slots = Slots(slot_count)
+        self.restores = RestoreTracker(worker_id, commands, self.queue, accept_restores)
+        self.claiming_count = 0
+        self.is_draining = False
+        self.mean_duration_s = 0.4
+        self.executed_task_count = 0
+        self._worker_id = worker_id
+        self._host = host
+        self._runner = runner
+        self._commands = commands
+        self._accept_result = accept_result
+        self._on_change = on_change
+        self._isolated_task: LocalTask | None = None
+
+    def count_spare_slots(self) -> int:
+        """Return how many more tasks could start now. It is negative under a backlog."""
+        if self.is_draining or self._isolated_task is not None:
+            return 0
+        return self.slots.count_free() - self.claiming_count - len(self.queue.entries)
+
+    def start_tasks(self) -> None:
+        queue, slots = self.queue, self.slots
+        if self._isolated_task is not None:
+            self._advance_isolation(self._isolated_task)
+        while queue.entries and slots.count_free() > 0 and self._isolated_task is None:
+            task = queue.pop()
+            if not self._fetch_inputs(task):
+                task.state = TaskState.FETCHING
+                slots.occupy(task, self._host.get_time() + FETCH_RESERVATION_S)
+            elif task.spec.is_isolated:
+                task.state = TaskState.ISOLATING
+                self._isolated_task = task
+                self._advance_isolation(task)
+            else:
+                self._execute_task(task)
+
+    def release_expired_slots(self) -> None:
+        if not self._runner.is_memory_scarce() or None not in self.slots.expiry_times.values():
+            self.slots.release_expired(self._host.get_time())
+
+    def end_delay(self, task: LocalTask) -> None:
+        if task.state is TaskState.DELAYED:
+            self.queue.push(task)
+            self._on_change()
+
+    def remove_task(self, task: LocalTask) -> None:
+        """Forget a task. If it was queued, `queue.purge_removed_tasks` must follow."""
+        self.slots.release(task)
+        task.remove()
+
+    def release_run(self, run: LocalRun) -> None:
+        run.is_released = True
+        del self.runs[run.run_id]
+        self._runner.release_run(run.run_id)
+        run.blocked_tasks.clear()
+        if run.tasks:
+            for task in list(run.tasks.values()):
+                self.remove_task(task)
+            self.queue.purge_removed_tasks()
+
+    def _fetch_inputs(self, task: LocalTask) -> bool:
+        if not task.has_fetch:
+            if task.run.moved_outputs:
+                task.update_input_locations()
+            task.has_fetch = not self._runner.fetch_inputs(task.spec, task.source_hint)
+        return not task.has_fetch
+
+    def _execute_task(self, task: LocalTask) -> None:
+        task.state = TaskState.RUNNING
+        self.slots.occupy(task)
+        self._runner.execute_task(task.spec)
+
+    def _advance_isolation(self, task: LocalTask) -> None:
+        if task.state is TaskState.ISOLATING:
+            if not self.slots.expiry_times:
+                self.slots.occupy(task)
+                request_id = self._commands.generate_request_id()
+                claim = ClaimTasks(
+                    self._worker_id, request_id, task.run.run_id, [task.get_ticket()], True
+                )
+                self._commands.send_command(claim, self._handle_isolated_claim, task)
+        elif task.state is not TaskState.RUNNING:
+            self._isolated_task = None
+
+    def _handle_isolated_claim(self, task: LocalTask, result: CommandResult) -> None:
+        if task.state is not TaskState.ISOLATING:
+            return
+        if result.specs:
+            task.spec.epoch = result.specs[0].epoch
+            self._execute_task(task)
+        else:
+            self.remove_task(task)
+
+    def _find_task(self, spec: TaskSpec) -> LocalTask | None:
+        run = self.runs.get(spec.run_id)
+        task = run.tasks.get(spec.task_index) if run else None
+        return task if task is not None and task.spec is spec else None
+
+    def handle_inputs_fetched(self, spec: TaskSpec, missing: list[OutputReference]) -> None:
+        if task := self._find_task(spec):
+            task.has_fetch = False
+            if task.state is not TaskState.FETCHING:
+                return
+            has_slot = task in self.slots.expiry_times
+            self.slots.release(task)
+            if missing:
+                self.restores.block_task(task, missing)
+            elif has_slot and not spec.is_isolated:
+                self._execute_task(task)
+            else:
+                self.queue.push(task)
+            self._on_change()
+
+    def handle_slot_released(self, spec: TaskSpec) -> None:
+        if task := self._find_task(spec):
+            self.slots.release(task)
+            self._on_change()
+
+    def handle_task_interrupted(self, spec: TaskSpec) -> None:
+        if task := self._find_task(spec):
+            self.slots.release(task)
+            self.queue.push(task)
+            self._on_change()
+
+    def handle_task_success(self, spec: TaskSpec, output: TaskOutput) -> None:
+        if not (task := self._find_task(spec)):
+            return
+        self.executed_task_count += 1
+        self.mean_duration_s += DURATION_SMOOTHING * (output.duration_s - self.mean_duration_s)
+        task.state = TaskState.REPORTING
+        task.output = output
+        self.slots.release(task)
+        command = CommitTask(
+            self._worker_id,
+            self._commands.generate_request_id(),
+            spec.run_id,
+            spec.task_index,
+            output,
+            spec.expected_digest is not None,
+            max(self.count_spare_slots(), 1),
+        )
+        self._commands.send_command(command, self._handle_report_result, task)
+        if (not self.queue.entries or output.size >= LARGE_OUTPUT_SIZE) and self.slots.count_free():
+            # Keep the slot for the successor, which would otherwise move away from its input.
+            self.slots.occupy(task, self._host.get_time() + COMMIT_RESERVATION_S)
+        self._on_change()
+
+    def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
+        if task := self._find_task(spec):
+            task.state = TaskState.REPORTING
+            self.slots.release(task)
+            request_id = self._commands.generate_request_id()
+            command = FailAttempt(
+                self._worker_id, request_id, spec.run_id, spec.task_index, spec.epoch, failure
+            )
+            self._commands.send_command(command, self._handle_report_result, task)
+            self._on_change()
+
+    def _handle_report_result(self, task: LocalTask, result: CommandResult) -> None:
+        if task.state is not TaskState.REPORTING:
+            return
+        if result.are_receipts_stale and task.output:
+            task.state = TaskState.RUNNING
+            self.slots.release(task)
+            self._runner.upload_output(task.spec, task.output)
+            return
+        if result.is_output_rejected and task.output:
+            self._runner.discard_output(task.run.run_id, task.spec.task_index, task.output.digest)
+        self.remove_task(task)
+        self._accept_result(task.run, result)

@@ -1,0 +1,125 @@
+"""Compares what each shard records with what the worker holds. This repairs every lost message."""
+
+import functools
+from dataclasses import dataclass
+
+from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.peer_messages import HandOver
+from caravel.protocol.tasks import Ticket
+from caravel.protocol.worker_messages import Heartbeat, Ownership
+from caravel.worker.scheduling.dispatcher import Dispatcher
+from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.runner import Runner
+from caravel.worker.scheduling.tasks import LocalRun
+
+HEARTBEAT_INTERVAL_S = 0.7
+IDLE_HEARTBEAT_INTERVAL_S = 9.0
+DELEGATION_TIMEOUT_S = 0.15
+# If this many delegated tasks were claimed between two heartbeats, the rest are still on the way.
+CLAIM_PROGRESS_COUNT = 256
+
+
+@dataclass(slots=True)
+class _ShardState:
+    last_sent_at: float = 0.0
+    unanswered_count: int = 0
+    has_extra_heartbeat: bool = False
+    is_drained: bool = False
+
+
+class HeartbeatExchange:
+    def __init__(
+        self,
+        host: SchedulerHost,
+        runner: Runner,
+        dispatcher: Dispatcher,
+        placer: Placer,
+        neighbors: list[WorkerId],
+    ) -> None:
+        self._host = host
+        self._runner = runner
+        self._dispatcher = dispatcher
+        self._placer = placer
+        self._neighbors = neighbors
+        self._shards: dict[int, _ShardState] = {}
+
+    def list_runs(self, shard_index: int) -> list[LocalRun]:
+        return [run for run in self._dispatcher.runs.values() if run.shard_index == shard_index]
+
+    def is_drained(self) -> bool:
+        shards = (self._shards.get(run.shard_index) for run in self._dispatcher.runs.values())
+        return all(shard is None or shard.is_drained for shard in shards)
+
+    def handle_connect(self, shard_index: int) -> None:
+        self._shards[shard_index] = _ShardState()
+        self.send_heartbeat(shard_index)
+
+    def send_due_heartbeats(self) -> None:
+        active_indices = {run.shard_index for run in self._dispatcher.runs.values()}
+        is_urgent = self._dispatcher.is_draining or self._host.needs_peers()
+        idle_before = self._host.get_time() - IDLE_HEARTBEAT_INTERVAL_S
+        for shard_index, shard in self._shards.items():
+            if is_urgent or shard_index in active_indices or shard.last_sent_at < idle_before:
+                self.send_heartbeat(shard_index)
+
+    def send_heartbeat(self, shard_index: int) -> None:
+        dispatcher, shard = self._dispatcher, self._shards[shard_index]
+        shard.last_sent_at = self._host.get_time()
+        shard.unanswered_count += 1
+        heartbeat = Heartbeat(
+            [run.run_id for run in self.list_runs(shard_index)],
+            busy_slot_count=dispatcher.slots.count - dispatcher.slots.count_free(),
+            queued_task_count=len(dispatcher.queue.entries),
+            memory_size=self._runner.get_memory_size(),
+            needs_peers=self._host.needs_peers(),
+            is_draining=dispatcher.is_draining,
+        )
+        self._host.send_to_store(shard_index, heartbeat)
+
+    def handle_ownership(self, shard_index: int, ownership: Ownership) -> None:
+        dispatcher, shard = self._dispatcher, self._shards[shard_index]
+        shard.unanswered_count -= 1
+        for run_id in ownership.finished_run_ids:
+            if run := dispatcher.runs.get(run_id):
+                dispatcher.release_run(run)
+                shard.last_sent_at = -IDLE_HEARTBEAT_INTERVAL_S  # Report the freed resources.
+        needs_extra_heartbeat = dispatcher.is_draining
+        for run_id, tickets in ownership.owned_tickets.items():
+            run = dispatcher.runs.get(run_id)
+            if run and (tickets or run.tasks or run.orphan_tickets):
+                self._reconcile_run(run, tickets)
+                needs_extra_heartbeat |= bool(run.orphan_tickets)
+        if self._neighbors:
+            for run_id, outputs in ownership.needed_outputs.items():
+                # The choice is stable, so a repeat goes to the peer that is already copying.
+                peer_id = self._neighbors[int(run_id[-4:], 16) % len(self._neighbors)]
+                self._host.send_to_peer(peer_id, HandOver(run_id, outputs))
+        shard.is_drained = (
+            dispatcher.is_draining
+            and shard.unanswered_count <= 0
+            and not ownership.needed_outputs
+            and not any(ownership.owned_tickets.values())
+        )
+        if needs_extra_heartbeat and not shard.has_extra_heartbeat:
+            shard.has_extra_heartbeat = True
+            send_heartbeat = functools.partial(self._send_extra_heartbeat, shard_index)
+            self._host.call_later(DELEGATION_TIMEOUT_S, send_heartbeat)
+
+    def _send_extra_heartbeat(self, shard_index: int) -> None:
+        self._shards[shard_index].has_extra_heartbeat = False
+        self.send_heartbeat(shard_index)
+
+    def _reconcile_run(self, run: LocalRun, owned_tickets: list[Ticket]) -> None:
+        orphans = {ticket for ticket in owned_tickets if not run.holds_task(ticket[1])}
+        if len(owned_tickets) - len(orphans) < len(run.tasks):
+            owned_indices = {ticket[1] for ticket in owned_tickets}
+            for task in run.list_waiting_tasks():
+                if task.spec.task_index not in owned_indices:
+                    self._dispatcher.remove_task(task)
+            self._dispatcher.queue.purge_removed_tasks()
+        lost_tickets = orphans & run.orphan_tickets
+        if lost_tickets and len(run.orphan_tickets) - len(lost_tickets) < CLAIM_PROGRESS_COUNT:
+            orphans -= lost_tickets
+            self._placer.place_tickets(run, sorted(lost_tickets))
+        run.orphan_tickets = orphans

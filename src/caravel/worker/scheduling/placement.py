@@ -1,0 +1,156 @@
+"""Decides where newly received tasks run: here first, then down a tree of neighbors."""
+
+import functools
+import math
+import random
+from collections import Counter
+
+from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MIB
+from caravel.protocol.tasks import TaskSpec, Ticket
+from caravel.protocol.worker_messages import ClaimTasks, CommandResult, Delegate
+from caravel.worker.scheduling.commands import CommandSender
+from caravel.worker.scheduling.dispatcher import Dispatcher
+from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.tasks import LocalRun, LocalTask
+
+TREE_ARITY = 8
+MAX_FORWARD_COUNT = 3
+MIN_JOIN_SAVING_SIZE = 8 * MIB
+
+
+class Placer:
+    def __init__(
+        self,
+        worker_id: WorkerId,
+        host: SchedulerHost,
+        generator: random.Random,
+        commands: CommandSender,
+        dispatcher: Dispatcher,
+        neighbors: list[WorkerId],
+    ) -> None:
+        self.worker_count = 1
+        self.delegation_count = 0
+        self._worker_id = worker_id
+        self._host = host
+        self._generator = generator
+        self._commands = commands
+        self._dispatcher = dispatcher
+        self._neighbors = neighbors
+
+    def accept_result(self, run: LocalRun, result: CommandResult) -> None:
+        """Place the tasks that a commit, a failure or a restore made this worker's own."""
+        if run.is_released:
+            return
+        for spec in result.specs:
+            if len(spec.inputs) > 1 and not result.retry_delay_s and self._move_join(run, spec):
+                continue
+            self._add_task(run, spec, None, result.retry_delay_s)
+        if result.tickets:
+            self.place_tickets(run, result.tickets)
+
+    def accept_restores(self, run: LocalRun, result: CommandResult) -> None:
+        """Restores run on their reporter, where no partition can hide the result."""
+        if not run.is_released:
+            keep_count = self._dispatcher.slots.count
+            self.claim_tickets(run, result.tickets[:keep_count], None)
+            self.place_tickets(run, result.tickets[keep_count:])
+
+    def place_tickets(
+        self,
+        run: LocalRun,
+        tickets: list[Ticket],
+        sender: WorkerId | None = None,
+        forward_count: int = 0,
+        share_count: int = 0,
+    ) -> None:
+        """Claim the tickets that this worker will run, and delegate the rest."""
+        dispatcher = self._dispatcher
+        slot_count = dispatcher.slots.count
+        keep_count = max(dispatcher.count_spare_slots(), 0)
+        forward_count = forward_count + 1 if not keep_count else forward_count
+        if not share_count:
+            share_count = math.ceil(len(tickets) / max(self.worker_count, len(self._neighbors) + 1))
+        if dispatcher.is_draining:
+            keep_count = 0
+        elif not self._neighbors or (
+            forward_count > MAX_FORWARD_COUNT and len(tickets) <= max(slot_count, share_count)
+        ):
+            keep_count = len(tickets)
+        elif share_count > slot_count:
+            # The fan-out exceeds the whole cluster, so every worker queues its share.
+            keep_count = share_count
+        self.claim_tickets(run, tickets[:keep_count], sender)
+        self.delegate_tickets(run, tickets[keep_count:], forward_count, share_count)
+
+    def delegate_tickets(
+        self, run: LocalRun, tickets: list[Ticket], forward_count: int = 0, share_count: int = 0
+    ) -> None:
+        """Send contiguous ranges of `tickets`, which keep siblings together, to neighbors."""
+        range_size = max(self._dispatcher.slots.count, share_count)
+        range_count = min(TREE_ARITY, len(self._neighbors), math.ceil(len(tickets) / range_size))
+        for rank, peer_id in enumerate(self._generator.sample(self._neighbors, range_count)):
+            start, stop = (len(tickets) * edge // range_count for edge in (rank, rank + 1))
+            message = Delegate(run.run_id, tickets[start:stop], forward_count, share_count)
+            self._host.send_to_peer(peer_id, message)
+        self.delegation_count += range_count
+
+    def claim_tickets(self, run: LocalRun, tickets: list[Ticket], sender: WorkerId | None) -> None:
+        # A ticket that is dropped here stays with its recorded owner, who places it again.
+        tickets = [ticket for ticket in tickets if not run.holds_task(ticket[1])]
+        run.claiming_indices.update([ticket[1] for ticket in tickets])
+        self._dispatcher.claiming_count += len(tickets)
+        for start in range(0, len(tickets), MAX_CLAIM_TICKET_COUNT):
+            chunk = tickets[start : start + MAX_CLAIM_TICKET_COUNT]
+            request_id = self._commands.generate_request_id()
+            claim = ClaimTasks(self._worker_id, request_id, run.run_id, chunk)
+            self._commands.send_claim(claim, self._handle_claim_result, (run, chunk, sender))
+
+    def _handle_claim_result(
+        self, claim: tuple[LocalRun, list[Ticket], WorkerId | None], result: CommandResult
+    ) -> None:
+        run, tickets, sender = claim
+        self._dispatcher.claiming_count -= len(tickets)
+        run.claiming_indices.difference_update([ticket[1] for ticket in tickets])
+        if run.is_released:
+            return
+        for spec in result.specs:
+            self._add_task(run, spec, sender)
+        if result.tickets:
+            self.claim_tickets(run, result.tickets, sender)
+
+    def _add_task(
+        self, run: LocalRun, spec: TaskSpec, sender: WorkerId | None, delay_s: float = 0.0
+    ) -> None:
+        if spec.task_index in run.tasks:
+            return
+        task = run.tasks[spec.task_index] = LocalTask(run, spec, sender)
+        if delay_s:
+            self._host.call_later(delay_s, functools.partial(self._dispatcher.end_delay, task))
+        else:
+            self._dispatcher.queue.push(task)
+
+    def _move_join(self, run: LocalRun, spec: TaskSpec) -> bool:
+        """Send a join to the holder of most of its input bytes, if that saves enough."""
+        if sum([output.size for output in spec.inputs]) < MIN_JOIN_SAVING_SIZE:
+            return False
+        sizes: Counter[WorkerId | None] = Counter()
+        for output in spec.inputs:
+            # A copy of a shared input serves several tasks, so each bears a part of its cost.
+            sizes[output.holder] += output.size // output.reader_count
+        [(holder, size)] = sizes.most_common(1)
+        if holder is None or size - sizes[self._worker_id] < MIN_JOIN_SAVING_SIZE:
+            return False
+        ticket = spec.deadline, spec.task_index, spec.epoch
+        self._host.send_to_peer(holder, Delegate(run.run_id, [ticket], MAX_FORWARD_COUNT))
+        return True
+
+    def delegate_waiting_tasks(self) -> None:
+        """Give every task that has not started to the neighbors."""
+        for run in self._dispatcher.runs.values():
+            tickets = []
+            for task in run.list_waiting_tasks():
+                tickets.append(task.get_ticket())
+                self._dispatcher.remove_task(task)
+            self.delegate_tickets(run, tickets)
+        self._dispatcher.queue.purge_removed_tasks()

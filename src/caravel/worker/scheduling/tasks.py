@@ -1,0 +1,89 @@
+"""The tasks that a worker holds, and the queue of those that wait for a slot."""
+
+import enum
+import heapq
+import itertools
+from dataclasses import dataclass, field
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec, Ticket
+
+
+class TaskState(enum.Enum):
+    QUEUED = enum.auto()
+    FETCHING = enum.auto()
+    BLOCKED = enum.auto()  # An input is being restored.
+    DELAYED = enum.auto()  # A retry backoff has not elapsed.
+    ISOLATING = enum.auto()  # Waits to be the only task that runs.
+    RUNNING = enum.auto()
+    REPORTING = enum.auto()  # Its commit or failure is unanswered.
+    REMOVED = enum.auto()
+
+
+@dataclass(slots=True, eq=False)
+class LocalRun:
+    run_id: RunId
+    shard_index: int
+    tasks: dict[int, "LocalTask"] = field(default_factory=dict)
+    claiming_indices: set[int] = field(default_factory=set)
+    # Tickets that the last heartbeat showed as owned although the worker does not hold them.
+    orphan_tickets: set[Ticket] = field(default_factory=set)
+    # For each unreachable output: the generation that was reported, and the tasks that wait.
+    blocked_tasks: dict[int, tuple[int, list["LocalTask"]]] = field(default_factory=dict)
+    moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
+    is_released: bool = False
+
+    def holds_task(self, task_index: int) -> bool:
+        return task_index in self.tasks or task_index in self.claiming_indices
+
+    def list_waiting_tasks(self) -> list["LocalTask"]:
+        started_states = TaskState.ISOLATING, TaskState.RUNNING, TaskState.REPORTING
+        return [task for task in self.tasks.values() if task.state not in started_states]
+
+
+@dataclass(slots=True, eq=False)
+class LocalTask:
+    run: LocalRun
+    spec: TaskSpec
+    source_hint: WorkerId | None
+    state: TaskState = TaskState.DELAYED
+    has_fetch: bool = False
+    missing_indices: set[int] | None = None
+    output: TaskOutput | None = None
+
+    def get_ticket(self) -> Ticket:
+        return self.spec.deadline, self.spec.task_index, self.spec.epoch
+
+    def update_input_locations(self) -> None:
+        inputs = self.spec.inputs
+        for position, output in enumerate(inputs):
+            moved_output = self.run.moved_outputs.get(output.task_index)
+            if moved_output is not None and moved_output.generation > output.generation:
+                inputs[position] = moved_output
+
+    def remove(self) -> None:
+        self.state = TaskState.REMOVED
+        del self.run.tasks[self.spec.task_index]
+
+
+class TaskQueue:
+    """Ordered by deadline, then by task index, which is depth-first within a run."""
+
+    def __init__(self) -> None:
+        self.entries: list[tuple[float, int, int, LocalTask]] = []
+        self._sequence = itertools.count()
+
+    def push(self, task: LocalTask) -> None:
+        task.state = TaskState.QUEUED
+        spec = task.spec
+        heapq.heappush(self.entries, (spec.deadline, spec.task_index, next(self._sequence), task))
+
+    def peek(self) -> LocalTask:
+        return self.entries[0][3]
+
+    def pop(self) -> LocalTask:
+        return heapq.heappop(self.entries)[3]
+
+    def purge_removed_tasks(self) -> None:
+        self.entries[:] = [entry for entry in self.entries if entry[3].state is TaskState.QUEUED]
+        heapq.heapify(self.entries)
