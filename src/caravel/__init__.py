@@ -1,1 +1,105 @@
-"""Caravel: a workflow engine with no central scheduler."""
+"""Caravel: a workflow engine with no central scheduler.
+
+Public names are imported on first use, so that executors and workers do not load the client.
+"""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from caravel.client.async_client import AsyncClient, connect_async
+    from caravel.client.async_run import AsyncRun
+    from caravel.client.client import Client, connect
+    from caravel.client.run import Run
+    from caravel.cluster.local_cluster import LocalCluster
+    from caravel.graph.nodes import Node, reduce, task
+    from caravel.graph.sequential import run_sequential
+    from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo, TaskLog
+    from caravel.protocol.errors import (
+        AuthenticationError,
+        CaravelError,
+        ClusterOverloadedError,
+        ClusterUnavailableError,
+        ConfigurationError,
+        CorruptStateError,
+        GraphError,
+        GraphTooLargeError,
+        IncompatibleVersionError,
+        InvalidArgumentError,
+        NodeStartError,
+        PermissionDeniedError,
+        RunFailedError,
+        RunNotFoundError,
+        RunStateError,
+        RunTimeoutError,
+        SerializationError,
+    )
+
+__all__ = [
+    "AsyncClient",
+    "AsyncRun",
+    "AuthenticationError",
+    "CaravelError",
+    "Client",
+    "ClusterOverloadedError",
+    "ClusterUnavailableError",
+    "ConfigurationError",
+    "CorruptStateError",
+    "GraphError",
+    "GraphTooLargeError",
+    "IncompatibleVersionError",
+    "InvalidArgumentError",
+    "LocalCluster",
+    "Node",
+    "NodeStartError",
+    "PermissionDeniedError",
+    "Run",
+    "RunFailedError",
+    "RunInfo",
+    "RunNotFoundError",
+    "RunStateError",
+    "RunStatus",
+    "RunTimeoutError",
+    "SerializationError",
+    "TaskInfo",
+    "TaskLog",
+    "connect",
+    "connect_async",
+    "reduce",
+    "run_sequential",
+    "task",
+]
+
+_ERRORS_MODULE_NAME = "caravel.protocol.errors"
+_MODULE_NAMES = {
+    "AsyncClient": "caravel.client.async_client",
+    "AsyncRun": "caravel.client.async_run",
+    "Client": "caravel.client.client",
+    "LocalCluster": "caravel.cluster.local_cluster",
+    "Node": "caravel.graph.nodes",
+    "Run": "caravel.client.run",
+    "RunInfo": "caravel.protocol.client_messages",
+    "RunStatus": "caravel.protocol.client_messages",
+    "TaskInfo": "caravel.protocol.client_messages",
+    "TaskLog": "caravel.protocol.client_messages",
+    "connect": "caravel.client.client",
+    "connect_async": "caravel.client.async_client",
+    "reduce": "caravel.graph.nodes",
+    "run_sequential": "caravel.graph.sequential",
+    "task": "caravel.graph.nodes",
+}
+
+
+def __dir__() -> list[str]:
+    return __all__
+
+
+# Hidden from type checkers, which would otherwise accept any misspelled name.
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> object:
+        if name not in __all__:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        module = importlib.import_module(_MODULE_NAMES.get(name, _ERRORS_MODULE_NAME))
+        value = globals()[name] = getattr(module, name)
+        return value

@@ -79,7 +79,10 @@ class TaskLog(Record):
 
 
 class RunResult(Record):
-    """`outputs`, in the order of `Plan.output_indices`, and `metadata` are set once final."""
+    """`outputs`, in the order of `Plan.output_indices`, and `metadata` are set once final.
+
+    For a failed run, `outputs` has only the committed outputs.
+    """
 
     info: RunInfo
     outputs: list[OutputReference]
@@ -130,6 +133,7 @@ class SubmitRun(Message):
     idempotency_key: str | None
     python_version: str
     user: str | None = None  # Only an admin may submit for another user.
+    finish_branches: bool = False  # After a failure, run every task that does not depend on it.
 
 
 class RetryRun(Message):

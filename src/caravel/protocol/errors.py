@@ -72,3 +72,23 @@ class NotLeaderError(CaravelError):
 
 class CorruptStateError(CaravelError):
     """Stored state is missing, outdated or fails its checksum."""
+
+
+class NodeStartError(CaravelError):
+    """A node process exited, or did not become ready in time."""
+
+
+class StaleReceiptsError(CaravelError):
+    """The run was not saved because its blob receipts are outdated. Upload the blobs again."""
+
+
+class RunTimeoutError(CaravelError, TimeoutError):
+    """The run was not reported final within the timeout. It continues on the cluster."""
+
+
+class InvalidArgumentError(CaravelError, ValueError):
+    """An argument of a client method or a command has a wrong type or value."""
+
+
+class StorageFullError(CaravelError):
+    """An object fits neither in a worker's memory nor on its disk."""

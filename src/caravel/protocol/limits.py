@@ -56,7 +56,6 @@ LARGE_OUTPUT_SIZE = 512 * KIB
 
 # Client.
 MAX_CONCURRENT_OUTPUT_READS = 16
-MAX_LISTED_RUN_COUNT = 10_000
 
 # Raft. A snapshot is taken after this many log bytes, or the last snapshot's size if larger.
 RAFT_SNAPSHOT_INTERVAL_BYTES = 16 * MIB

@@ -1,0 +1,31 @@
+"""The `caravel dashboard` command."""
+
+from typing import Annotated
+
+import typer
+
+from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol.errors import ConfigurationError
+
+
+def serve_dashboard(
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free port.")] = 8642,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Serve the web dashboard on loopback, and print its URL with the access token."""
+    try:
+        from caravel.dashboard.server import run_dashboard
+    except ModuleNotFoundError as error:
+        raise ConfigurationError(
+            f"the dashboard needs {error.name}: pip install 'caravel-engine[dashboard]'"
+        ) from None
+
+    def print_url(url: str) -> None:
+        if as_json:
+            print_json({"url": url})
+        else:
+            print_text(f"Dashboard: {url}")
+
+    run_dashboard(load_cluster_config(cluster_file), port, on_ready=print_url)

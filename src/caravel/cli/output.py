@@ -1,0 +1,59 @@
+"""Options and printing that all commands share. Users' text is never parsed as markup."""
+
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from caravel.client.formatting import convert_to_builtins, escape_control_characters
+
+ClusterOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--cluster",
+        metavar="FILE",
+        help="Cluster file. Default: $CARAVEL_CLUSTER, then ./.caravel/cluster.toml.",
+    ),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+# A pipe has no width; this one keeps each row on one line for `grep` and `awk`.
+_PIPE_WIDTH = 10_000
+
+
+def print_json(value: object) -> None:
+    """Print `value` as JSON. Structs become objects with named fields."""
+    typer.echo(msgspec.json.format(msgspec.json.encode(convert_to_builtins(value))).decode())
+
+
+def print_text(text: str, *, is_error: bool = False) -> None:
+    typer.echo(escape_control_characters(text), err=is_error)
+
+
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print aligned columns. The first column, usually an ID, is never wrapped."""
+    table = Table(box=None, pad_edge=False)
+    for column_index, header in enumerate(headers):
+        table.add_column(header, no_wrap=column_index == 0, overflow="fold")
+    for row in rows:
+        table.add_row(*(Text(_format_cell(cell)) for cell in row))
+    console = Console()
+    if not console.is_terminal:
+        console.width = _PIPE_WIDTH
+    console.print(table)
+
+
+def _format_cell(cell: object) -> str:
+    return "-" if cell is None else escape_control_characters(str(cell), is_single_line=True)
+
+
+def print_report(value: object, text: str, as_json: bool) -> None:
+    if as_json:
+        print_json(value)
+    else:
+        print_text(text)

@@ -1,0 +1,195 @@
+"""The commands that submit, wait for, cancel, retry and delete runs."""
+
+import contextlib
+import re
+import sys
+import time
+from typing import Annotated, Any
+
+import typer
+
+from caravel.cli.dashboard_command import serve_dashboard
+from caravel.cli.output import (
+    ClusterOption,
+    JsonOption,
+    print_json,
+    print_report,
+    print_text,
+)
+from caravel.cli.pipeline_file import build_pipeline_outputs
+from caravel.cli.run_access import RunArgument, TimeoutOption, open_client, wait_for_completion
+from caravel.cli.run_reports import export_trace, list_runs, show_logs, show_result, show_status
+from caravel.client.client import Client
+from caravel.client.results import describe_failure
+from caravel.client.run import Run
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol.client_messages import RunInfo
+
+FAILED_EXIT_CODE = 1
+_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+
+WaitOption = Annotated[bool, typer.Option("--wait", help="Wait; exit with 1 if the run fails.")]
+
+
+def register_commands(app: typer.Typer) -> None:
+    for name, command in (
+        ("submit", submit_pipeline),
+        ("runs", list_runs),
+        ("status", show_status),
+        ("wait", wait_for_run),
+        ("result", show_result),
+        ("logs", show_logs),
+        ("trace", export_trace),
+        ("cancel", cancel_run),
+        ("retry", retry_run),
+        ("delete", delete_runs),
+        ("dashboard", serve_dashboard),
+    ):
+        app.command(name, rich_help_panel="Runs")(command)
+
+
+def submit_pipeline(
+    target: Annotated[str, typer.Argument(metavar="FILE.py:FUNCTION", help="Returns the graph.")],
+    arguments: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="[ARG...]", help="Strings, unless annotated as int, float, bool or Path."
+        ),
+    ] = None,
+    name: Annotated[str | None, typer.Option(help="Default: the function's name.")] = None,
+    priority: Annotated[int, typer.Option(help="From -100 to 100; higher starts sooner.")] = 0,
+    idempotency_key: Annotated[
+        str | None, typer.Option(help="Submitting a key again returns the first run.")
+    ] = None,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--env", metavar="NAME=VALUE", help="An environment variable of the tasks."),
+    ] = None,
+    finish_branches: Annotated[
+        bool, typer.Option("--finish-branches", help="After a failure, run the unaffected tasks.")
+    ] = False,
+    wait: WaitOption = False,
+    timeout: TimeoutOption = None,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Submit the graph that a function returns, and print the run ID."""
+    environment_variables = dict(map(_parse_assignment, assignments or []))
+    with open_client(cluster_file) as client:
+        # Standard output carries only the run ID, also when the pipeline file prints.
+        with contextlib.redirect_stdout(sys.stderr):
+            outputs = build_pipeline_outputs(target, arguments or [])
+        run = client.submit(
+            outputs,
+            name=name or target.rpartition(":")[2],
+            priority=priority,
+            idempotency_key=idempotency_key,
+            environment_variables=environment_variables,
+            finish_branches=finish_branches,
+        )
+        _report_new_run(run, wait, timeout, as_json)
+
+
+def wait_for_run(
+    run_id: RunArgument,
+    timeout: TimeoutOption = None,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Wait for a run and print its final status. Exit with 1 if it failed."""
+    with open_client(cluster_file) as client:
+        info = wait_for_completion(client.get_run(run_id), timeout)
+    _print_run_status(info, as_json)
+    _exit_if_failed(info)
+
+
+def cancel_run(
+    run_id: RunArgument, cluster_file: ClusterOption = None, as_json: JsonOption = False
+) -> None:
+    """Fail a run and stop its tasks. A final run keeps its status."""
+    with open_client(cluster_file) as client:
+        run = client.get_run(run_id)
+        run.cancel()
+        _print_run_status(run.get_info(), as_json)
+
+
+def retry_run(
+    run_id: RunArgument,
+    wait: WaitOption = False,
+    timeout: TimeoutOption = None,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Start a new run that reuses a failed run's durable outputs, and print its ID."""
+    with open_client(cluster_file) as client:
+        _report_new_run(client.get_run(run_id).retry(), wait, timeout, as_json)
+
+
+def delete_runs(
+    run_ids: Annotated[
+        list[str] | None, typer.Argument(metavar="[RUN...]", help="The run IDs.")
+    ] = None,
+    older_than: Annotated[
+        str | None,
+        typer.Option(metavar="AGE", help="All runs that finished longer ago, e.g. 12h or 30d."),
+    ] = None,
+    user: Annotated[
+        str | None, typer.Option(help="With --older-than: only this user's runs.")
+    ] = None,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Delete final runs and their outputs."""
+    if bool(run_ids) == (older_than is not None):
+        raise typer.BadParameter("give either run IDs or --older-than")
+    principal = load_cluster_config(cluster_file).credentials.principal
+    if user is None and principal.role == "user":
+        user = principal.name
+    with open_client(cluster_file) as client:
+        if older_than is not None:
+            run_ids = _find_finished_runs(client, time.time() - _parse_age(older_than), user)
+        # Finding all runs first means that a mistyped ID deletes nothing.
+        runs = [client.get_run(run_id) for run_id in run_ids or []]
+        for run in runs:
+            run.delete()
+    print_report({"deleted": [run.id for run in runs]}, f"Deleted runs: {len(runs)}", as_json)
+
+
+def _find_finished_runs(client: Client, finished_before: float, user: str | None) -> list[str]:
+    runs = client.list_runs(None, user=user, submitted_before=finished_before)
+    return [run.id for run in runs if run.finished_at and run.finished_at < finished_before]
+
+
+def _report_new_run(run: Run[Any], wait: bool, timeout_s: float | None, as_json: bool) -> None:
+    if not wait or not as_json:
+        print_report({"id": run.id}, run.id, as_json)
+    if wait:
+        info = wait_for_completion(run, timeout_s)
+        if as_json:
+            print_json(info)
+        _exit_if_failed(info)
+
+
+def _exit_if_failed(info: RunInfo) -> None:
+    if info.failure is not None:
+        print_text(describe_failure(info.id, info.failure), is_error=True)
+        raise typer.Exit(FAILED_EXIT_CODE)
+
+
+def _print_run_status(info: RunInfo, as_json: bool) -> None:
+    print_report(info, info.status, as_json)
+
+
+def _parse_assignment(assignment: str) -> tuple[str, str]:
+    name, separator, value = assignment.partition("=")
+    if not name or not separator:
+        raise typer.BadParameter("must have the form NAME=VALUE", param_hint="--env")
+    return name, value
+
+
+def _parse_age(text: str) -> float:
+    match = re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", text)
+    if match is None:
+        message = f"{text!r} must be a number and one of the units s, m, h, d"
+        raise typer.BadParameter(message, param_hint="--older-than")
+    return float(match[1]) * _SECONDS_BY_UNIT[match[2]]

@@ -1,0 +1,185 @@
+"""The commands that report on runs and change nothing."""
+
+import pprint
+import time
+from pathlib import Path
+from typing import Annotated
+
+import cloudpickle
+import msgspec
+import typer
+
+from caravel.cli.output import (
+    ClusterOption,
+    JsonOption,
+    print_json,
+    print_report,
+    print_table,
+    print_text,
+)
+from caravel.cli.run_access import RunArgument, TimeoutOption, open_client, wait_for_completion
+from caravel.client.critical_path import find_critical_path
+from caravel.client.formatting import format_duration, format_time
+from caravel.client.results import describe_failure
+from caravel.client.trace import build_trace
+from caravel.protocol.client_messages import RunInfo, RunStatus
+from caravel.protocol.errors import InvalidArgumentError, SerializationError
+
+
+def list_runs(
+    limit: Annotated[int, typer.Option(help="The largest number of runs to list.")] = 50,
+    user: Annotated[str | None, typer.Option(help="Only this user's runs.")] = None,
+    status: Annotated[RunStatus | None, typer.Option(help="Only runs with this status.")] = None,
+    name_prefix: Annotated[
+        str | None, typer.Option("--name", metavar="PREFIX", help="Only names with this prefix.")
+    ] = None,
+    allow_partial: Annotated[
+        bool, typer.Option("--allow-partial", help="Skip the runs of unavailable shards.")
+    ] = False,
+    timeout: Annotated[float, typer.Option(help="Seconds to wait for each shard.")] = 10.0,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List runs, newest first."""
+    with open_client(cluster_file) as client:
+        runs = client.list_runs(
+            limit,
+            user=user,
+            status=status,
+            name_prefix=name_prefix,
+            allow_partial=allow_partial,
+            timeout=timeout,
+        )
+    if as_json:
+        print_json(runs)
+    else:
+        _print_runs(runs)
+
+
+def show_status(
+    run_id: RunArgument, cluster_file: ClusterOption = None, as_json: JsonOption = False
+) -> None:
+    """Show a run's progress, and why it failed or is not moving."""
+    with open_client(cluster_file) as client:
+        info = client.get_run(run_id).get_info()
+    if as_json:
+        print_json(info)
+        return
+    _print_runs([info])
+    print_text("")
+    print_table(
+        ["FUNCTION", "COMMITTED", "TASKS"],
+        [(item.name, item.committed_count, item.task_count) for item in info.functions],
+    )
+    if info.stall_reason:
+        print_text(f"\nNot moving: {info.stall_reason}")
+    if info.failure:
+        print_text(f"\n{describe_failure(info.id, info.failure)}")
+
+
+def show_result(
+    run_id: RunArgument,
+    output_file: Annotated[
+        Path | None, typer.Option("--output", "-o", dir_okay=False, help="Write a pickle file.")
+    ] = None,
+    is_partial: Annotated[
+        bool, typer.Option("--partial", help="Of a failed run: None for each missing output.")
+    ] = False,
+    timeout: TimeoutOption = None,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Wait for a run, then print or save its outputs."""
+    with open_client(cluster_file) as client:
+        run = client.get_run(run_id)
+        wait_for_completion(run, timeout)
+        value = run.get_partial_result(timeout) if is_partial else run.result(timeout)
+    if output_file is not None:
+        _write_file(output_file, cloudpickle.dumps(value))
+        print_report({"id": run.id, "file": output_file}, f"Wrote {output_file}", as_json)
+    elif as_json:
+        try:
+            print_json(value)
+        except TypeError as error:
+            raise SerializationError(
+                f"the result has no JSON form ({error}); use --output"
+            ) from None
+    else:
+        print_text(
+            value
+            if isinstance(value, str)
+            else pprint.pformat(value, compact=True, sort_dicts=False)
+        )
+
+
+def show_logs(
+    run_id: RunArgument,
+    task: Annotated[str | None, typer.Option(help="Only this function name or task index.")] = None,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Print what the run's tasks wrote, each line labelled with its task."""
+    with open_client(cluster_file) as client:
+        logs = client.get_run(run_id).get_logs()
+    logs = [log for log in logs if task in (None, log.task_name, str(log.task_index))]
+    if as_json:
+        print_json(logs)
+        return
+    for log in logs:
+        for line in log.text.splitlines():
+            print_text(f"[{log.task_name} #{log.task_index}] {line}")
+
+
+def export_trace(
+    run_id: RunArgument,
+    output_file: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", dir_okay=False, help="Default: RUN.trace.json."),
+    ] = None,
+    cluster_file: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a trace for Perfetto, and print where the critical path's time went."""
+    with open_client(cluster_file) as client:
+        run = client.get_run(run_id)
+        info, tasks = run.get_info(), run.list_tasks()
+    path = find_critical_path(info, tasks)
+    output_file = output_file or Path(f"{run.id}.trace.json")
+    _write_file(output_file, msgspec.json.encode(build_trace(info, tasks, path)))
+    if as_json:
+        print_json({"id": run.id, "file": output_file, "critical_path": path})
+        return
+    print_text(f"Critical path: {len(path.task_indices)} tasks, {format_duration(path.duration_s)}")
+    print_table(
+        ["PHASE", "TIME", "SHARE"],
+        [
+            (phase, format_duration(duration_s), f"{duration_s / (path.duration_s or 1):.0%}")
+            for phase, duration_s in path.phase_durations_s.items()
+        ],
+    )
+    print_text(f"Wrote {output_file}; open it at https://ui.perfetto.dev")
+
+
+def _print_runs(runs: list[RunInfo]) -> None:
+    print_table(
+        ["ID", "NAME", "USER", "STATUS", "TASKS", "SUBMITTED", "DURATION"],
+        [
+            (
+                run.id,
+                run.name,
+                run.user,
+                run.status,
+                f"{run.committed_count}/{run.task_count}",
+                format_time(run.submitted_at),
+                format_duration((run.finished_at or time.time()) - run.submitted_at),
+            )
+            for run in runs
+        ],
+    )
+
+
+def _write_file(path: Path, data: bytes) -> None:
+    try:
+        path.write_bytes(data)
+    except OSError as error:
+        raise InvalidArgumentError(f"cannot write --output={path}: {error.strerror}") from None

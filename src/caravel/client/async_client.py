@@ -1,0 +1,132 @@
+"""The asyncio client."""
+
+import asyncio
+import math
+import sys
+from collections.abc import Generator, Mapping
+from pathlib import Path
+from typing import Any, Self
+
+from caravel.client.async_run import AsyncRun
+from caravel.client.deadline import Deadline
+from caravel.client.options import (
+    SUBMIT_TIMEOUT_S,
+    SubmitOptions,
+    split_options,
+    validate_integer,
+    validate_text,
+)
+from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.submission import submit_compiled_graph
+from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
+from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
+from caravel.protocol.client_messages import ListRuns, RunInfo, RunStatus
+from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.identifiers import parse_run_id
+
+DEFAULT_RUN_LIMIT = 100
+RUN_PAGE_SIZE = 1000
+
+
+def connect_async(cluster_file: str | Path | None = None) -> "AsyncClient":
+    """The asyncio form of `connect`. Use it with `await` or `async with`."""
+    return AsyncClient(load_cluster_config(cluster_file))
+
+
+class AsyncClient:
+    """The asyncio form of `Client`, which documents the methods. Belongs to one event loop."""
+
+    def __init__(self, config: ClusterConfig, user: str | None = None) -> None:
+        validate_text("user", user)
+        self.router = ShardRouter(config)
+        self._user = user
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        self.router.close()
+
+    async def submit(
+        self,
+        outputs: Any,
+        *,
+        name: str | None = None,
+        priority: int = 0,
+        idempotency_key: str | None = None,
+        timeout: float | None = SUBMIT_TIMEOUT_S,
+        environment_variables: Mapping[str, str] | None = None,
+        finish_branches: bool = False,
+        user: str | None = None,
+    ) -> AsyncRun:
+        options = SubmitOptions(name, priority, idempotency_key, timeout, finish_branches, user)
+        graph = await asyncio.to_thread(compile_outputs, outputs, environment_variables)
+        return await self.submit_compiled(graph, options)
+
+    async def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> AsyncRun:
+        run_options, compile_options = split_options(options)
+        compiled = await asyncio.to_thread(compile_keyed_graph, graph, keys, **compile_options)
+        return await self.submit_compiled(compiled, run_options)
+
+    async def submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> AsyncRun:
+        user = options.user or self._user
+        return AsyncRun(self.router, await submit_compiled_graph(self.router, graph, options, user))
+
+    async def get_run(self, run_id: str) -> AsyncRun:
+        run = AsyncRun(self.router, parse_run_id(run_id))
+        await self.router.locate_run(run.id)
+        await run.get_info()
+        return run
+
+    async def list_runs(
+        self,
+        limit: int | None = DEFAULT_RUN_LIMIT,
+        *,
+        user: str | None = None,
+        status: RunStatus | str | None = None,
+        name_prefix: str | None = None,
+        submitted_before: float | None = None,
+        allow_partial: bool = False,
+        timeout: float | None = REQUEST_TIMEOUT_S,
+    ) -> list[RunInfo]:
+        limit = sys.maxsize if limit is None else limit
+        validate_integer("limit", limit, 1, sys.maxsize)
+        validate_text("user", user)
+        validate_text("name_prefix", name_prefix)
+        if status is not None and status not in list(RunStatus):
+            raise InvalidArgumentError(f"status={status!r} must be one of {', '.join(RunStatus)}")
+        request = ListRuns(
+            min(limit, RUN_PAGE_SIZE),
+            user,
+            None if status is None else RunStatus(status),
+            name_prefix,
+            None if submitted_before is None else float(submitted_before),
+        )
+        timeout_s = Deadline(timeout).remaining_s
+        await self.router.refresh_shard_map(timeout_s, allow_partial=allow_partial)
+        runs: dict[str, RunInfo] = {}
+        while True:
+            page = await self._list_run_page(request, timeout_s, allow_partial)
+            previous_count = len(runs)
+            runs.update((run.id, run) for run in page)
+            if len(page) < request.limit or len(runs) >= limit:
+                return list(runs.values())[:limit]
+            # The next page overlaps this one, because several runs can have one `submitted_at`.
+            cursor = page[-1].submitted_at
+            has_advanced = len(runs) > previous_count
+            request.submitted_before = math.nextafter(cursor, math.inf) if has_advanced else cursor
+
+    async def _list_run_page(
+        self, request: ListRuns, timeout_s: float, allow_partial: bool
+    ) -> list[RunInfo]:
+        shard_pages: list[list[RunInfo]] = await self.router.call_all_shards(
+            request, list[RunInfo], timeout_s, allow_partial=allow_partial
+        )
+        runs = [run for page in shard_pages for run in page]
+        return sorted(runs, key=lambda run: run.submitted_at, reverse=True)[: request.limit]

@@ -1,0 +1,184 @@
+"""The asyncio handle of a saved run."""
+
+import asyncio
+from typing import Any
+
+from caravel.client.deadline import Deadline
+from caravel.client.options import SUBMIT_TIMEOUT_S
+from caravel.client.progress import ProgressCallback, open_progress_display
+from caravel.client.results import DownloadedResult
+from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.submission import send_until_admitted
+from caravel.protocol.client_messages import (
+    CancelRun,
+    DeleteRun,
+    GetLogs,
+    ListTasks,
+    RequestBody,
+    RetryRun,
+    RunInfo,
+    RunResult,
+    RunStatus,
+    TaskInfo,
+    TaskLog,
+    WatchRun,
+)
+from caravel.protocol.errors import ClusterUnavailableError, RunTimeoutError
+from caravel.protocol.identifiers import (
+    RunId,
+    build_output_blob_id,
+    generate_retry_run_id,
+    get_shard_index,
+)
+from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS
+from caravel.protocol.tasks import OutputReference
+
+WATCH_DURATION_S = 30.0
+PROGRESS_INTERVAL_S = 0.25
+# Time for the reply to a watch that ends at the caller's deadline, so that `timeout=0` works.
+WATCH_REPLY_TIME_S = 1.0
+TASK_PAGE_SIZE = 2000
+
+
+class AsyncRun:
+    """The asyncio form of `Run`, which documents the methods."""
+
+    def __init__(self, router: ShardRouter, run_id: RunId) -> None:
+        self.id = run_id
+        self._router = router
+
+    def __repr__(self) -> str:
+        return f"AsyncRun(id={self.id!r})"
+
+    async def get_info(self, timeout: float | None = REQUEST_TIMEOUT_S) -> RunInfo:
+        request = WatchRun(self.id, timeout_s=0.0, include_outputs=False)
+        result: RunResult = await self._call(request, RunResult, Deadline(timeout).remaining_s)
+        return result.info
+
+    async def get_status(self) -> RunStatus:
+        return (await self.get_info()).status
+
+    async def wait(self, timeout: float | None = None, progress: bool = False) -> RunStatus:
+        with open_progress_display(progress) as on_progress:
+            return (await self.watch_until_final(Deadline(timeout), on_progress)).info.status
+
+    async def result(self, timeout: float | None = None, progress: bool = False) -> Any:
+        with open_progress_display(progress) as on_progress:
+            download = await self.download_result(Deadline(timeout), on_progress)
+        return await asyncio.to_thread(download.build_value)
+
+    async def get_partial_result(self, timeout: float | None = None, default: object = None) -> Any:
+        download = await self.download_result(Deadline(timeout), is_partial=True)
+        return await asyncio.to_thread(download.build_partial_value, default)
+
+    async def list_tasks(self) -> list[TaskInfo]:
+        task_count = (await self.get_info()).task_count
+        tasks: list[TaskInfo] = []
+        # Sequential pages bound both the frame size and the time that the leader spends at once.
+        for start in range(0, task_count, TASK_PAGE_SIZE):
+            stop = min(start + TASK_PAGE_SIZE, task_count)
+            tasks += await self._call(ListTasks(self.id, start, stop), list[TaskInfo])
+        return tasks
+
+    async def get_logs(self) -> list[TaskLog]:
+        logs: list[TaskLog] = await self._call(GetLogs(self.id), list[TaskLog])
+        return logs
+
+    async def cancel(self) -> None:
+        await self._call(CancelRun(self.id), None)
+
+    async def retry(self, timeout: float | None = SUBMIT_TIMEOUT_S) -> "AsyncRun":
+        request = RetryRun(self.id, generate_retry_run_id(self.id))
+        run_id = await send_until_admitted(self._router, request, Deadline(timeout))
+        return AsyncRun(self._router, run_id)
+
+    async def delete(self) -> None:
+        await self._call(DeleteRun(self.id), None)
+
+    async def watch_until_final(
+        self,
+        deadline: Deadline,
+        on_progress: ProgressCallback | None = None,
+        *,
+        include_outputs: bool = False,
+    ) -> RunResult:
+        interval_s = WATCH_DURATION_S if on_progress is None else PROGRESS_INTERVAL_S
+        while True:
+            remaining_s = deadline.remaining_s
+            request = WatchRun(self.id, min(remaining_s, interval_s), include_outputs)
+            try:
+                result: RunResult = await self._call(
+                    request, RunResult, remaining_s + WATCH_REPLY_TIME_S
+                )
+            except ClusterUnavailableError as error:
+                if self._router.is_closed:
+                    raise
+                raise self._build_timeout_error(deadline, f"is unknown ({error})") from None
+            info = result.info
+            if on_progress is not None:
+                on_progress(info)
+            if info.status.is_final:
+                return result
+            if deadline.is_expired:
+                detail = info.stall_reason or f"{info.committed_count}/{info.task_count} tasks"
+                raise self._build_timeout_error(deadline, f"is {info.status} ({detail})")
+
+    async def download_result(
+        self,
+        deadline: Deadline,
+        on_progress: ProgressCallback | None = None,
+        *,
+        is_partial: bool = False,
+    ) -> DownloadedResult:
+        """Wait for the run. A failed run's outputs are downloaded only with `is_partial`."""
+        result = await self.watch_until_final(deadline, on_progress, include_outputs=True)
+        outputs = result.outputs if is_partial or result.info.failure is None else []
+        return DownloadedResult(result, await self._read_outputs(outputs, deadline))
+
+    async def _read_outputs(
+        self, outputs: list[OutputReference], deadline: Deadline
+    ) -> dict[int, bytes | memoryview]:
+        serialized_outputs: dict[int, bytes | memoryview] = {
+            output.task_index: output.inline_data
+            for output in outputs
+            if output.inline_data is not None
+        }
+        stored_outputs = [output for output in outputs if output.inline_data is None]
+
+        async def read_remaining_outputs() -> None:
+            while stored_outputs:
+                output = stored_outputs.pop()
+                serialized_outputs[output.task_index] = await self._read_output(output, deadline)
+
+        reader_count = min(len(stored_outputs), MAX_CONCURRENT_OUTPUT_READS)
+        readers = [asyncio.create_task(read_remaining_outputs()) for _ in range(reader_count)]
+        try:
+            await asyncio.gather(*readers)
+        finally:
+            for reader in readers:
+                reader.cancel()
+        return serialized_outputs
+
+    async def _read_output(self, output: OutputReference, deadline: Deadline) -> memoryview:
+        blob_id = build_output_blob_id(self.id, output.digest)
+        timeout_s = REQUEST_TIMEOUT_S
+        while True:
+            try:
+                return await self._router.blob_client.read_blob(self.id, blob_id, timeout_s)
+            except ClusterUnavailableError:
+                if deadline.is_expired:
+                    raise
+            # Raises if the run was deleted or the client was closed during the read.
+            await self.get_info(deadline.remaining_s)
+            timeout_s *= 2
+
+    async def _call(
+        self, body: RequestBody, result_type: Any, timeout_s: float = REQUEST_TIMEOUT_S
+    ) -> Any:
+        return await self._router.call(get_shard_index(self.id), body, result_type, timeout_s)
+
+    def _build_timeout_error(self, deadline: Deadline, description: str) -> RunTimeoutError:
+        return RunTimeoutError(
+            f"after timeout={deadline.timeout_s:g} s the status of run {self.id} {description}; "
+            "the run is not cancelled, so wait again or cancel it"
+        )

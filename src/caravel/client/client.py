@@ -1,0 +1,144 @@
+"""The blocking, thread-safe client."""
+
+import contextlib
+import weakref
+from collections.abc import Coroutine, Mapping
+from pathlib import Path
+from typing import Any, Self, TypeVar, Unpack, overload
+
+from caravel.client.async_client import DEFAULT_RUN_LIMIT, AsyncClient
+from caravel.client.loop_thread import LoopThread
+from caravel.client.options import (
+    SUBMIT_TIMEOUT_S,
+    SubmitKeywords,
+    SubmitOptions,
+    split_options,
+)
+from caravel.client.router import REQUEST_TIMEOUT_S
+from caravel.client.run import Run
+from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
+from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
+from caravel.graph.nodes import Node
+from caravel.protocol.client_messages import RunInfo, RunStatus
+from caravel.protocol.errors import CaravelError
+
+T = TypeVar("T")
+
+
+def connect(cluster_file: str | Path | None = None) -> "Client":
+    """Return a client of `cluster_file`, else $CARAVEL_CLUSTER, else ./.caravel/cluster.toml."""
+    return Client(load_cluster_config(cluster_file))
+
+
+class Client:
+    """Submits and finds runs. Thread-safe; connects on first use.
+
+    Graphs are compiled and results deserialized in the calling thread, so one caller's large graph
+    does not hold up the event loop that all callers share. Only an admin may set `user`.
+    """
+
+    def __init__(self, config: ClusterConfig, user: str | None = None) -> None:
+        self._async_client = AsyncClient(config, user)
+        self._loop_thread = LoopThread(on_stop=self._async_client.router.close)
+        # At interpreter exit the daemon thread just ends, and other exit handlers can still call.
+        weakref.finalize(self, self._loop_thread.request_stop).atexit = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the connections. Submitted runs continue."""
+        self._loop_thread.stop()
+
+    @overload
+    def submit(self, outputs: Node[T], **options: Unpack[SubmitKeywords]) -> Run[T]: ...
+
+    @overload
+    def submit(self, outputs: object, **options: Unpack[SubmitKeywords]) -> Run[Any]: ...
+
+    def submit(
+        self,
+        outputs: object,
+        *,
+        name: str | None = None,
+        priority: int = 0,
+        idempotency_key: str | None = None,
+        timeout: float | None = SUBMIT_TIMEOUT_S,
+        environment_variables: Mapping[str, str] | None = None,
+        finish_branches: bool = False,
+        user: str | None = None,
+    ) -> Run[Any]:
+        """Save a run that computes `outputs`: a node, or a list, tuple or dict of nodes.
+
+        A repeated `idempotency_key` returns the user's earlier run. `timeout` limits the time to
+        save the run, not to compute it. With `finish_branches`, a failed task stops only the tasks
+        that depend on it; `Run.get_partial_result` reads the other outputs.
+        """
+        options = SubmitOptions(name, priority, idempotency_key, timeout, finish_branches, user)
+        return self._submit_compiled(compile_outputs(outputs, environment_variables), options)
+
+    def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> Run[Any]:
+        """Save a run that computes `keys` of `graph`, which is `{key: (function, *args)}`.
+
+        `options`: those of `submit`, and `retries`, `checkpoint` and `task_timeout` for all tasks.
+        """
+        run_options, compile_options = split_options(options)
+        compiled_graph = compile_keyed_graph(graph, keys, **compile_options)
+        return self._submit_compiled(compiled_graph, run_options)
+
+    def get(self, dsk: Any, keys: Any, *, progress: bool = False, **options: Any) -> Any:
+        """A Dask scheduler: `array.compute(scheduler=client.get)`. `options` as `submit_graph`."""
+        # Imported here because Dask is optional.
+        from caravel.graph.dask_adapter import compile_dask_graph
+
+        run_options, compile_options = split_options(options)
+        run = self._submit_compiled(compile_dask_graph(dsk, keys, **compile_options), run_options)
+        try:
+            return run.result(progress=progress)
+        except KeyboardInterrupt:
+            # The caller never sees the run ID, so nobody else would read the result.
+            with contextlib.suppress(CaravelError):
+                run.cancel()
+            raise
+
+    def get_run(self, run_id: str) -> Run[Any]:
+        """Return the run with `run_id`, or raise `RunNotFoundError`."""
+        return Run(self._run_coroutine(self._async_client.get_run(run_id)), self._run_coroutine)
+
+    def list_runs(
+        self,
+        limit: int | None = DEFAULT_RUN_LIMIT,
+        *,
+        user: str | None = None,
+        status: RunStatus | str | None = None,
+        name_prefix: str | None = None,
+        submitted_before: float | None = None,
+        allow_partial: bool = False,
+        timeout: float | None = REQUEST_TIMEOUT_S,
+    ) -> list[RunInfo]:
+        """Return the newest `limit` matching runs, or all. `submitted_before` is a Unix time.
+
+        An unavailable shard raises `ClusterUnavailableError`, or is skipped with `allow_partial`.
+        """
+        return self._run_coroutine(
+            self._async_client.list_runs(
+                limit,
+                user=user,
+                status=status,
+                name_prefix=name_prefix,
+                submitted_before=submitted_before,
+                allow_partial=allow_partial,
+                timeout=timeout,
+            )
+        )
+
+    def _submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> Run[Any]:
+        async_run = self._run_coroutine(self._async_client.submit_compiled(graph, options))
+        return Run(async_run, self._run_coroutine)
+
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        # Each `Run` holds this bound method, which keeps the client from being finalized.
+        return self._loop_thread.run_coroutine(coroutine)

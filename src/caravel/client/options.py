@@ -1,0 +1,70 @@
+"""Validation of the arguments that travel to the store."""
+
+import dataclasses
+from collections.abc import Mapping
+from typing import Any, TypedDict
+
+from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
+
+SUBMIT_TIMEOUT_S = 60.0
+
+
+class SubmitKeywords(TypedDict, total=False):
+    """The keyword arguments of `Client.submit`, for its overloads."""
+
+    name: str | None
+    priority: int
+    idempotency_key: str | None
+    timeout: float | None
+    environment_variables: Mapping[str, str] | None
+    finish_branches: bool
+    user: str | None
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class SubmitOptions:
+    name: str | None = None
+    priority: int = 0
+    idempotency_key: str | None = None
+    timeout: float | None = SUBMIT_TIMEOUT_S
+    finish_branches: bool = False
+    user: str | None = None
+
+    def __post_init__(self) -> None:
+        validate_text("name", self.name)
+        validate_text("user", self.user)
+        validate_text("idempotency_key", self.idempotency_key)
+        validate_integer("priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
+        if self.idempotency_key == "":
+            raise InvalidArgumentError("idempotency_key='' is empty; pass None for no key")
+
+
+def split_options(options: dict[str, Any]) -> tuple[SubmitOptions, dict[str, Any]]:
+    """Separate the options of the run from those of the compiler."""
+    names = {field.name for field in dataclasses.fields(SubmitOptions)}
+    run_options = {name: value for name, value in options.items() if name in names}
+    compile_options = {name: value for name, value in options.items() if name not in names}
+    if "task_timeout" in compile_options:
+        compile_options["timeout"] = compile_options.pop("task_timeout")
+    return SubmitOptions(**run_options), compile_options
+
+
+def validate_text(parameter_name: str, value: object) -> None:
+    if value is None:
+        return
+    if not isinstance(value, str) or len(value) > MAX_NAME_LENGTH:
+        raise InvalidArgumentError(
+            f"{parameter_name}={value!r:.80} must be a str of at most {MAX_NAME_LENGTH} characters"
+        )
+    try:
+        value.encode()
+    except UnicodeEncodeError:
+        raise InvalidArgumentError(f"{parameter_name}={value!r:.80} is not valid Unicode") from None
+
+
+def validate_integer(parameter_name: str, value: object, minimum: int, maximum: int) -> None:
+    if type(value) is not int or not minimum <= value <= maximum:
+        raise InvalidArgumentError(
+            f"{parameter_name}={value!r:.80} must be an int from {minimum} to {maximum}"
+        )

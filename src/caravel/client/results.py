@@ -1,0 +1,71 @@
+"""Turning a final run into Python values or an exception. Unpickles, so runs off the event loop."""
+
+import contextlib
+import dataclasses
+import pickle
+from typing import Any
+
+from caravel.client.formatting import escape_control_characters
+from caravel.graph.metadata import build_partial_result, build_result, get_task_keys
+from caravel.protocol.client_messages import RunFailure, RunResult
+from caravel.protocol.errors import RunFailedError, SerializationError
+from caravel.protocol.identifiers import RunId
+from caravel.serialization.values import deserialize_value
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class DownloadedResult:
+    result: RunResult
+    serialized_outputs: dict[int, bytes | memoryview]  # By task index.
+
+    def build_value(self) -> Any:
+        """Return the outputs in the submitted shape, or raise `RunFailedError`."""
+        if (failure := self.result.info.failure) is not None:
+            raise build_run_failed_error(self.result.info.id, failure, self.result.metadata)
+        return build_result(self.result.metadata, list(self._deserialize_outputs().values()))
+
+    def build_partial_value(self, default: object) -> Any:
+        return build_partial_result(self.result.metadata, self._deserialize_outputs(), default)
+
+    def _deserialize_outputs(self) -> dict[int, Any]:
+        values = {}
+        for output in self.result.outputs:
+            task_index = output.task_index
+            try:
+                values[task_index] = deserialize_value(self.serialized_outputs[task_index])
+            except Exception as error:
+                raise SerializationError(
+                    f"cannot deserialize the output of task_index={task_index} of "
+                    f"run_id={self.result.info.id}: {error!r}; the output is still stored, so "
+                    "read it in a process that can import its classes"
+                ) from error
+        return values
+
+
+def build_run_failed_error(run_id: RunId, failure: RunFailure, metadata: bytes) -> RunFailedError:
+    task_key = None
+    if failure.task_index is not None and (task_keys := get_task_keys(metadata)) is not None:
+        task_key = task_keys[failure.task_index]
+    error = RunFailedError(describe_failure(run_id, failure, task_key), run_id, failure.task_name)
+    if failure.failure.pickled_exception is not None:
+        # The message is complete without the cause, whose class may be missing in this process.
+        with contextlib.suppress(Exception):
+            error.__cause__ = pickle.loads(failure.failure.pickled_exception)
+    return error
+
+
+def describe_failure(run_id: RunId, run_failure: RunFailure, task_key: str | None = None) -> str:
+    failure = run_failure.failure
+    if run_failure.task_index is None:
+        return escape_control_characters(f"run {run_id} failed ({failure.kind}): {failure.message}")
+    key_text = "" if task_key is None else f"key={task_key}, "
+    lines = [
+        f"run {run_id} failed in task {run_failure.task_name} ({key_text}"
+        f"task_index={run_failure.task_index}, attempts={run_failure.attempt_count}): "
+        f"{failure.type_name}: {failure.message}"
+    ]
+    if failure.arguments_text:
+        lines.append(f"Arguments: {failure.arguments_text}")
+    if failure.traceback_text:
+        lines += ["Remote traceback:", failure.traceback_text.rstrip()]
+    return escape_control_characters("\n".join(lines))

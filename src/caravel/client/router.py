@@ -1,0 +1,151 @@
+"""The client's connections to all shards, and its copy of the shard map."""
+
+import asyncio
+import collections
+import contextlib
+import math
+import random
+import time
+from typing import Any
+
+from caravel.client.deadline import Deadline
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.client_messages import (
+    GetReplicaStatus,
+    PingLeader,
+    ReplicaStatus,
+    RequestBody,
+)
+from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunNotFoundError
+from caravel.protocol.identifiers import RunId, get_shard_index
+from caravel.store.blobs.client import BlobClient
+from caravel.store.connection import ShardConnection
+
+REQUEST_TIMEOUT_S = 30.0
+SHARD_MAP_MAX_AGE_S = 5.0
+SHARD_MAP_TIMEOUT_S = 2.0
+# A shard that answered this recently receives a run without a ping first.
+HEALTH_MAX_AGE_S = 0.25
+# After this long without an answer to a ping, the next shard is pinged as well.
+PING_HEDGE_DELAY_S = 0.2
+# A shard that missed a ping is tried last for this long.
+SUSPICION_DURATION_S = 5.0
+
+
+class ShardRouter:
+    """Sends requests to shard leaders. An idle router sends nothing."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.credentials = config.credentials
+        self.shards = [list(addresses) for addresses in config.shards]
+        self.blob_client = BlobClient(self.shards, self.credentials)
+        self.is_closed = False
+        self._connections = [ShardConnection(shard, self.credentials) for shard in self.shards]
+        self._answered_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)
+        self._suspected_until: dict[int, float] = collections.defaultdict(lambda: -math.inf)
+        self._refreshed_at = -math.inf
+        self._refresh_task: asyncio.Task[None] | None = None
+
+    async def call(
+        self, shard_index: int, body: RequestBody, result_type: Any, timeout_s: float
+    ) -> Any:
+        result = await self._connections[shard_index].call(body, result_type, timeout_s)
+        self._answered_at[shard_index] = time.monotonic()
+        return result
+
+    async def call_all_shards(
+        self, body: RequestBody, result_type: Any, timeout_s: float, *, allow_partial: bool = False
+    ) -> list[Any]:
+        """Return each shard's reply. With `allow_partial`, one available shard is enough."""
+        outcomes = await asyncio.gather(
+            *(self.call(index, body, result_type, timeout_s) for index in range(len(self.shards))),
+            return_exceptions=True,
+        )
+        replies = [outcome for outcome in outcomes if not isinstance(outcome, BaseException)]
+        for outcome in outcomes:
+            is_skipped = allow_partial and replies and isinstance(outcome, ClusterUnavailableError)
+            if isinstance(outcome, BaseException) and not is_skipped:
+                raise outcome
+        return replies
+
+    def has_leader(self, shard_index: int) -> bool:
+        return self._connections[shard_index].has_leader
+
+    async def locate_run(self, run_id: RunId) -> None:
+        """Make sure that the shard of `run_id` is in the shard map."""
+        shard_index = get_shard_index(run_id)
+        # Only the answers of all shards prove that the shard does not exist.
+        for allow_partial, timeout_s in ((True, SHARD_MAP_TIMEOUT_S), (False, REQUEST_TIMEOUT_S)):
+            if shard_index >= len(self.shards):
+                await self.refresh_shard_map(timeout_s, allow_partial=allow_partial)
+        if shard_index >= len(self.shards):
+            raise RunNotFoundError(
+                f"run_id={run_id} names shard_index={shard_index}, and this cluster has "
+                f"shard_count={len(self.shards)}; check the ID and the cluster file"
+            )
+
+    async def refresh_shard_map(self, timeout_s: float, *, allow_partial: bool) -> None:
+        self._refreshed_at = time.monotonic()
+        statuses: list[ReplicaStatus] = await self.call_all_shards(
+            GetReplicaStatus(), ReplicaStatus, timeout_s, allow_partial=allow_partial
+        )
+        for status in statuses:
+            self.update_shard_map(status)
+
+    def update_shard_map(self, status: ReplicaStatus) -> None:
+        """Take new shards from any replica, and a shard's addresses from its own leader."""
+        if self.is_closed:
+            return
+        for addresses in status.shards[len(self.shards) :]:
+            self.shards.append(addresses)
+            self._connections.append(ShardConnection(addresses, self.credentials))
+        if status.is_leader:
+            addresses = status.shards[status.shard_index]
+            self.shards[status.shard_index] = addresses
+            self._connections[status.shard_index].addresses = addresses
+
+    async def choose_healthy_shard(self, deadline: Deadline) -> int:
+        """Return the index of a random shard whose leader answers."""
+        now = time.monotonic()
+        if now - self._refreshed_at > SHARD_MAP_MAX_AGE_S:
+            self._refreshed_at = now
+            self._refresh_task = asyncio.create_task(self._refresh_in_background())
+        candidates = random.sample(range(len(self.shards)), len(self.shards))
+        candidates.sort(key=lambda index: self._suspected_until[index] > now)
+        first_index = candidates[0]
+        if self.has_leader(first_index) and now - self._answered_at[first_index] < HEALTH_MAX_AGE_S:
+            return first_index
+        return await self._ping_until_answered(candidates, deadline)
+
+    def close(self) -> None:
+        self.is_closed = True
+        if self._refresh_task is not None:
+            self._refresh_task.cancel()
+        for connection in self._connections:
+            connection.close()
+        self.blob_client.close()
+
+    async def _refresh_in_background(self) -> None:
+        with contextlib.suppress(CaravelError):
+            await self.refresh_shard_map(SHARD_MAP_TIMEOUT_S, allow_partial=True)
+
+    async def _ping_until_answered(self, candidates: list[int], deadline: Deadline) -> int:
+        pings: dict[asyncio.Task[None], int] = {}
+        try:
+            for shard_index in candidates:
+                request = self.call(shard_index, PingLeader(), None, deadline.remaining_s)
+                pings[asyncio.create_task(request)] = shard_index
+                delay_s = None if shard_index == candidates[-1] else PING_HEDGE_DELAY_S
+                finished_pings, _ = await asyncio.wait(
+                    pings, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                if finished_pings:
+                    break
+                self._suspected_until[shard_index] = time.monotonic() + SUSPICION_DURATION_S
+            ping = finished_pings.pop()
+            ping.result()
+            return pings[ping]
+        finally:
+            for ping in pings:
+                ping.cancel()
+            await asyncio.gather(*pings, return_exceptions=True)

@@ -1,0 +1,88 @@
+"""The blocking handle of a saved run."""
+
+from collections.abc import Coroutine
+from typing import Any, Generic, Protocol, TypeVar, cast
+
+from caravel.client.async_run import AsyncRun
+from caravel.client.deadline import Deadline
+from caravel.client.options import SUBMIT_TIMEOUT_S
+from caravel.client.progress import open_progress_display, render_run_html
+from caravel.client.router import REQUEST_TIMEOUT_S
+from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo, TaskLog
+from caravel.protocol.errors import CaravelError
+
+T = TypeVar("T")
+T_co = TypeVar("T_co", covariant=True)
+
+NOTEBOOK_REPR_TIMEOUT_S = 2.0
+
+
+class CoroutineRunner(Protocol):
+    def __call__(self, coroutine: Coroutine[Any, Any, T]) -> T: ...
+
+
+class Run(Generic[T_co]):
+    """A run that is saved on the cluster. It continues when this process exits."""
+
+    def __init__(self, async_run: AsyncRun, run_coroutine: CoroutineRunner) -> None:
+        self.id = async_run.id
+        self._async_run = async_run
+        self._run_coroutine = run_coroutine
+
+    def __repr__(self) -> str:
+        return f"Run(id={self.id!r})"
+
+    def _repr_html_(self) -> str | None:
+        try:
+            return render_run_html(self.get_info(NOTEBOOK_REPR_TIMEOUT_S))
+        except CaravelError:
+            return None  # The notebook then shows `repr`.
+
+    def get_status(self) -> RunStatus:
+        """Return the current status, which only moves forward."""
+        return self.get_info().status
+
+    def get_info(self, timeout: float | None = REQUEST_TIMEOUT_S) -> RunInfo:
+        """Return the status, the progress per function, and why the run failed or is stalled."""
+        return self._run_coroutine(self._async_run.get_info(timeout))
+
+    def wait(self, timeout: float | None = None, progress: bool = False) -> RunStatus:
+        """Return the final status, or raise `RunTimeoutError` after `timeout` seconds."""
+        with open_progress_display(progress) as on_progress:
+            watch = self._async_run.watch_until_final(Deadline(timeout), on_progress)
+            return self._run_coroutine(watch).info.status
+
+    def result(self, timeout: float | None = None, progress: bool = False) -> T_co:
+        """Wait, then return the outputs in the submitted shape or raise `RunFailedError`."""
+        with open_progress_display(progress) as on_progress:
+            download = self._run_coroutine(
+                self._async_run.download_result(Deadline(timeout), on_progress)
+            )
+        return cast(T_co, download.build_value())
+
+    def get_partial_result(self, timeout: float | None = None, default: object = None) -> Any:
+        """Like `result`, but a failed run gives `default` for each output that it lacks."""
+        download = self._run_coroutine(
+            self._async_run.download_result(Deadline(timeout), is_partial=True)
+        )
+        return download.build_partial_value(default)
+
+    def list_tasks(self) -> list[TaskInfo]:
+        """Return the worker, attempts, times, digest and log indices of each task."""
+        return self._run_coroutine(self._async_run.list_tasks())
+
+    def get_logs(self) -> list[TaskLog]:
+        """Return what the tasks wrote to standard output and standard error."""
+        return self._run_coroutine(self._async_run.get_logs())
+
+    def cancel(self) -> None:
+        """Fail the run and stop its tasks. A final run keeps its status."""
+        self._run_coroutine(self._async_run.cancel())
+
+    def retry(self, timeout: float | None = SUBMIT_TIMEOUT_S) -> "Run[T_co]":
+        """Return a new run of the same graph that reuses this failed run's durable outputs."""
+        return Run(self._run_coroutine(self._async_run.retry(timeout)), self._run_coroutine)
+
+    def delete(self) -> None:
+        """Delete a final run and its outputs."""
+        self._run_coroutine(self._async_run.delete())

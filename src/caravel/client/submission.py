@@ -1,0 +1,99 @@
+"""Saving a compiled graph as exactly one run."""
+
+import asyncio
+import random
+import sys
+
+from caravel.client.deadline import Deadline
+from caravel.client.options import SubmitOptions
+from caravel.client.router import ShardRouter
+from caravel.graph.compiler import CompiledGraph
+from caravel.protocol.client_messages import RetryRun, SubmitRun
+from caravel.protocol.errors import (
+    ClusterOverloadedError,
+    ClusterUnavailableError,
+    StaleReceiptsError,
+)
+from caravel.protocol.identifiers import RunId, generate_run_id, get_shard_index
+from caravel.protocol.tasks import BlobReceipt
+
+# The only shard on which all clients agree, whichever version of the shard map each has.
+IDEMPOTENCY_SHARD_INDEX = 0
+PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
+STALE_RECEIPTS_DELAY_S = 0.05
+# With less time left for the reply, a resend would turn a definite refusal into an unknown outcome.
+MIN_REPLY_TIME_S = 0.5
+
+
+async def submit_compiled_graph(
+    router: ShardRouter, graph: CompiledGraph, options: SubmitOptions, user: str | None
+) -> RunId:
+    deadline = Deadline(options.timeout)
+    fixed_index = None if options.idempotency_key is None else IDEMPOTENCY_SHARD_INDEX
+    shard_index, receipts = await _prepare_shard(router, graph, fixed_index, deadline)
+    # From here on the request may reach a leader, so the shard and the run ID never change.
+    request = SubmitRun(
+        run_id=generate_run_id(shard_index),
+        plan=graph.plan,
+        receipts=receipts,
+        name=options.name,
+        priority=options.priority,
+        idempotency_key=options.idempotency_key,
+        python_version=PYTHON_VERSION,
+        user=user,
+        finish_branches=bool(options.finish_branches),
+    )
+    while True:
+        try:
+            return await send_until_admitted(router, request, deadline)
+        except StaleReceiptsError as error:
+            if deadline.remaining_s < MIN_REPLY_TIME_S:
+                raise _build_unsaved_error(error) from None
+        await asyncio.sleep(STALE_RECEIPTS_DELAY_S)
+        _, request.receipts = await _prepare_shard(router, graph, shard_index, deadline)
+
+
+async def send_until_admitted(
+    router: ShardRouter, request: SubmitRun | RetryRun, deadline: Deadline
+) -> RunId:
+    """Send `request`, and again after each overload hint that fits within `deadline`."""
+    shard_index = get_shard_index(request.run_id)
+    while True:
+        try:
+            return RunId(await router.call(shard_index, request, RunId, deadline.remaining_s))
+        except ClusterOverloadedError as error:
+            # Jitter keeps refused clients from returning together.
+            delay_s = error.retry_after_s * random.uniform(1.0, 1.5)
+            if delay_s + MIN_REPLY_TIME_S > deadline.remaining_s:
+                raise
+        await asyncio.sleep(delay_s)
+
+
+async def _prepare_shard(
+    router: ShardRouter, graph: CompiledGraph, fixed_index: int | None, deadline: Deadline
+) -> tuple[int, list[BlobReceipt]]:
+    """Upload the graph's blobs to the shard `fixed_index`, or else to any healthy shard."""
+    try:
+        if fixed_index is not None:
+            return fixed_index, await _upload_blobs(router, graph, fixed_index, deadline)
+        while True:
+            shard_index = await router.choose_healthy_shard(deadline)
+            receipts = await _upload_blobs(router, graph, shard_index, deadline)
+            if router.has_leader(shard_index):
+                return shard_index, receipts
+    except ClusterUnavailableError as error:
+        raise _build_unsaved_error(error) from None
+
+
+async def _upload_blobs(
+    router: ShardRouter, graph: CompiledGraph, shard_index: int, deadline: Deadline
+) -> list[BlobReceipt]:
+    if not graph.stored_blobs:
+        return []
+    return await router.blob_client.upload_blobs(
+        shard_index, dict(graph.stored_blobs), deadline.remaining_s
+    )
+
+
+def _build_unsaved_error(cause: Exception) -> ClusterUnavailableError:
+    return ClusterUnavailableError(f"the run was not saved, so it is safe to submit again: {cause}")
