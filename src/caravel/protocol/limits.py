@@ -84,3 +84,13 @@ MAX_IDLE_DATA_CONNECTION_COUNT = 64
 MAX_CLAIM_TICKET_COUNT = 1024
 # A command result adds no further spec once its specs have this many inputs.
 MAX_RESULT_INPUT_COUNT = 8192
+
+# Admission, per shard. One user can take at most half of each of the first three.
+MAX_ACTIVE_RUN_COUNT = 20_000
+MAX_ACTIVE_TASK_COUNT = 1_000_000
+MAX_ACTIVE_PLAN_SIZE = 1 * GIB
+MIN_FREE_DISK_SIZE = 1 * GIB  # Or a tenth of the file system, if that is less.
+MAX_UNWRITTEN_HISTORY_SIZE = 256 * MIB
+MAX_QUEUED_COMMAND_COUNT = 500_000
+MAX_PENDING_REQUEST_COUNT = 50_000  # Per client connection.
+MAX_LISTED_RUN_COUNT = 10_000  # Per request.

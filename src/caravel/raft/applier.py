@@ -1,0 +1,85 @@
+"""Feeds committed entries to the state machine, and completes the reads that wait for them."""
+
+import asyncio
+import time
+from collections import deque
+from typing import NamedTuple
+
+from caravel.protocol.errors import NotLeaderError
+from caravel.raft.compaction import SnapshotManager
+from caravel.raft.core import RaftCore
+from caravel.raft.log import get_entry_size
+from caravel.raft.messages import NO_NONCE
+from caravel.raft.replication import ReadBarrier
+from caravel.raft.state_machine import StateMachine
+
+# A long backlog is applied in slices, between which the event loop handles heartbeats.
+APPLY_SLICE_S = 0.02
+
+
+class _PendingRead(NamedTuple):
+    barrier: ReadBarrier
+    is_confirmed: asyncio.Future[bool]
+
+
+class Applier:
+    def __init__(
+        self, core: RaftCore, state_machine: StateMachine, snapshots: SnapshotManager
+    ) -> None:
+        self.is_leader = False
+        self.applied_index = core.log.applied_index
+        self.pending_proposal_count = 0
+        self._core = core
+        self._state_machine = state_machine
+        self._snapshots = snapshots
+        # Bounded in time: a leader that cannot confirm reads steps down.
+        self._reads: deque[_PendingRead] = deque()
+
+    async def confirm_read(self) -> None:
+        if self.is_leader and self._core.replication is not None:
+            read = _PendingRead(self._core.replication.start_read(), asyncio.Future())
+            self._reads.append(read)
+            if await read.is_confirmed:
+                return
+        raise NotLeaderError(
+            f"replica_index={self._core.replica_index} does not lead its shard; "
+            f"retry at leader_index={self._core.leader_index}"
+        )
+
+    def apply_entries(self) -> None:
+        core, log = self._core, self._core.log
+        # Leadership ends before a successor's entry is applied, so none passes for a proposal.
+        self.set_leadership(core.is_serving)
+        if log.snapshot.index > self.applied_index:
+            self.applied_index = log.snapshot.index
+            self._snapshots.load_installed_snapshot()
+        deadline = time.monotonic() + APPLY_SLICE_S
+        while (entry := log.take_committed_entry()) is not None:
+            self.applied_index = log.applied_index
+            if entry.payload is not None:
+                if self.is_leader:
+                    self.pending_proposal_count -= 1
+                self._state_machine.apply_entry(log.applied_index, entry.payload)
+            elif entry.nonce != NO_NONCE:
+                self._state_machine.apply_nonce(log.applied_index, entry.replica_index, entry.nonce)
+            self._snapshots.record_applied_bytes(get_entry_size(entry))
+            if time.monotonic() > deadline:
+                break
+        self.set_leadership(core.is_serving)
+        while (
+            self._reads and core.replication and core.replication.can_read(self._reads[0].barrier)
+        ):
+            self._complete_read(is_confirmed=True)
+
+    def set_leadership(self, is_leader: bool) -> None:
+        if is_leader == self.is_leader:
+            return
+        self.is_leader, self.pending_proposal_count = is_leader, 0
+        while self._reads:
+            self._complete_read(is_confirmed=False)
+        self._state_machine.handle_leadership(is_leader)
+
+    def _complete_read(self, is_confirmed: bool) -> None:
+        future = self._reads.popleft().is_confirmed
+        if not future.cancelled():
+            future.set_result(is_confirmed)

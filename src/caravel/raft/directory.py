@@ -1,0 +1,140 @@
+"""A replica's files on a real file system, and the offline operations on them."""
+
+import fcntl
+import os
+from contextlib import closing
+from pathlib import Path
+from random import SystemRandom
+from urllib.parse import quote
+
+from caravel.protocol.errors import ConfigurationError
+from caravel.raft.storage import RaftStorage, initialize_wal
+from caravel.raft.wal import WriteAheadLog
+
+MARKER_DIRECTORY = Path("/dev/shm")
+
+
+def sync_path(path: Path) -> None:
+    """Make a file's contents or a directory's entries durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class WalFile:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+
+    def read(self) -> bytes:
+        return self._path.read_bytes()
+
+    def write(self, offset: int, data: bytes) -> None:
+        written = 0
+        while written < len(data):
+            written += os.pwrite(self.descriptor, memoryview(data)[written:], offset + written)
+
+    def sync(self) -> None:
+        os.fdatasync(self.descriptor)
+
+
+class TmpfsMarker:
+    """The continuity marker. It has a fixed size, so one write replaces it atomically."""
+
+    def __init__(self, identity: str, replica_index: int) -> None:
+        self._path = MARKER_DIRECTORY / f"caravel-{quote(identity, safe='')}-{replica_index}.marker"
+        self._descriptor: int | None = None
+
+    def read(self) -> bytes:
+        try:
+            return self._path.read_bytes()
+        except FileNotFoundError:
+            return b""
+
+    def write(self, data: bytes) -> None:
+        if self._descriptor is None:
+            self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        os.pwrite(self._descriptor, data, 0)
+
+    def remove(self) -> None:
+        self.close()
+        self._path.unlink(missing_ok=True)
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None
+
+
+class RaftDirectory:
+    """An exclusively locked directory of the shard `identity`. It is created if missing."""
+
+    def __init__(self, path: Path, identity: str) -> None:
+        created_paths = [parent for parent in (path, *path.parents) if not parent.exists()]
+        self.snapshot_root = path / "snapshots"
+        self.snapshot_root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._files = [WalFile(path / f"wal.{index}") for index in range(2)]
+        self.wal = WriteAheadLog(self._files)
+        try:
+            self._acquire_lock(path)
+            _claim_identity(path, identity)
+        except BaseException:
+            self.close()
+            raise
+        for directory in (path, *(created.parent for created in created_paths)):
+            sync_path(directory)
+
+    def _acquire_lock(self, path: Path) -> None:
+        try:
+            fcntl.flock(self._files[0].descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConfigurationError(
+                f"directory={path} is in use by a running replica; stop that process first"
+            ) from None
+
+    def close(self) -> None:
+        for file in self._files:
+            os.close(file.descriptor)
+
+
+def _claim_identity(path: Path, identity: str) -> None:
+    # The identity is a file name, so that it can be neither torn nor corrupt.
+    expected = path / f"{quote(identity, safe='')}.identity"
+    for found in path.glob("*.identity"):
+        if found != expected:
+            raise ConfigurationError(
+                f"directory={path} belongs to shard {found.stem!r}, not {identity!r}; "
+                "pass this replica's own directory or an empty one"
+            )
+    expected.touch()
+
+
+def initialize_raft_directory(directory: Path, identity: str) -> None:
+    """Create one replica of a new shard. `identity` is the same for all of its replicas."""
+    with closing(RaftDirectory(directory, identity)) as raft_directory:
+        records, is_corrupt = raft_directory.wal.recover()
+        if records or is_corrupt:
+            raise ConfigurationError(
+                f"directory={directory} already holds a replica; initialize an empty directory"
+            )
+        initialize_wal(raft_directory.wal)
+
+
+def force_verify_replica(directory: Path, identity: str, replica_index: int) -> None:
+    """Make a stopped replica count as verified. Commits that it has lost may be lost for good."""
+    if not directory.is_dir():
+        raise ConfigurationError(
+            f"directory={directory} does not exist; pass a replica's directory"
+        )
+    with (
+        closing(RaftDirectory(directory, identity)) as raft_directory,
+        closing(TmpfsMarker(identity, replica_index)) as marker,
+    ):
+        RaftStorage(raft_directory.wal, marker, SystemRandom()).force_verification()
+
+
+def remove_continuity_marker(identity: str, replica_index: int) -> None:
+    """Remove a replica's marker, as a reboot does. The replica next starts unverified."""
+    TmpfsMarker(identity, replica_index).remove()

@@ -1,0 +1,43 @@
+"""Election timing and the state of one campaign."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from caravel.raft.quorum import Voter
+
+TICK_INTERVAL_S = 0.05
+ELECTION_TIMEOUT_S = 0.4
+STALL_THRESHOLD_S = 0.25
+CAMPAIGN_STAGGER_S = 0.03
+MAX_BACKOFF_FACTOR = 8
+
+
+@dataclass(slots=True)
+class Campaign:
+    """A pre-vote, then a vote among the nonces that granted the pre-vote."""
+
+    campaign_id: int
+    is_pre_vote: bool = True
+    grants: dict[int, Voter] = field(default_factory=dict)
+
+
+class ElectionTimer:
+    """Decides when a replica campaigns. `rank` orders replicas that react to the same event."""
+
+    def __init__(self, rank: int, random: Random, now: float) -> None:
+        self._rank = rank
+        self._random = random
+        self.failed_election_count = 0
+        self.restart(now)
+
+    def restart(self, now: float) -> None:
+        # The backoff lets an election finish on disks whose sync outlasts the base timeout.
+        factor = min(max(self.failed_election_count, 1), MAX_BACKOFF_FACTOR)
+        self.deadline = now + ELECTION_TIMEOUT_S * factor * (1 + self._random.random())
+
+    def expedite(self, now: float) -> None:
+        self.deadline = min(self.deadline, now + CAMPAIGN_STAGGER_S * (self._rank + 0.2))
+
+    def postpone(self, now: float) -> None:
+        """Leave time for another replica's campaign, which a second one would split."""
+        self.deadline = max(self.deadline, now + CAMPAIGN_STAGGER_S * (self._rank + 2))

@@ -1,0 +1,136 @@
+"""Values that the Raft core stores and exchanges."""
+
+from enum import IntEnum
+from random import Random
+
+from msgspec import Struct
+
+NO_NONCE = 0
+
+
+def draw_nonce(random: Random) -> int:
+    return random.randrange(NO_NONCE + 1, 1 << 63)
+
+
+class Trust(IntEnum):
+    """What a replica knows about the continuity of its own disk."""
+
+    DAMAGED = 0  # Unverified, and known to have lost state.
+    UNVERIFIED = 1  # May have lost state.
+    VERIFIED = 2
+    FORCED = 3  # Unverified, but counted as verified by order of an operator.
+
+
+class HardState(Struct, frozen=True, array_like=True, gc=False):
+    """State that must be durable before the replica sends any message."""
+
+    term: int
+    voted_for: int | None
+    nonce: int
+    trust: Trust
+
+
+class Entry(Struct, frozen=True, array_like=True, gc=False):
+    """A payload, a nonce of `replica_index`, or neither (a no-op)."""
+
+    term: int
+    payload: bytes | None = None
+    replica_index: int = 0
+    nonce: int = NO_NONCE
+
+
+class SnapshotMetadata(Struct, frozen=True, array_like=True):
+    """The last entry that a snapshot covers, and each replica's nonce at that entry."""
+
+    index: int = 0
+    term: int = 0
+    nonces: dict[int, int] = {}
+
+
+class WriteBatch(Struct, frozen=True, array_like=True):
+    """One group commit. `entries` replace the log from `first_index` on.
+
+    A batch with a `snapshot` is self-contained: it replaces the whole log.
+    """
+
+    hard_state: HardState
+    commit_index: int
+    first_index: int
+    entries: list[Entry]
+    snapshot: SnapshotMetadata | None = None
+
+
+class Envelope(Struct, frozen=True, array_like=True, tag=True, gc=False):
+    term: int
+    sender_index: int
+    sender_nonce: int
+
+
+class Reply(Envelope, frozen=True):
+    recipient_nonce: int
+    trust: Trust
+
+
+class PreVoteRequest(Envelope, frozen=True):
+    """Asks whether the sender could win `term + 1`. A transfer overrides a live leader."""
+
+    campaign_id: int
+    last_term: int
+    last_index: int
+    is_transfer: bool
+
+
+class PreVoteReply(Reply, frozen=True):
+    campaign_id: int
+    is_granted: bool
+
+
+class VoteRequest(Envelope, frozen=True):
+    recipient_nonce: int
+    last_term: int
+    last_index: int
+
+
+class VoteReply(Reply, frozen=True):
+    is_granted: bool
+
+
+class AppendRequest(Envelope, frozen=True):
+    """Entries or a heartbeat. `sequence` numbers all of a leader's requests within its term."""
+
+    sequence: int
+    previous_index: int
+    previous_term: int
+    entries: list[Entry]
+    commit_index: int
+
+
+class SnapshotRequest(Envelope, frozen=True):
+    """The driver delivers this only after the snapshot's files are durable at the recipient."""
+
+    sequence: int
+    snapshot: SnapshotMetadata
+
+
+class AppendReply(Reply, frozen=True):
+    """`index` is the last durable matching entry or, in a rejection, the next one to probe."""
+
+    sequence: int
+    is_accepted: bool
+    index: int
+
+
+class CampaignRequest(Envelope, frozen=True):
+    """The leader has stepped down in favor of the recipient."""
+
+
+Message = (
+    PreVoteRequest
+    | PreVoteReply
+    | VoteRequest
+    | VoteReply
+    | AppendRequest
+    | SnapshotRequest
+    | AppendReply
+    | CampaignRequest
+)

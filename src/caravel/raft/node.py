@@ -1,0 +1,250 @@
+"""The asyncio driver: connects the Raft core to its disk, its peers and its state machine."""
+
+import asyncio
+import logging
+import time
+import zlib
+from functools import partial
+from pathlib import Path
+from random import Random
+
+from caravel.protocol.limits import MAX_RAFT_PAYLOAD_SIZE
+from caravel.raft.applier import Applier
+from caravel.raft.background import BackgroundTasks, WalWriter, abort_process
+from caravel.raft.compaction import SnapshotManager, restore_state_machine
+from caravel.raft.core import RaftCore
+from caravel.raft.directory import RaftDirectory, TmpfsMarker, initialize_raft_directory
+from caravel.raft.election import ELECTION_TIMEOUT_S
+from caravel.raft.messages import Message, SnapshotRequest, Trust, WriteBatch
+from caravel.raft.peers import PeerCallbacks, PeerNetwork
+from caravel.raft.quorum import describe_missing_quorum
+from caravel.raft.snapshots import SnapshotStore
+from caravel.raft.state_machine import StateMachine
+from caravel.raft.storage import RaftStorage
+from caravel.raft.wire import CHANNEL, WireMessage
+from caravel.transport.credentials import Credentials
+from caravel.transport.listener import Listener
+
+__all__ = ["RaftNode", "initialize_raft_directory"]
+
+logger = logging.getLogger(__name__)
+
+TIMER_RESOLUTION_S = 0.001
+TRANSFER_POLL_INTERVAL_S = 0.005
+
+
+class RaftNode:
+    """One replica of the shard `identity`. Only `addresses` may be used before `start`.
+
+    The replica announces `addresses[replica_index]` to its peers, which adopt it.
+    """
+
+    def __init__(
+        self,
+        identity: str,
+        directory: Path,
+        replica_index: int,
+        addresses: list[str],
+        credentials: Credentials,
+        listener: Listener,
+        state_machine: StateMachine,
+    ) -> None:
+        self._identity = identity
+        self._path = directory
+        self._replica_index = replica_index
+        self._state_machine = state_machine
+        self._tasks = BackgroundTasks()
+        self._is_running = self._is_step_pending = self._is_verifying = False
+        callbacks = PeerCallbacks(
+            self._handle_message,
+            self._handle_connect,
+            self._handle_disconnect,
+            lambda connection: self._snapshots.accept_transfer(connection),
+        )
+        self._network: PeerNetwork = PeerNetwork(
+            identity, replica_index, addresses, credentials, callbacks
+        )
+        listener.add_channel(CHANNEL, WireMessage, self._network.accept_connection)
+
+    async def start(self) -> None:
+        """Recover from the directory and join the shard. This does not wait for a leader."""
+        self._loop = asyncio.get_running_loop()
+        self._directory = RaftDirectory(self._path, self._identity)
+        self._marker = TmpfsMarker(self._identity, self._replica_index)
+        store = SnapshotStore(self._directory.snapshot_root)
+        storage = RaftStorage(self._directory.wal, self._marker, Random())
+        recovered = storage.recover(partial(restore_state_machine, self._state_machine, store))
+        logger.info("recovered directory=%s with %r", self._path, recovered.hard_state)
+        self._core = RaftCore(
+            self._replica_index,
+            len(self.addresses),
+            recovered,
+            Random(),
+            time.monotonic(),
+            # Spreads the leaders of different shards over the machines.
+            preferred_leader_index=zlib.crc32(self._identity.encode()) % len(self.addresses),
+        )
+        self._snapshots: SnapshotManager = SnapshotManager(
+            store, self._core, self._state_machine, self._network, self._tasks, self._handle_message
+        )
+        self._applier = Applier(self._core, self._state_machine, self._snapshots)
+        self._writer = WalWriter(storage, self._handle_write_complete)
+        self._timer = self._loop.call_later(TIMER_RESOLUTION_S, self._handle_timer)
+        self._is_running = True
+        self._network.start(self._tasks)
+
+    async def stop(self) -> None:
+        """Transfer leadership if possible, then release every resource."""
+        if not self._is_running:
+            return
+        deadline = time.monotonic() + ELECTION_TIMEOUT_S
+        if self.transfer_leadership(None):
+            # The successor may need this replica's vote.
+            while (
+                self._core.leader_index in (None, self._replica_index)
+                and self._network.get_reachable_voters()
+                and time.monotonic() < deadline
+            ):
+                await asyncio.sleep(TRANSFER_POLL_INTERVAL_S)
+        self._is_running = False
+        self._applier.set_leadership(False)
+        self._network.close()
+        await self._tasks.cancel_all()
+        await self._writer.stop()
+        self._timer.cancel()
+        self._marker.close()
+        self._directory.close()
+
+    @property
+    def is_leader(self) -> bool:
+        return self._is_running and self._applier.is_leader
+
+    @property
+    def leader_index(self) -> int | None:
+        return self._core.leader_index
+
+    @property
+    def is_verified(self) -> bool:
+        return self._core.voter.trust is self._core.state.trust is Trust.VERIFIED
+
+    @property
+    def nonce(self) -> int:
+        return self._core.state.nonce
+
+    @property
+    def term(self) -> int:
+        return self._core.state.term
+
+    @property
+    def applied_index(self) -> int:
+        return self._applier.applied_index
+
+    @property
+    def addresses(self) -> list[str]:
+        return self._network.addresses
+
+    @property
+    def uncommitted_entry_count(self) -> int:
+        """The number of this leader's proposals that have not reached `apply_entry` yet."""
+        return self._applier.pending_proposal_count
+
+    def propose(self, payload: bytes) -> bool:
+        """Append `payload` if this is the leader. It is applied unless leadership ends first."""
+        if len(payload) > MAX_RAFT_PAYLOAD_SIZE:
+            raise ValueError(
+                f"payload_size={len(payload)} exceeds max_payload_size={MAX_RAFT_PAYLOAD_SIZE}; "
+                "split it into several entries"
+            )
+        if not (self.is_leader and self._core.propose(payload)):
+            return False
+        self._applier.pending_proposal_count += 1
+        self._schedule_step()
+        return True
+
+    async def confirm_read(self) -> None:
+        """Return once the state includes every commit before the call, or raise NotLeaderError."""
+        self._schedule_step()
+        await self._applier.confirm_read()
+
+    def transfer_leadership(self, replica_index: int | None) -> bool:
+        """Start a transfer, to the best follower if None. It lapses if the target lags."""
+        self._schedule_step()
+        return self._core.transfer_leadership(replica_index, time.monotonic())
+
+    def describe_stall(self) -> str | None:
+        """Explain why the shard has no leader, or return None if this replica knows one."""
+        if self._core.leader_index is not None:
+            return None
+        voters = [self._core.voter, *self._network.get_reachable_voters()]
+        return describe_missing_quorum(voters, self._core.replica_count)
+
+    def _handle_message(self, message: Message) -> None:
+        try:
+            self._core.handle_message(message, time.monotonic())
+        except Exception as error:
+            abort_process(error)
+        self._run_step()
+
+    def _handle_write_complete(self, batch: WriteBatch) -> None:
+        self._core.handle_write_complete(time.monotonic())
+        if batch.snapshot is not None and self._is_running:
+            self._snapshots.handle_snapshot_durable(batch.snapshot)
+        self._run_step()
+
+    def _handle_connect(self) -> None:
+        self._core.handle_peer_connected(time.monotonic())
+        self._schedule_timer()
+
+    def _handle_disconnect(self, replica_index: int) -> None:
+        self._core.handle_peer_disconnected(replica_index, time.monotonic())
+        self._schedule_timer()
+
+    def _handle_timer(self) -> None:
+        self._core.handle_timer(time.monotonic())
+        self._schedule_timer()
+        self._run_step()
+
+    def _schedule_timer(self) -> None:
+        self._timer.cancel()
+        if self._is_running:
+            delay = max(self._core.get_timer_deadline() - time.monotonic(), TIMER_RESOLUTION_S)
+            self._timer = self._loop.call_later(delay, self._handle_timer)
+
+    def _schedule_step(self) -> None:
+        if not self._is_step_pending:
+            self._is_step_pending = True
+            self._loop.call_soon(self._run_step)
+
+    def _run_step(self) -> None:
+        if not self._is_running:
+            return
+        # Proposals made while entries are applied leave with the second flush.
+        self._is_step_pending = True
+        try:
+            self._flush_effects()
+            self._applier.apply_entries()
+            self._flush_effects()
+        except Exception as error:
+            abort_process(error)
+        self._is_step_pending = False
+        core = self._core
+        if core.log.applied_index < core.log.commit_index or core.is_serving != self.is_leader:
+            self._schedule_step()
+        if not self._is_verifying and core.is_awaiting_verification:
+            self._is_verifying = True
+            self._tasks.start(self._verify_nonce(self.nonce))
+
+    def _flush_effects(self) -> None:
+        for replica_index, message in self._core.take_messages():
+            if isinstance(message, SnapshotRequest):
+                self._snapshots.start_transfer(replica_index, message)
+            else:
+                self._network.send(replica_index, message)
+        if (batch := self._core.take_write()) is not None:
+            self._writer.submit(batch)
+
+    async def _verify_nonce(self, nonce: int) -> None:
+        await self._state_machine.wait_until_complete()
+        self._is_verifying = False
+        self._core.mark_verified(nonce)
+        self._run_step()

@@ -1,0 +1,227 @@
+"""A leader's state for one term: follower progress, pipelining, commits and read confirmation."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from caravel.protocol.limits import MAX_RAFT_APPEND_BYTES, MAX_RAFT_IN_FLIGHT_BYTES
+from caravel.raft.log import RaftLog, get_entry_size
+from caravel.raft.messages import (
+    NO_NONCE,
+    AppendReply,
+    AppendRequest,
+    Entry,
+    Message,
+    SnapshotRequest,
+    Trust,
+)
+from caravel.raft.quorum import Voter, compute_quorum_value
+
+
+@dataclass(frozen=True, slots=True)
+class FlowLimits:
+    """Bounds per request and per follower. The entry that crosses a bound is still sent."""
+
+    append_bytes: int = MAX_RAFT_APPEND_BYTES
+    in_flight_bytes: int = MAX_RAFT_IN_FLIGHT_BYTES
+
+
+@dataclass(frozen=True, slots=True)
+class ReadBarrier:
+    """A linearizable read waits for a quorum to answer `sequence`, and for `index` to apply."""
+
+    sequence: int
+    index: int
+
+
+@dataclass(slots=True)
+class Progress(Voter):
+    """What the leader knows about one follower with one nonce."""
+
+    next_index: int
+    created_sequence: int = 0
+    rewound_sequence: int = 0
+    acknowledged_sequence: int = 0
+    match_index: int = 0
+    is_probing: bool = False
+    is_heartbeat_due: bool = True
+    needs_snapshot: bool = False
+    in_flight: deque[tuple[int, int]] = field(default_factory=deque)  # (last index, byte count)
+    in_flight_bytes: int = 0
+
+    def start_probe(self, next_index: int, sequence: int) -> None:
+        self.next_index, self.rewound_sequence, self.is_probing = next_index, sequence, True
+        self.in_flight.clear()
+        self.in_flight_bytes = 0
+
+    def record_match(self, index: int) -> None:
+        self.match_index = max(self.match_index, index)
+        self.next_index = max(self.next_index, index + 1)
+        while self.in_flight and self.in_flight[0][0] <= index:
+            self.in_flight_bytes -= self.in_flight.popleft()[1]
+
+
+class Replication:
+    """Replicates `log` on behalf of `leader`, whose trust the core keeps current."""
+
+    def __init__(
+        self, term: int, leader: Voter, replica_count: int, log: RaftLog, limits: FlowLimits
+    ) -> None:
+        self._term = term
+        self._leader = leader
+        self._replica_count = replica_count
+        self._log = log
+        self._limits = limits
+        self._nonce_change_sequence = 0
+        self.sequence = 0
+        self.first_index = log.last_index + 1
+        self.followers = {
+            index: Progress(index, NO_NONCE, Trust.UNVERIFIED, self.first_index)
+            for index in range(replica_count)
+            if index != leader.replica_index
+        }
+        log.append(Entry(term))
+        self._append_nonce_if_absent(leader)
+
+    def _append_nonce_if_absent(self, voter: Voter) -> None:
+        # A superseded nonce is never reinstated: its replica draws a new one on seeing the log.
+        is_logged = self._log.latest_nonces.get(voter.replica_index) == voter.nonce
+        if not is_logged and voter.trust is not Trust.VERIFIED:
+            self._log.append(Entry(self._term, None, voter.replica_index, voter.nonce))
+
+    def request_heartbeats(self) -> int:
+        """Schedule a request to each follower, and return the first sequence number they use."""
+        for progress in self.followers.values():
+            progress.is_heartbeat_due = True
+        return self.sequence + 1
+
+    def start_read(self) -> ReadBarrier:
+        """Start a read on a serving leader. Concurrent reads share one round of heartbeats."""
+        return ReadBarrier(self.request_heartbeats(), self._log.commit_index)
+
+    def can_read(self, barrier: ReadBarrier) -> bool:
+        return (
+            self._log.applied_index >= barrier.index
+            and self.get_confirmed_sequence() >= barrier.sequence
+        )
+
+    def handle_reply(self, reply: AppendReply) -> None:
+        progress = self.followers[reply.sender_index]
+        if reply.sender_nonce != progress.nonce:
+            # A predecessor cannot answer a request sent after its successor was first seen.
+            if reply.sequence <= progress.created_sequence:
+                return
+            progress = self._adopt_nonce(progress, reply)
+        progress.acknowledged_sequence = max(progress.acknowledged_sequence, reply.sequence)
+        if reply.trust is Trust.VERIFIED:
+            progress.trust = Trust.VERIFIED
+        is_current = reply.sequence > progress.rewound_sequence
+        if reply.is_accepted:
+            progress.record_match(reply.index)
+            if is_current:
+                progress.is_probing = False
+            self.advance_commit_index()
+        elif is_current:
+            probe_index = max(reply.index, progress.match_index)
+            progress.start_probe(max(probe_index, self._log.base_index) + 1, self.sequence)
+            if probe_index < self._log.base_index:
+                progress.needs_snapshot = True
+            else:
+                progress.is_heartbeat_due = True
+
+    def _adopt_nonce(self, previous: Progress, reply: AppendReply) -> Progress:
+        progress = self.followers[reply.sender_index] = Progress(
+            reply.sender_index, reply.sender_nonce, reply.trust, previous.next_index, self.sequence
+        )
+        self._nonce_change_sequence = self.sequence
+        self._append_nonce_if_absent(progress)
+        self.request_heartbeats()
+        return progress
+
+    def _compute_quorum_value(self, acknowledgements: list[tuple[Voter, int]]) -> int:
+        # Unanimity proves something only about nonces that coexisted: replicas that lose their
+        # disks one after another could otherwise each acknowledge a deposed leader.
+        oldest_sequence = min(
+            [progress.acknowledged_sequence for progress in self.followers.values()], default=1
+        )
+        return compute_quorum_value(
+            acknowledgements,
+            self._replica_count,
+            self._log.latest_nonces,
+            allow_unanimous=oldest_sequence > self._nonce_change_sequence,
+        )
+
+    def advance_commit_index(self) -> None:
+        followers = self.followers.values()
+        matches = [(progress, progress.match_index) for progress in followers]
+        index = self._compute_quorum_value([(self._leader, self._log.durable_index), *matches])
+        # Counting replicas commits only entries of the current term (Raft paper, section 5.4.2).
+        if index >= self.first_index and index > self._log.commit_index:
+            self._log.commit_index = index
+            for progress in followers:
+                if progress.trust is not Trust.VERIFIED and not progress.is_probing:
+                    progress.is_heartbeat_due = True
+
+    def get_confirmed_sequence(self) -> int:
+        """Return the highest sequence number at which a quorum still accepted this leader."""
+        replies = [
+            (follower, follower.acknowledged_sequence) for follower in self.followers.values()
+        ]
+        return self._compute_quorum_value([(self._leader, self.sequence + 1), *replies])
+
+    def find_successor(self) -> int | None:
+        """Return the verified follower that is most up to date."""
+        candidates = [
+            (progress.match_index, progress.acknowledged_sequence, index)
+            for index, progress in self.followers.items()
+            if progress.counts_as_verified(self._log.latest_nonces)
+        ]
+        return max(candidates)[2] if candidates else None
+
+    def can_transfer_to(self, replica_index: int) -> bool:
+        progress = self.followers[replica_index]
+        return (
+            progress.counts_as_verified(self._log.latest_nonces)
+            and not progress.is_probing
+            and progress.next_index > self._log.last_index
+        )
+
+    def add_requests(self, outbox: list[tuple[int, Message]]) -> None:
+        """Append every request that is due and fits the followers' windows to `outbox`."""
+        log = self._log
+        for index, progress in self.followers.items():
+            if progress.next_index <= log.base_index:
+                progress.start_probe(log.base_index + 1, self.sequence)
+            if progress.needs_snapshot:
+                progress.needs_snapshot = False
+                outbox.append((index, SnapshotRequest(*self._create_header(), log.snapshot)))
+            while progress.is_heartbeat_due or self._can_send_entry(progress):
+                outbox.append((index, self._create_append_request(progress)))
+
+    def _create_header(self) -> tuple[int, int, int, int]:
+        self.sequence += 1
+        return self._term, self._leader.replica_index, self._leader.nonce, self.sequence
+
+    def _can_send_entry(self, progress: Progress) -> bool:
+        return (
+            progress.next_index <= self._log.last_index
+            and not progress.is_probing
+            and progress.in_flight_bytes < self._limits.in_flight_bytes
+        )
+
+    def _create_append_request(self, progress: Progress) -> AppendRequest:
+        log = self._log
+        previous_index = progress.next_index - 1
+        entries: list[Entry] = []
+        byte_count = 0
+        while byte_count < self._limits.append_bytes and self._can_send_entry(progress):
+            entries.append(log.get_entry(progress.next_index))
+            byte_count += get_entry_size(entries[-1])
+            progress.next_index += 1
+        if entries:
+            progress.in_flight.append((progress.next_index - 1, byte_count))
+            progress.in_flight_bytes += byte_count
+        progress.is_heartbeat_due = False
+        previous_term = log.get_term(previous_index)
+        return AppendRequest(
+            *self._create_header(), previous_index, previous_term, entries, log.commit_index
+        )

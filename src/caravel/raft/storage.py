@@ -1,0 +1,118 @@
+"""Durable Raft state, and the decision at startup whether the disk can be trusted."""
+
+import struct
+from collections.abc import Callable
+from random import Random
+from typing import Protocol
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from caravel.raft.messages import (
+    NO_NONCE,
+    Entry,
+    HardState,
+    SnapshotMetadata,
+    Trust,
+    WriteBatch,
+    draw_nonce,
+)
+from caravel.raft.wal import Record, WriteAheadLog
+
+# The WAL's chained checksum stands for the term, the vote and the whole log at once.
+_MARKER = struct.Struct("<IQQ")  # version, nonce, checksum of the last synced record
+_MARKER_VERSION = 1
+
+_batch_decoder = msgpack.Decoder(WriteBatch)
+
+
+class ContinuityMarker(Protocol):
+    """A few bytes outside the data directory that survive a process crash but no reboot."""
+
+    def read(self) -> bytes:
+        """Return the contents, which are empty if the marker is missing."""
+
+    def write(self, data: bytes) -> None: ...
+
+    def remove(self) -> None: ...
+
+
+def _create_empty_state(trust: Trust) -> WriteBatch:
+    return WriteBatch(HardState(0, None, NO_NONCE, trust), 0, 1, [], SnapshotMetadata())
+
+
+def _replay_records(records: list[Record]) -> WriteBatch:
+    if not records:
+        return _create_empty_state(Trust.DAMAGED)
+    batches = [_batch_decoder.decode(record.body) for record in records]
+    base = batches[0]
+    entries: list[Entry] = []
+    for batch in batches:
+        entries[batch.first_index - base.first_index :] = batch.entries
+    return replace(
+        batches[-1], first_index=base.first_index, entries=entries, snapshot=base.snapshot
+    )
+
+
+class RaftStorage:
+    """The WAL and its continuity marker. Every method blocks."""
+
+    def __init__(self, wal: WriteAheadLog, marker: ContinuityMarker, random: Random) -> None:
+        self._wal = wal
+        self._marker = marker
+        self._random = random
+
+    def write(self, batch: WriteBatch) -> None:
+        """Sync `batch`, then update the marker. Only then may the replica act on it."""
+        self._wal.append(msgpack.encode(batch), is_base=batch.snapshot is not None)
+        state = batch.hard_state
+        if state.trust >= Trust.VERIFIED:
+            self._marker.write(_MARKER.pack(_MARKER_VERSION, state.nonce, self._wal.last_checksum))
+        else:
+            self._marker.remove()
+
+    def recover(self, load_snapshot: Callable[[SnapshotMetadata], bool]) -> WriteBatch:
+        """Return the state to start from, which is durable.
+
+        `load_snapshot` restores the state machine, or resets it and returns False.
+        """
+        records, is_corrupt = self._wal.recover()
+        recovered = _replay_records(records)
+        trust = Trust.DAMAGED if is_corrupt else self._assess_trust(recovered.hard_state, records)
+        assert recovered.snapshot is not None
+        if not load_snapshot(recovered.snapshot):
+            recovered, trust = _create_empty_state(Trust.DAMAGED), Trust.DAMAGED
+        if trust < Trust.VERIFIED:
+            return self._renew_nonce(recovered, trust)
+        # The last record may have come from the page cache, unsynced or ahead of the marker.
+        next_index = recovered.first_index + len(recovered.entries)
+        self.write(WriteBatch(recovered.hard_state, recovered.commit_index, next_index, []))
+        return recovered
+
+    def force_verification(self) -> None:
+        """Make the replica count as verified, whatever it has lost."""
+        records, _ = self._wal.recover()
+        self._renew_nonce(_replay_records(records), Trust.FORCED)
+
+    def _assess_trust(self, state: HardState, records: list[Record]) -> Trust:
+        marker = self._marker.read()
+        if len(marker) != _MARKER.size or _MARKER.unpack(marker)[0] != _MARKER_VERSION:
+            return min(state.trust, Trust.UNVERIFIED)
+        _, nonce, checksum = _MARKER.unpack(marker)
+        is_continuous = nonce == state.nonce and any(
+            checksum in (record.checksum, record.previous_checksum) for record in reversed(records)
+        )
+        return state.trust if is_continuous else Trust.DAMAGED
+
+    def _renew_nonce(self, recovered: WriteBatch, trust: Trust) -> WriteBatch:
+        state = replace(recovered.hard_state, nonce=draw_nonce(self._random), trust=trust)
+        renewed = replace(recovered, hard_state=state)
+        # A new salt disowns the records that lie beyond a corrupt one.
+        self._wal.salt = draw_nonce(self._random)
+        self.write(renewed)
+        return renewed
+
+
+def initialize_wal(wal: WriteAheadLog) -> None:
+    """Write the state of a new replica, which unlike an empty disk is not damaged."""
+    wal.append(msgpack.encode(_create_empty_state(Trust.UNVERIFIED)), is_base=True)
