@@ -25,6 +25,18 @@ class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
     shards: list[list[str]]  # shards[shard_index][replica_index] is a "host:port" address.
     credentials: Credentials
 
+    def validate_replica(self, shard_index: int, replica_index: int) -> None:
+        if not 0 <= shard_index < len(self.shards):
+            raise ConfigurationError(
+                f"shard={shard_index} is not in the cluster file, which has shards "
+                f"0 to {len(self.shards) - 1}"
+            )
+        if not 0 <= replica_index < len(self.shards[shard_index]):
+            raise ConfigurationError(
+                f"replica={replica_index} is not in shard={shard_index}, which has replicas "
+                f"0 to {len(self.shards[shard_index]) - 1}"
+            )
+
 
 def resolve_cluster_file(cluster_file: str | Path | None = None) -> Path:
     """Return `cluster_file`, else $CARAVEL_CLUSTER, else ./.caravel/cluster.toml."""

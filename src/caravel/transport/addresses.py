@@ -35,3 +35,7 @@ def bind_socket(address: str) -> socket.socket:
         bound_socket.close()
         raise OSError(error.errno, f"cannot bind address={address}: {error.strerror}") from None
     return bound_socket
+
+
+def are_loopback_shards(shards: list[list[str]]) -> bool:
+    return all(is_loopback_host(split_address(address)[0]) for shard in shards for address in shard)

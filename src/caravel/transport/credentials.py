@@ -67,15 +67,19 @@ def issue_credentials(
     node_credentials: Credentials, name: str, role: Literal["admin", "user"] = "user"
 ) -> Credentials:
     """Return new credentials for the user `name`."""
-    if node_credentials.principal.role != "node":
-        raise ConfigurationError(
-            f"role={node_credentials.principal.role!r} cannot issue credentials; "
-            "use the cluster file that `caravel init` or `caravel up` wrote"
-        )
+    require_node_role(node_credentials, "issue credentials")
     principal = Principal(name, role, os.urandom(CREDENTIAL_ID_LENGTH // 2).hex())
     validate_principal(principal)
     secret = derive_secret(node_credentials.secret, principal)
     return Credentials(principal, secret, node_credentials.ca_certificate)
+
+
+def require_node_role(credentials: Credentials, action: str) -> None:
+    if credentials.principal.role != "node":
+        raise ConfigurationError(
+            f"role={credentials.principal.role!r} cannot {action}; "
+            "use the cluster file that `caravel init` or `caravel up` wrote"
+        )
 
 
 def validate_principal(principal: Principal) -> None:

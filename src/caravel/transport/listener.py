@@ -7,12 +7,12 @@ import socket
 from collections.abc import Callable, Collection
 from typing import Any, NamedTuple, cast
 
-from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
+from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_PENDING_HANDSHAKES
 from caravel.transport import handshake
 from caravel.transport.addresses import bind_socket, join_address, split_address
 from caravel.transport.connection import Connection
-from caravel.transport.credentials import Credentials, Principal, derive_secret
+from caravel.transport.credentials import Credentials, Principal, derive_secret, require_node_role
 from caravel.transport.handshake import PROOF_SIZE, Status
 from caravel.transport.tls import create_server_context
 
@@ -28,11 +28,7 @@ class Listener:
     """Accepts connections and passes each to its channel once the peer is authenticated."""
 
     def __init__(self, credentials: Credentials) -> None:
-        if credentials.principal.role != "node":
-            raise ConfigurationError(
-                f"role={credentials.principal.role!r} cannot run a node; "
-                "use the cluster file that `caravel init` or `caravel up` wrote"
-            )
+        require_node_role(credentials, "run a node")
         self.address = ""
         self.is_revoked: Callable[[Principal], bool] = lambda principal: False
         self._credentials = credentials

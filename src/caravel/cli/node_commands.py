@@ -1,0 +1,113 @@
+"""`caravel nodes` and `caravel drain`."""
+
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+
+from caravel.cli.output import ClusterOption, JsonOption, print_json, print_table, print_text
+from caravel.cluster.inspection import (
+    ReplicaReport,
+    call_shard,
+    find_leaders,
+    probe_cluster,
+    probe_metrics,
+)
+from caravel.cluster.polling import poll_until
+from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
+from caravel.protocol.client_messages import DrainWorker, ListWorkers, WorkerInfo
+from caravel.protocol.errors import CaravelError
+from caravel.protocol.identifiers import get_worker_address
+from caravel.protocol.limits import MIB
+
+
+class _NodeRow(msgspec.Struct):
+    name: str
+    role: Literal["store", "worker"]
+    address: str
+    state: str
+    detail: str | None
+    pid: int | None = None
+    shard: int | None = None
+    is_leader: bool = False
+    worker: WorkerInfo | None = None
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("nodes")(print_nodes)
+    app.command("drain")(drain_worker)
+
+
+def print_nodes(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+    """List the store replicas and the registered workers."""
+    config, reports = probe_cluster(load_cluster_config(cluster))
+    leaders = find_leaders(reports)
+    rows = [_describe_replica(report, report.name in leaders) for report in reports]
+    # Every worker registers with every shard, so one leader knows them all.
+    if leader := next((report for report in reports if report.name in leaders), None):
+        workers = _list_workers(config, leader.shard_index)
+        workers.sort(key=lambda worker: (len(worker.name), worker.name))
+        rows += map(_describe_worker, workers)
+    if config.credentials.principal.role == "node":
+        metrics = probe_metrics([row.address for row in rows], config.credentials)
+        for row in rows:
+            row.pid = metrics[row.address].pid if row.address in metrics else None
+    if as_json:
+        print_json(rows)
+    else:
+        print_table(
+            ["NAME", "ROLE", "ADDRESS", "PID", "STATE", "DETAIL"],
+            [[row.name, row.role, row.address, row.pid, row.state, row.detail] for row in rows],
+        )
+
+
+def drain_worker(
+    worker: Annotated[str, typer.Argument(help="The worker's name, address or ID.")],
+    wait: Annotated[bool, typer.Option(help="Wait until the worker has left.")] = True,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 600,
+    cluster: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Make a worker hand over its tasks and outputs, then exit."""
+    config = load_cluster_config(cluster)
+    worker_id = call_shard(config, 0, DrainWorker(worker), str)
+
+    def has_left() -> bool:
+        return all(info.id != worker_id for info in _list_workers(config, 0))
+
+    if wait and not poll_until(has_left, timeout, interval_s=0.2):
+        raise CaravelError(
+            f"worker={worker!r} is still draining after timeout={timeout}; see `caravel nodes`"
+        )
+    state = "drained" if wait else "draining"
+    if as_json:
+        print_json({"id": worker_id, "state": state})
+    else:
+        print_text(f"{worker} is {state}")
+
+
+def _list_workers(config: ClusterConfig, shard_index: int) -> list[WorkerInfo]:
+    workers: list[WorkerInfo] = call_shard(config, shard_index, ListWorkers(), list[WorkerInfo])
+    return workers
+
+
+def _describe_replica(report: ReplicaReport, is_leader: bool) -> _NodeRow:
+    return _NodeRow(
+        report.name,
+        "store",
+        report.address,
+        report.describe_state(),
+        report.describe_problem(),
+        shard=report.shard_index,
+        is_leader=is_leader,
+    )
+
+
+def _describe_worker(worker: WorkerInfo) -> _NodeRow:
+    state = "draining" if worker.is_draining else "up"
+    detail = (
+        f"{worker.busy_slot_count}/{worker.slot_count} slots busy, "
+        f"{worker.queued_task_count} queued, {worker.memory_size / MIB:.0f} MiB"
+    )
+    address = get_worker_address(worker.id)
+    return _NodeRow(worker.name, "worker", address, state, detail, worker=worker)

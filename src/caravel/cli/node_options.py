@@ -1,0 +1,57 @@
+"""Options of the commands that start nodes."""
+
+import re
+from typing import Annotated
+
+import typer
+
+from caravel.transport.addresses import split_address
+
+_SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([kmgt])(i?))?b?", re.IGNORECASE)
+
+
+def parse_byte_size(text: str) -> int:
+    """Return the bytes in a size such as "1048576", "500MB" or "1.5GiB"."""
+    match = _SIZE_PATTERN.fullmatch(text.strip())
+    if match is None:
+        raise typer.BadParameter(f"{text!r} is not a size such as 500MB or 4GiB")
+    number, prefix, binary_suffix = match.groups()
+    exponent = "kmgt".index(prefix.lower()) + 1 if prefix else 0
+    return int(float(number) * (1024 if binary_suffix else 1000) ** exponent)
+
+
+def parse_address(text: str) -> str:
+    try:
+        split_address(text.strip())
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
+    return text.strip()
+
+
+def split_addresses(text: str) -> list[str]:
+    """Return the addresses in a comma-separated list."""
+    return [parse_address(address) for address in text.split(",")]
+
+
+SlotsOption = Annotated[
+    int | None,
+    typer.Option(help="Concurrent tasks per worker. Default: an equal share of the cores."),
+]
+MemoryLimitOption = Annotated[
+    int | None,
+    typer.Option(
+        parser=parse_byte_size,
+        metavar="SIZE",
+        help="Memory for outputs per worker, such as 4GiB. Default: a share of half the memory.",
+    ),
+]
+MetricsAddressOption = Annotated[
+    str | None,
+    typer.Option(
+        parser=parse_address,
+        metavar="HOST:PORT",
+        help="Serve /metrics and /health for these nodes over HTTP, without authentication.",
+    ),
+]
+ShardOption = Annotated[int, typer.Option("--shard", min=0, help="Shard index.")]
+ReplicaOption = Annotated[int, typer.Option("--replica", min=0, help="Replica index in the shard.")]

@@ -1,0 +1,157 @@
+"""`caravel init`, `caravel store` and `caravel worker`: a cluster on several machines."""
+
+import os
+import re
+import socket
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from caravel.cli.local_commands import DirectoryOption, resolve_cluster_directory
+from caravel.cli.node_options import (
+    MemoryLimitOption,
+    MetricsAddressOption,
+    ReplicaOption,
+    ShardOption,
+    SlotsOption,
+    parse_address,
+    split_addresses,
+)
+from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
+from caravel.cluster.launcher import Launcher
+from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
+from caravel.cluster.layout import get_replica_name
+from caravel.cluster.resources import resolve_worker_host, resolve_worker_resources
+from caravel.cluster.supervisor import Supervisor
+from caravel.configuration.cluster_file import (
+    CLUSTER_FILE_NAME,
+    load_cluster_config,
+    resolve_cluster_file,
+)
+from caravel.transport.addresses import are_loopback_shards
+
+# Long enough to report a wrong option. A worker may wait longer for a store that is not up yet.
+_START_CHECK_TIMEOUT_S = 5.0
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("init")(initialize_cluster)
+    app.command("store")(run_store)
+    app.command("worker")(run_workers)
+
+
+def initialize_cluster(
+    shard: Annotated[
+        list[str],
+        typer.Option(metavar="ADDRESSES", help="One shard's replicas as HOST:PORT,... Repeatable."),
+    ],
+    directory: DirectoryOption = None,
+    tls: Annotated[
+        bool | None, typer.Option(help="Default: on, unless all replicas are on loopback.")
+    ] = None,
+    cluster: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create the cluster file, credentials and replica directories of a multi-machine cluster."""
+    from caravel.cluster.provisioning import create_cluster  # Loads the store's code.
+
+    directory = resolve_cluster_directory(directory, cluster)
+    shards = [split_addresses(addresses) for addresses in shard]
+    use_tls = not are_loopback_shards(shards) if tls is None else tls
+    config = create_cluster(directory, shards, use_tls)
+    cluster_file = str(directory / CLUSTER_FILE_NAME)
+    if as_json:
+        print_json({"cluster_file": cluster_file, "shards": shards, "uses_tls": use_tls})
+        return
+    shared_files = filter(None, [cluster_file, config.credentials.certificate_file])
+    print_text(f"Copy {' and '.join(shared_files)} to every store and worker machine.")
+    for shard_index, addresses in enumerate(shards):
+        print_replica_instructions(directory, shard_index, addresses)
+    print_text("On each worker machine, run: caravel worker")
+
+
+def print_replica_instructions(directory: Path, shard_index: int, addresses: list[str]) -> None:
+    for replica_index, address in enumerate(addresses):
+        print_text(
+            f"Move {directory / get_replica_name(shard_index, replica_index)} beside the cluster "
+            f"file on {address}, and run: caravel store --shard {shard_index} "
+            f"--replica {replica_index}"
+        )
+
+
+def run_store(
+    replica_index: ReplicaOption,
+    shard_index: ShardOption = 0,
+    directory: DirectoryOption = None,
+    listen: Annotated[
+        str | None,
+        typer.Option(
+            parser=parse_address,
+            metavar="HOST:PORT",
+            help="Address to bind. Default: the replica's address in the cluster file.",
+        ),
+    ] = None,
+    metrics_address: MetricsAddressOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Run one store replica on DIRECTORY/store-SHARD-REPLICA until SIGTERM."""
+    cluster_file = resolve_cluster_file(cluster)
+    load_cluster_config(cluster_file).validate_replica(shard_index, replica_index)
+    directory = (directory or cluster_file.parent).absolute()
+    name = get_replica_name(shard_index, replica_index)
+    spec = StoreSpec(name, str(directory / name), shard_index, replica_index, listen)
+    _run_nodes([spec], cluster_file, directory, metrics_address)
+
+
+def run_workers(
+    count: Annotated[int, typer.Option(min=1, help="Worker processes.")] = 1,
+    slots: SlotsOption = None,
+    memory_limit: MemoryLimitOption = None,
+    host: Annotated[
+        str | None,
+        typer.Option(help="Host at which peers reach this machine. Default: the store's route."),
+    ] = None,
+    name: Annotated[
+        str | None, typer.Option(help="Workers are named NAME-INDEX. Default: HOSTNAME-PID.")
+    ] = None,
+    directory: DirectoryOption = None,
+    metrics_address: MetricsAddressOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Run workers. SIGTERM drains them, and a second signal stops them at once."""
+    cluster_file = resolve_cluster_file(cluster)
+    host = resolve_worker_host(load_cluster_config(cluster_file), host)
+    slots, memory_limit = resolve_worker_resources(count, slots, memory_limit)
+    directory = (directory or cluster_file.parent).absolute()
+    name = name or f"{socket.gethostname()}-{os.getpid()}"
+    if not re.fullmatch(r"\w[\w.-]{0,99}", name):
+        raise typer.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
+    names = [f"{name}-{index}" for index in range(count)]
+    specs = [
+        WorkerSpec(name, str(directory / "workers" / name), host, slots, memory_limit)
+        for name in names
+    ]
+    _run_nodes(specs, cluster_file, directory, metrics_address)
+
+
+def _run_nodes(
+    specs: Sequence[NodeSpec], cluster_file: Path, directory: Path, metrics_address: str | None
+) -> None:
+    from caravel.cluster.metrics_endpoint import serve_metrics_endpoint  # Loads an HTTP server.
+
+    config = load_cluster_config(cluster_file)
+    launcher = Launcher(directory)
+    try:
+        supervisor = Supervisor(launcher, cluster_file)
+        with serve_metrics_endpoint(metrics_address, launcher, config.credentials):
+            nodes = [launcher.start_node(spec, config) for spec in specs]
+            launcher.wait_until_ready(nodes, _START_CHECK_TIMEOUT_S)
+            for node in nodes:
+                state = f"ready at {node.address}" if node.is_ready else "waiting for the store"
+                print_text(f"{node.spec.name} is {state}")
+            supervisor.supervise_nodes()
+            supervisor.terminate_nodes()
+    finally:
+        launcher.stop()

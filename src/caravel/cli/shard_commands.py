@@ -1,0 +1,132 @@
+"""`caravel shard`: health, growth and repair of the store."""
+
+from typing import Annotated
+
+import msgspec
+import typer
+
+from caravel.cli.local_commands import DirectoryOption
+from caravel.cli.node_options import ReplicaOption, ShardOption, parse_address, split_addresses
+from caravel.cli.output import ClusterOption, JsonOption, print_json, print_table, print_text
+from caravel.cli.service_commands import print_replica_instructions
+from caravel.cluster import administration
+from caravel.cluster.inspection import ReplicaReport, probe_cluster
+from caravel.cluster.layout import get_replica_name
+from caravel.configuration.cluster_file import load_cluster_config, resolve_cluster_file
+from caravel.protocol.errors import ConfigurationError
+
+_STATUS_COLUMNS = {
+    "REPLICA": "name",
+    "ADDRESS": "address",
+    "STATE": "state",
+    "TERM": "term",
+    "APPLIED": "applied_index",
+    "RUNS": "active_run_count",
+    "TASKS": "outstanding_task_count",
+    "PROBLEM": "problem",
+}
+
+
+def register_commands(app: typer.Typer) -> None:
+    shard_app = typer.Typer(help="Show the health of the store, add a shard or repair one.")
+    shard_app.callback(invoke_without_command=True)(_print_status_by_default)
+    shard_app.command("status")(print_status)
+    shard_app.command("init")(initialize_shard)
+    shard_app.command("add")(add_shard)
+    shard_app.command("replace")(replace_replica)
+    shard_app.command("force-verify")(force_verification)
+    app.add_typer(shard_app, name="shard")
+
+
+def _print_status_by_default(
+    context: typer.Context, cluster: ClusterOption = None, as_json: JsonOption = False
+) -> None:
+    if context.invoked_subcommand is None:
+        print_status(cluster, as_json)
+    elif cluster is not None or as_json:
+        raise typer.BadParameter(f"put the options after `{context.invoked_subcommand}`")
+
+
+def print_status(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+    """Show each replica's state and log position, and why a shard is stalled."""
+    _, reports = probe_cluster(load_cluster_config(cluster))
+    rows = [_describe_replica(report) for report in reports]
+    if as_json:
+        print_json(rows)
+    else:
+        cells = [[row.get(key) for key in _STATUS_COLUMNS.values()] for row in rows]
+        print_table(list(_STATUS_COLUMNS), cells)
+
+
+def initialize_shard(
+    addresses: Annotated[str, typer.Argument(help="The new shard's replicas as HOST:PORT,...")],
+    cluster: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create the replica directories of a new shard and append it to the cluster file."""
+    from caravel.cluster.provisioning import create_shard  # Loads the store's code.
+
+    cluster_file = resolve_cluster_file(cluster)
+    replica_addresses = split_addresses(addresses)
+    shard_index = create_shard(cluster_file, replica_addresses)
+    if as_json:
+        print_json({"shard_index": shard_index, "addresses": replica_addresses})
+        return
+    print_text(f"Copy {cluster_file} to the new store machines.")
+    print_replica_instructions(cluster_file.parent, shard_index, replica_addresses)
+    print_text(f"Then run: caravel shard add --shard {shard_index}")
+
+
+def add_shard(shard_index: ShardOption, cluster: ClusterOption = None) -> None:
+    """Send new runs also to a shard that `caravel shard init` created and that is running."""
+    administration.publish_shard(load_cluster_config(cluster), shard_index)
+    print_text(f"Shard {shard_index} takes new runs.")
+
+
+def replace_replica(
+    address: Annotated[str, typer.Argument(parser=parse_address, metavar="HOST:PORT")],
+    shard_index: ShardOption,
+    replica_index: ReplicaOption,
+    cluster: ClusterOption = None,
+) -> None:
+    """Move a lost or stopped replica to a new address, where it starts empty and catches up."""
+    cluster_file = resolve_cluster_file(cluster)
+    administration.replace_replica(cluster_file, shard_index, replica_index, address)
+    print_text(
+        f"Copy {cluster_file} to {address}, and run: "
+        f"caravel store --shard {shard_index} --replica {replica_index}"
+    )
+
+
+def force_verification(
+    shard_index: ShardOption,
+    replica_index: ReplicaOption,
+    accept_data_loss: Annotated[bool, typer.Option("--accept-data-loss")] = False,
+    directory: DirectoryOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Trust the disk of a stopped replica on this machine, to end the stall of its shard."""
+    from caravel.cluster.provisioning import force_verify  # Loads the store's code.
+
+    cluster_file = resolve_cluster_file(cluster)
+    name = get_replica_name(shard_index, replica_index)
+    if not accept_data_loss:
+        raise ConfigurationError(
+            f"if the disk of {name} is outdated, the shard can lose confirmed runs; "
+            "bring back the missing replicas instead, or pass --accept-data-loss"
+        )
+    replica_directory = (directory or cluster_file.parent) / name
+    force_verify(load_cluster_config(cluster_file), shard_index, replica_index, replica_directory)
+    print_text(f"{name} counts as verified from its next start.")
+
+
+def _describe_replica(report: ReplicaReport) -> dict[str, object]:
+    return {
+        "name": report.name,
+        "address": report.address,
+        "state": report.describe_state(),
+        "problem": report.describe_problem(),
+        "shard_index": report.shard_index,
+        "replica_index": report.replica_index,
+        **(msgspec.structs.asdict(report.status) if report.status else {}),
+    }

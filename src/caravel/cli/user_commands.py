@@ -1,0 +1,63 @@
+"""`caravel user`: issue, list and revoke credentials."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from caravel.cli.output import ClusterOption, JsonOption, print_json, print_table
+from caravel.cluster import administration
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol.client_messages import UserInfo
+
+
+def register_commands(app: typer.Typer) -> None:
+    user_app = typer.Typer(no_args_is_help=True, help="Issue, list and revoke credentials.")
+    user_app.command("issue")(issue_credentials)
+    user_app.command("list")(list_credentials)
+    user_app.command("revoke")(revoke_credentials)
+    app.add_typer(user_app, name="user")
+
+
+def issue_credentials(
+    name: Annotated[str, typer.Argument(help="The user name, which owns the user's runs.")],
+    output: Annotated[Path, typer.Option(metavar="FILE", help="The cluster file to write.")],
+    admin: Annotated[
+        bool, typer.Option("--admin", help="Allow operations on every user's runs.")
+    ] = False,
+    cluster: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a cluster file with a new credential, to give to the user."""
+    config = load_cluster_config(cluster)
+    user = administration.issue_user_file(config, name, "admin" if admin else "user", output)
+    if as_json:
+        print_json(user)
+    else:
+        _print_users([user], as_json=False)
+
+
+def list_credentials(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+    """List the issued credentials."""
+    _print_users(administration.list_users(load_cluster_config(cluster)), as_json)
+
+
+def revoke_credentials(
+    name_or_id: Annotated[str, typer.Argument(help="A credential ID, or a user name for all.")],
+    cluster: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke credentials. The user's runs continue."""
+    config = load_cluster_config(cluster)
+    _print_users(administration.revoke_credentials(config, name_or_id), as_json)
+
+
+def _print_users(users: list[UserInfo], as_json: bool) -> None:
+    if as_json:
+        print_json(users)
+        return
+    rows = [
+        [user.credential_id, user.name, user.role, "revoked" if user.is_revoked else "valid"]
+        for user in users
+    ]
+    print_table(["CREDENTIAL", "USER", "ROLE", "STATE"], rows)

@@ -1,0 +1,72 @@
+"""Exclusive use of a cluster directory, and stopping the cluster that holds it."""
+
+import contextlib
+import fcntl
+import os
+from pathlib import Path
+
+import psutil
+
+from caravel.cluster.polling import poll_until
+from caravel.protocol.errors import CaravelError, ConfigurationError
+
+_LOCK_FILE_NAME = "cluster.lock"
+# The launcher of a killed process holds the lock until it has stopped the nodes.
+_ACQUIRE_TIMEOUT_S = 3.0
+_STOP_TIMEOUT_S = 60.0
+
+
+class DirectoryLock:
+    """An flock, which the kernel releases when every process that has `descriptor` is gone."""
+
+    def __init__(self, directory: Path) -> None:
+        try:
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.descriptor = os.open(directory / _LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot use directory={directory}: {error.strerror}"
+            ) from None
+        if not poll_until(lambda: _try_lock(self.descriptor), _ACQUIRE_TIMEOUT_S):
+            os.close(self.descriptor)
+            raise ConfigurationError(
+                f"directory={directory} is in use by a running cluster; "
+                "stop it with `caravel down`, or choose another directory"
+            )
+        os.ftruncate(self.descriptor, 0)
+
+    def record_owner(self, pid: int) -> None:
+        """Name the process that stops the cluster when it receives SIGTERM."""
+        os.pwrite(self.descriptor, f"{pid:10}\n".encode(), 0)
+
+    def release(self) -> None:
+        # Closing alone would leave the lock with any child that the user's process forked.
+        fcntl.flock(self.descriptor, fcntl.LOCK_UN)
+        os.close(self.descriptor)
+
+
+def stop_lock_owner(directory: Path) -> bool:
+    """Stop the cluster that runs in `directory`. Return False if there is none."""
+    lock_path = directory / _LOCK_FILE_NAME
+    if not lock_path.exists():
+        return False
+    with lock_path.open() as lock_file:
+        if _try_lock(lock_file.fileno()):
+            return False
+    if not poll_until(lock_path.read_text, _ACQUIRE_TIMEOUT_S):
+        raise CaravelError(f"the cluster in directory={directory} is still starting; try again")
+    with contextlib.suppress(psutil.NoSuchProcess):
+        owner = psutil.Process(int(lock_path.read_text()))
+        owner.terminate()
+        owner.resume()
+        if not poll_until(lambda: owner.status() == psutil.STATUS_ZOMBIE, _STOP_TIMEOUT_S):
+            raise CaravelError(f"pid={owner.pid} did not exit within timeout_s={_STOP_TIMEOUT_S}")
+    return True
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

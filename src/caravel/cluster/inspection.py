@@ -1,0 +1,139 @@
+"""Blocking queries about a cluster's replicas. They work inside a running event loop too."""
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+
+from caravel.cluster.layout import get_replica_name
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.client_messages import ReplicaStatus, RequestBody
+from caravel.protocol.errors import CaravelError, ClusterUnavailableError
+from caravel.store.connection import ShardConnection
+from caravel.store.probe import probe_replica
+from caravel.transport.connection import CONNECT_ERRORS
+from caravel.transport.credentials import Credentials
+from caravel.transport.metrics import NodeMetrics, fetch_metrics
+
+_REQUEST_TIMEOUT_S = 10.0
+_PROBE_TIMEOUT_S = 1.0
+_PROBE_CONCURRENCY = 128
+_Result = TypeVar("_Result")
+
+
+class ReplicaReport(NamedTuple):
+    shard_index: int
+    replica_index: int
+    address: str
+    status: ReplicaStatus | None
+    error: Exception | None  # Why `status` is None.
+
+    @property
+    def name(self) -> str:
+        return get_replica_name(self.shard_index, self.replica_index)
+
+    def describe_state(self) -> str:
+        if self.status is None:
+            return "down"
+        if not self.status.is_verified:
+            return "unverified"
+        return "leader" if self.status.is_leader else "follower"
+
+    def describe_problem(self) -> str | None:
+        if self.status is None:
+            return str(self.error) or "no answer before the timeout"
+        return self.status.stall_reason
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    """Run `coroutine` on another thread, because a notebook's thread already has an event loop."""
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(asyncio.run, coroutine).result()
+
+
+def probe_replicas(config: ClusterConfig) -> list[ReplicaReport]:
+    """Ask all replicas for their status at once."""
+
+    async def build_report(shard_index: int, replica_index: int, address: str) -> ReplicaReport:
+        try:
+            status = await probe_replica(address, config.credentials, _PROBE_TIMEOUT_S)
+        except CONNECT_ERRORS as error:
+            return ReplicaReport(shard_index, replica_index, address, None, error)
+        return ReplicaReport(shard_index, replica_index, address, status, None)
+
+    async def gather_reports() -> list[ReplicaReport]:
+        return await asyncio.gather(
+            *(
+                build_report(shard_index, replica_index, address)
+                for shard_index, addresses in enumerate(config.shards)
+                for replica_index, address in enumerate(addresses)
+            )
+        )
+
+    return run_coroutine(gather_reports())
+
+
+def probe_metrics(addresses: list[str], credentials: Credentials) -> dict[str, NodeMetrics]:
+    """Return the metrics of the nodes at `addresses` that answer."""
+    reports: dict[str, NodeMetrics] = {}
+    remaining_addresses = iter(addresses)
+
+    async def probe_remaining() -> None:
+        for address in remaining_addresses:
+            with contextlib.suppress(*CONNECT_ERRORS):
+                reports[address] = await fetch_metrics(address, credentials, _PROBE_TIMEOUT_S)
+
+    async def probe_concurrently() -> None:
+        await asyncio.gather(*(probe_remaining() for _ in range(_PROBE_CONCURRENCY)))
+
+    run_coroutine(probe_concurrently())
+    return reports
+
+
+def find_leaders(reports: list[ReplicaReport]) -> set[str]:
+    """Return the names of the shard leaders. Of two claims to one shard, the later term wins."""
+    claims = sorted(
+        (report.status.term, report.shard_index, report.name)
+        for report in reports
+        if report.status is not None and report.status.is_leader
+    )
+    return set({shard_index: name for _, shard_index, name in claims}.values())
+
+
+def call_shard(
+    config: ClusterConfig, shard_index: int, body: RequestBody, result_type: Any = None
+) -> Any:
+    """Send one request to the leader of `shard_index` and return its reply."""
+
+    async def send_request() -> Any:
+        connection = ShardConnection(config.shards[shard_index], config.credentials)
+        try:
+            return await connection.call(body, result_type, _REQUEST_TIMEOUT_S)
+        finally:
+            connection.close()
+
+    return run_coroutine(send_request())
+
+
+def merge_shard_map(config: ClusterConfig, published: list[list[str]]) -> ClusterConfig:
+    """Return `config` with the `published` shards, followed by those that only its file has."""
+    return msgspec.structs.replace(config, shards=published + config.shards[len(published) :])
+
+
+def probe_cluster(config: ClusterConfig) -> tuple[ClusterConfig, list[ReplicaReport]]:
+    """Return the current shard map and its replicas' reports. Raise if no replica answers."""
+    reports = probe_replicas(config)
+    statuses = [report.status for report in reports if report.status is not None]
+    if not statuses:
+        for report in reports:
+            if isinstance(report.error, CaravelError):
+                raise report.error
+        raise ClusterUnavailableError(
+            f"no replica of shards={config.shards} answers; "
+            "start them with `caravel up` or `caravel store`"
+        )
+    current = merge_shard_map(config, max(statuses, key=lambda status: status.is_leader).shards)
+    return current, reports if current.shards == config.shards else probe_replicas(current)

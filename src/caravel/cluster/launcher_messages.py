@@ -1,0 +1,77 @@
+"""Messages between a launcher process and its parent, one per SOCK_SEQPACKET packet."""
+
+import msgspec
+
+from caravel.configuration.cluster_file import ClusterConfig
+
+MAX_PACKET_SIZE = 128 * 1024
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class StoreSpec(_Message):
+    name: str
+    directory: str
+    shard_index: int
+    replica_index: int
+    listen_address: str | None = None
+
+
+class WorkerSpec(_Message):
+    name: str
+    directory: str
+    host: str
+    slots: int
+    memory_limit: int
+
+
+NodeSpec = StoreSpec | WorkerSpec
+
+
+class LauncherSettings(_Message):
+    """The first message to a launcher."""
+
+    parent_pid: int
+    directory: str
+    is_temporary: bool  # Whether the launcher removes `directory` when it exits.
+
+
+class StartNode(_Message):
+    spec: NodeSpec
+    config: ClusterConfig
+
+
+class SignalNode(_Message):
+    name: str
+    signal_number: int
+
+
+class NodeStarted(_Message):
+    name: str
+    pid: int
+
+
+class NodeReady(_Message):
+    """Sent by the node itself, so it can precede `NodeStarted`."""
+
+    name: str
+    pid: int
+    address: str
+
+
+class NodeFailed(_Message):
+    """Sent by a node that raised an exception before it was ready."""
+
+    name: str
+    reason: str
+
+
+class NodeExited(_Message):
+    name: str
+    exit_code: int  # The negated signal number if a signal ended the process.
+
+
+LauncherCommand = StartNode | SignalNode
+NodeEvent = NodeStarted | NodeReady | NodeFailed | NodeExited

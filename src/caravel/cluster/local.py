@@ -1,0 +1,181 @@
+"""A whole cluster of real processes on this machine."""
+
+import atexit
+import contextlib
+import dataclasses
+import itertools
+import os
+import signal
+import tempfile
+from pathlib import Path
+from typing import Literal, Self
+
+from caravel.client.client import Client
+from caravel.cluster.directory_lock import DirectoryLock
+from caravel.cluster.inspection import find_leaders, probe_replicas
+from caravel.cluster.launcher import Launcher, NodeProcess
+from caravel.cluster.launcher_messages import StoreSpec, WorkerSpec
+from caravel.cluster.layout import get_replica_name
+from caravel.cluster.local_directory import LOOPBACK_HOST, prepare_local_cluster
+from caravel.cluster.polling import poll_until
+from caravel.cluster.provisioning import remove_cluster_directory
+from caravel.cluster.resources import resolve_worker_resources
+from caravel.configuration.cluster_file import CLUSTER_FILE_NAME, ClusterConfig, load_cluster_config
+from caravel.protocol.errors import NodeStartError
+from caravel.transport.credentials import issue_credentials
+
+_START_TIMEOUT_S = 120.0
+# A worker is ready once it has registered, which it cannot do while the store has no quorum.
+_RESTART_TIMEOUT_S = 5.0
+
+
+@dataclasses.dataclass(frozen=True)
+class NodeInfo:
+    """A node of a `LocalCluster`. A dead node keeps its last `pid` and `address`."""
+
+    name: str
+    role: Literal["store", "worker"]
+    pid: int
+    address: str
+    directory: Path
+    is_alive: bool
+    shard: int | None
+    is_leader: bool
+
+
+class LocalCluster:
+    """Starts store replicas and workers on loopback, and returns when they are ready.
+
+    `slots` and `memory_limit` (bytes) are per worker, and default to equal shares of the cores and
+    of half the memory. A new cluster has 3 `replicas` and 1 shard, or 2 from 256 workers.
+    An existing `directory` is reopened with its own shards and replicas. Without a `directory`,
+    the cluster's data is deleted when it closes. A dead node stays dead until `restart_node`.
+    """
+
+    def __init__(
+        self,
+        workers: int = 4,
+        slots: int | None = None,
+        shards: int | None = None,
+        replicas: int | None = None,
+        directory: str | os.PathLike[str] | None = None,
+        memory_limit: int | None = None,
+    ) -> None:
+        self._slots, self._memory_limit = resolve_worker_resources(workers, slots, memory_limit)
+        self._worker_indices = itertools.count()
+        self._owner_pid = os.getpid()
+        is_temporary = directory is None
+        path = tempfile.mkdtemp(prefix="caravel-") if directory is None else directory
+        self.directory = Path(path).expanduser().absolute()
+        self.cluster_file = self.directory / CLUSTER_FILE_NAME
+        with contextlib.ExitStack() as resources:
+            if is_temporary:
+                resources.callback(remove_cluster_directory, self.directory)
+            self.lock = DirectoryLock(self.directory)
+            resources.callback(self.lock.release)
+            config = prepare_local_cluster(self.directory, workers, shards, replicas, resources)
+            self.launcher = Launcher(self.directory, is_temporary, [self.lock.descriptor])
+            resources.callback(self.launcher.stop)
+            self.lock.record_owner(self.launcher.process.pid)
+            self._start_replicas(config)
+            self._wait_until_ready([self._start_worker(config) for _ in range(workers)])
+            self._resources = resources.pop_all()
+        atexit.register(self.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"LocalCluster(directory={str(self.directory)!r})"
+
+    def close(self) -> None:
+        """Stop every process of the cluster and wait until they are gone."""
+        if os.getpid() == self._owner_pid:
+            atexit.unregister(self.close)
+            self._resources.close()
+
+    def connect(self, user: str | None = None) -> Client:
+        """Return a client that is authenticated as `user`, or as the administrator."""
+        config = load_cluster_config(self.cluster_file)
+        if user is not None:
+            config.credentials = issue_credentials(config.credentials, user)
+        return Client(config)
+
+    def list_nodes(self) -> list[NodeInfo]:
+        """Return all nodes, dead ones included. A paused replica delays the answer by 1 s."""
+        leaders = find_leaders(probe_replicas(load_cluster_config(self.cluster_file)))
+        return [
+            _describe_node(node, is_leader=node.spec.name in leaders)
+            for node in self.launcher.list_nodes()
+        ]
+
+    def restart_node(self, name: str) -> None:
+        """Start the node `name` again on its directory, after killing it if it is alive."""
+        previous = self.launcher.get_node(name)
+        self.launcher.signal_node(previous, signal.SIGKILL)
+        self.launcher.wait_until_exited(previous)
+        node = self.launcher.start_node(previous.spec, load_cluster_config(self.cluster_file))
+        if isinstance(node.spec, StoreSpec):
+            self._wait_until_ready([node])
+        else:
+            self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
+
+    def add_worker(self) -> NodeInfo:
+        """Start one more worker with the settings of the others."""
+        node = self._start_worker(load_cluster_config(self.cluster_file))
+        self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
+        return _describe_node(node, is_leader=False)
+
+    def _start_worker(self, config: ClusterConfig) -> NodeProcess:
+        name = f"worker-{next(self._worker_indices)}"
+        directory = str(self.directory / name)
+        spec = WorkerSpec(name, directory, LOOPBACK_HOST, self._slots, self._memory_limit)
+        return self.launcher.start_node(spec, config)
+
+    def _start_replicas(self, config: ClusterConfig) -> None:
+        nodes = []
+        for shard_index, addresses in enumerate(config.shards):
+            for replica_index in range(len(addresses)):
+                name = get_replica_name(shard_index, replica_index)
+                spec = StoreSpec(name, str(self.directory / name), shard_index, replica_index)
+                nodes.append(self.launcher.start_node(spec, config))
+        self._wait_until_ready(nodes)
+        if not poll_until(lambda: self._is_store_ready(config), _START_TIMEOUT_S):
+            problems = {report.name: report.describe_problem() for report in probe_replicas(config)}
+            raise NodeStartError(
+                f"the store is not ready after timeout_s={_START_TIMEOUT_S}: {problems}"
+            )
+
+    def _is_store_ready(self, config: ClusterConfig) -> bool:
+        for node in self.launcher.list_nodes():
+            if not node.is_alive:
+                raise NodeStartError(self.launcher.describe_exit(node))
+        # Until every replica is verified, the shard does not tolerate the loss of one.
+        reports = probe_replicas(config)
+        is_verified = all(report.status and report.status.is_verified for report in reports)
+        return is_verified and len(find_leaders(reports)) == len(config.shards)
+
+    def _wait_until_ready(self, nodes: list[NodeProcess]) -> None:
+        if not self.launcher.wait_until_ready(nodes, _START_TIMEOUT_S):
+            names = [node.spec.name for node in nodes if not node.is_ready]
+            raise NodeStartError(
+                f"{len(names)} nodes, including {names[:3]}, are not ready after "
+                f"timeout_s={_START_TIMEOUT_S}; pass `directory` to keep their logs"
+            )
+
+
+def _describe_node(node: NodeProcess, is_leader: bool) -> NodeInfo:
+    spec = node.spec
+    return NodeInfo(
+        name=spec.name,
+        role="store" if isinstance(spec, StoreSpec) else "worker",
+        pid=node.pid,
+        address=node.address,
+        directory=Path(spec.directory),
+        is_alive=node.is_alive,
+        shard=spec.shard_index if isinstance(spec, StoreSpec) else None,
+        is_leader=is_leader,
+    )

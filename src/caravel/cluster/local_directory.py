@@ -1,0 +1,98 @@
+"""The configuration and store ports of a cluster that runs on loopback."""
+
+import contextlib
+from pathlib import Path
+
+from caravel.cluster.provisioning import (
+    DEFAULT_REPLICA_COUNT,
+    create_cluster,
+    validate_replica_count,
+)
+from caravel.cluster.resources import validate_integer
+from caravel.configuration.cluster_file import (
+    CLUSTER_FILE_NAME,
+    ClusterConfig,
+    load_cluster_config,
+    save_cluster_config,
+)
+from caravel.protocol.errors import ConfigurationError
+from caravel.protocol.limits import MAX_SHARD_COUNT
+from caravel.transport.addresses import (
+    are_loopback_shards,
+    bind_socket,
+    join_address,
+    split_address,
+)
+
+LOOPBACK_HOST = "127.0.0.1"
+_MIN_WORKER_COUNT_FOR_TWO_SHARDS = 256
+
+
+def prepare_local_cluster(
+    directory: Path,
+    worker_count: int,
+    shard_count: int | None,
+    replica_count: int | None,
+    reservations: contextlib.ExitStack,
+) -> ClusterConfig:
+    """Create or reopen the cluster in `directory`. Its ports are held by `reservations`."""
+    if shard_count is not None:
+        validate_integer("shards", shard_count, minimum=1)
+        if shard_count > MAX_SHARD_COUNT:
+            raise ConfigurationError(f"shards={shard_count} exceeds {MAX_SHARD_COUNT}")
+    if replica_count is not None:
+        validate_replica_count(replica_count)
+    cluster_file = directory / CLUSTER_FILE_NAME
+    if not cluster_file.exists():
+        shard_count = shard_count or (1 if worker_count < _MIN_WORKER_COUNT_FOR_TWO_SHARDS else 2)
+        unassigned = [join_address(LOOPBACK_HOST, 0)] * (replica_count or DEFAULT_REPLICA_COUNT)
+        shards = _reserve_addresses([unassigned] * shard_count, reservations)
+        return create_cluster(directory, shards, use_tls=False)
+
+    config = load_cluster_config(cluster_file)
+    _validate_reopening(config, directory, shard_count, replica_count)
+    shards = _reserve_addresses(config.shards, reservations)
+    if shards != config.shards:
+        config.shards = shards
+        save_cluster_config(config, cluster_file)
+    return config
+
+
+def _validate_reopening(
+    config: ClusterConfig, directory: Path, shard_count: int | None, replica_count: int | None
+) -> None:
+    for name, requested, existing in [
+        ("shards", shard_count, len(config.shards)),
+        ("replicas", replica_count, len(config.shards[0])),
+    ]:
+        if requested not in (None, existing):
+            raise ConfigurationError(
+                f"{name}={requested} differs from {name}={existing} of the cluster in "
+                f"directory={directory}; omit it, or choose another directory"
+            )
+    if not are_loopback_shards(config.shards):
+        raise ConfigurationError(
+            f"the cluster in directory={directory} has replicas on other machines; "
+            "start its nodes with `caravel store` and `caravel worker`"
+        )
+
+
+def _reserve_addresses(
+    shards: list[list[str]], reservations: contextlib.ExitStack
+) -> list[list[str]]:
+    return [[_reserve_address(address, reservations) for address in shard] for shard in shards]
+
+
+def _reserve_address(preferred_address: str, reservations: contextlib.ExitStack) -> str:
+    """Bind a port without listening.
+
+    With SO_REUSEADDR a replica can listen on it too, and while the replica is down the kernel
+    assigns it to no other socket.
+    """
+    host, _ = split_address(preferred_address)
+    try:
+        reservation = bind_socket(preferred_address)
+    except OSError:
+        reservation = bind_socket(join_address(host, 0))
+    reservations.enter_context(reservation)
+    return join_address(host, reservation.getsockname()[1])

@@ -1,0 +1,47 @@
+"""The channel on which a node reports its metrics and health to its launcher."""
+
+import asyncio
+import os
+from collections.abc import Callable
+
+import msgspec
+
+from caravel.transport.connection import Connection, open_connection
+from caravel.transport.credentials import Credentials
+from caravel.transport.listener import Listener
+
+METRICS_CHANNEL = "metrics"
+
+
+class NodeMetrics(msgspec.Struct):
+    # Keys are Prometheus names without "caravel_". A name that ends in "_total" is a counter.
+    values: dict[str, float]
+    unhealthy_reason: str | None = None
+    pid: int = msgspec.field(default_factory=os.getpid)
+
+
+def serve_metrics(listener: Listener, collect_metrics: Callable[[], NodeMetrics]) -> None:
+    """Answer each connection to the metrics channel with `collect_metrics()`."""
+
+    def send_metrics(connection: Connection) -> None:
+        connection.send(collect_metrics())
+        connection.close()
+
+    listener.add_channel(METRICS_CHANNEL, None, send_metrics)
+
+
+async def fetch_metrics(address: str, credentials: Credentials, timeout_s: float) -> NodeMetrics:
+    """Return the metrics of the node at `address`, or raise one of `CONNECT_ERRORS`."""
+    received: list[NodeMetrics] = []
+    closed = asyncio.Event()
+    async with asyncio.timeout(timeout_s):
+        connection = await open_connection(
+            address, credentials, METRICS_CHANNEL, NodeMetrics, received.append, closed.set
+        )
+        try:
+            await closed.wait()
+        finally:
+            connection.close()
+    if not received:
+        raise ConnectionResetError(f"address={address} closed the connection without metrics")
+    return received[0]
