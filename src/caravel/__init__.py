@@ -11,7 +11,7 @@ if TYPE_CHECKING:
     from caravel.client.async_run import AsyncRun
     from caravel.client.client import Client, connect
     from caravel.client.run import Run
-    from caravel.cluster.local_cluster import LocalCluster
+    from caravel.cluster.local import LocalCluster
     from caravel.graph.nodes import Node, reduce, task
     from caravel.graph.sequential import run_sequential
     from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo, TaskLog
@@ -75,7 +75,7 @@ _MODULE_NAMES = {
     "AsyncClient": "caravel.client.async_client",
     "AsyncRun": "caravel.client.async_run",
     "Client": "caravel.client.client",
-    "LocalCluster": "caravel.cluster.local_cluster",
+    "LocalCluster": "caravel.cluster.local",
     "Node": "caravel.graph.nodes",
     "Run": "caravel.client.run",
     "RunInfo": "caravel.protocol.client_messages",

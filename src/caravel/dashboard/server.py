@@ -65,9 +65,7 @@ def build_app(config: ClusterConfig, token: str) -> Starlette:
         if is_static or hmac.compare_digest(given_token.encode(), token.encode()):
             response = await call_next(request)
         else:
-            message = (
-                "The token is missing or wrong. Open the URL that `caravel dashboard` printed."
-            )
+            message = "Missing or wrong token. Open the URL that `caravel dashboard` printed."
             response = PlainTextResponse(message, status_code=401)
         response.headers.update(_RESPONSE_HEADERS)
         return response

@@ -1,0 +1,162 @@
+// Charts are drawn on a canvas, so a run with many tasks adds no DOM nodes.
+import { createElement, createSwatch, formatCount, formatDuration } from "./elements.js";
+
+const AXIS_HEIGHT = 22;
+const MAX_LANE_HEIGHT = 18;
+const MAX_PLOT_HEIGHT = 320;
+const LINE_CHART = { height: 160, left: 52, top: 8 };
+
+function getThemeColor(name) {
+  return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+}
+
+function createCanvas(draw) {
+  const canvas = createElement("canvas");
+  new ResizeObserver(() => requestAnimationFrame(draw)).observe(canvas);
+  return canvas;
+}
+
+function clearCanvas(canvas, height) {
+  canvas.style.height = `${height}px`;
+  canvas.width = canvas.clientWidth * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  const context = canvas.getContext("2d");
+  context.scale(devicePixelRatio, devicePixelRatio);
+  context.font = "11px system-ui, sans-serif";
+  return context;
+}
+
+function listTicks(maximum, maxTickCount) {
+  const magnitude = 10 ** Math.floor(Math.log10(maximum / maxTickCount));
+  const step = magnitude * [1, 2, 5, 10].find((factor) => maximum <= magnitude * factor * maxTickCount);
+  return Array.from({ length: Math.floor(maximum / step) + 1 }, (_, index) => index * step);
+}
+
+function drawTick(context, lineRectangle, label, labelPosition) {
+  context.fillStyle = getThemeColor("border");
+  context.fillRect(...lineRectangle);
+  context.fillStyle = getThemeColor("muted");
+  context.fillText(label, ...labelPosition);
+}
+
+export function createLineChart() {
+  let points = [];
+  let maximum = 0;
+  const canvas = createCanvas(draw);
+
+  function draw() {
+    const { height, left, top } = LINE_CHART;
+    const context = clearCanvas(canvas, height);
+    if (points.length === 0) return;
+    const [right, bottom] = [canvas.clientWidth, height - AXIS_HEIGHT];
+    const duration = Math.max(points.at(-1)[0] - points[0][0], 1);
+    const getX = (time) => left + ((right - left) * (time - points[0][0])) / duration;
+    const getY = (value) => bottom - ((bottom - top) * value) / maximum;
+    for (const tick of listTicks(maximum, 4)) {
+      drawTick(context, [left, getY(tick), right, 1], formatCount(tick), [0, getY(tick) + 4]);
+    }
+    context.fillText(`${formatDuration(Math.round(duration))} ago`, left, height - 5);
+    context.textAlign = "right";
+    context.fillText("now", right, height - 5);
+    context.fillStyle = context.strokeStyle = getThemeColor("blue");
+    context.lineWidth = 2;
+    for (const [time, value] of points) context.lineTo(getX(time), getY(value));
+    context.stroke();
+    context.lineTo(getX(points.at(-1)[0]), bottom);
+    context.lineTo(left, bottom);
+    context.globalAlpha = 0.12;
+    context.fill();
+  }
+
+  function update(newPoints, capacity = 0) {
+    points = newPoints;
+    maximum = Math.max(4, capacity, ...points.map(([, value]) => value));
+    draw();
+  }
+
+  return { canvas, update };
+}
+
+// Returns the index of each worker's first row, and the number of rows.
+function assignRows(executions) {
+  const laneCounts = new Map();
+  for (const { worker, lane } of executions) {
+    laneCounts.set(worker, Math.max(laneCounts.get(worker) ?? 0, lane + 1));
+  }
+  const firstRows = new Map();
+  let rowCount = 0;
+  for (const [worker, laneCount] of laneCounts) {
+    firstRows.set(worker, rowCount);
+    rowCount += laneCount;
+  }
+  return { firstRows, rowCount };
+}
+
+export function createTimeline() {
+  let data = { executions: [], critical_task_indices: [] };
+  let colors;
+  let bars = [];
+  const canvas = createCanvas(draw);
+  const summary = createElement("span", { id: "timeline-summary" });
+  const hoverText = createElement("code", { id: "timeline-hover" });
+
+  function draw() {
+    const { executions } = data;
+    const { firstRows, rowCount } = assignRows(executions);
+    const rowHeight = Math.min(MAX_LANE_HEIGHT, MAX_PLOT_HEIGHT / rowCount);
+    const plotHeight = rowCount * rowHeight;
+    const context = clearCanvas(canvas, plotHeight + AXIS_HEIGHT);
+    const duration = executions.reduce((latest, { end }) => Math.max(latest, end), 0.001);
+    const scale = (canvas.clientWidth - 40) / duration;
+    for (const tick of listTicks(duration, 10)) {
+      const x = tick * scale;
+      drawTick(context, [x, 0, 1, plotHeight + 5], formatDuration(tick), [x, plotHeight + 18]);
+    }
+    bars = executions.map((execution) => {
+      const { worker, lane, start, end } = execution;
+      const y = 1 + (firstRows.get(worker) + lane) * rowHeight;
+      const width = Math.max((end - start) * scale - 1, 1.5);
+      return { execution, rectangle: [start * scale, y, width, Math.max(rowHeight * 0.78, 1)] };
+    });
+    for (const { execution, rectangle } of bars) {
+      context.fillStyle = colors.get(execution.name);
+      context.fillRect(...rectangle);
+    }
+    const criticalIndices = new Set(data.critical_task_indices);
+    drawCriticalPath(context, bars.filter(({ execution }) => criticalIndices.has(execution.index)));
+    summary.textContent =
+      `${formatCount(executions.length)} tasks on ${formatCount(firstRows.size)} workers`;
+  }
+
+  canvas.onpointermove = ({ offsetX, offsetY }) => {
+    const bar = bars.findLast(({ rectangle: [x, y, width, height] }) =>
+      offsetX >= x - 1 && offsetX <= x + width && offsetY >= y && offsetY <= y + height);
+    hoverText.textContent = bar ? describeExecution(bar.execution) : "";
+  };
+
+  function update(newData, newColors) {
+    [data, colors] = [newData, newColors];
+    draw();
+  }
+
+  const legend = createSwatch("var(--red)", "critical path");
+  const footer = createElement("div", { className: "row muted" }, summary, legend, hoverText);
+  return { elements: [canvas, footer], update };
+}
+
+function describeExecution({ name, index, worker, start, end }) {
+  return `${name} #${index} on ${worker}: ${formatDuration(end - start)}`;
+}
+
+function drawCriticalPath(context, bars) {
+  context.strokeStyle = getThemeColor("red");
+  context.lineWidth = 1.5;
+  for (const { rectangle: [x, y, width, height] } of bars) {
+    context.strokeRect(x, y, width, height);
+    context.lineTo(x, y + height / 2);
+    context.moveTo(x + width, y + height / 2);
+  }
+  context.lineWidth = 1;
+  context.setLineDash([3, 3]);
+  context.stroke();
+}

@@ -1,0 +1,31 @@
+"""Runs the code blocks of the users' documentation in order, as a reader would."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+
+
+@pytest.mark.parametrize("page_name", ["tutorial.md", "api.md", "cli.md"])
+def test_examples_run(page_name, cluster, tmp_path):
+    """A block that starts with `# NAME.py` is a file; the others form one script per language."""
+    text = (DOCS_DIRECTORY / page_name).read_text()
+    scripts = {"python": "", "bash": ""}
+    for language, source in re.findall(r"^```(python|bash)\n(.*?)^```", text, re.M | re.S):
+        if match := re.match(r"# (\w+\.py)\n", source):
+            (tmp_path / match[1]).write_text(source)
+        else:
+            scripts[language] += source
+    assert any(scripts.values())
+    (tmp_path / "page.py").write_text(scripts["python"])
+    environment = os.environ | {
+        "CARAVEL_CLUSTER": str(cluster.cluster_file),
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+    }
+    for command in ([sys.executable, "page.py"], ["bash", "-euc", scripts["bash"]]):
+        assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == 0

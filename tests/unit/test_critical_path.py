@@ -1,0 +1,47 @@
+import msgspec
+
+from caravel.client.critical_path import find_critical_path
+from caravel.client.trace import assign_lanes
+from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo
+
+RUN_INFO = RunInfo("0" * 28, None, "user", 0, RunStatus.RUNNING, 0, 0, 0.0, None, None, [])
+
+
+def build_task(index, inputs, started_at, finished_at, committed_at, **overrides):
+    fields = dict.fromkeys(field.name for field in msgspec.structs.fields(TaskInfo))
+    fields.update(index=index, name="task", inputs=inputs, worker="worker", attempts=1)
+    fields.update(started_at=started_at, finished_at=finished_at, committed_at=committed_at)
+    fields.update(commit_index=committed_at, loss_count=0, restore_count=0)
+    return TaskInfo(**fields | overrides)
+
+
+def test_path_follows_the_last_input_and_accounts_for_all_time():
+    tasks = [
+        build_task(0, [], 1, 2, 3),
+        build_task(1, [], 3, 10, 11),
+        build_task(2, [0, 1], 15, 20, 21, fetch_s=3),
+        build_task(3, [2], 30, 31, 32, loss_count=1),
+        build_task(4, [3], None, None, None),
+    ]
+    path = find_critical_path(RUN_INFO, tasks)
+    assert path.task_indices == [1, 2, 3]
+    expected = {"submit": 1, "queue": 3, "fetch": 3, "execute": 13, "commit": 3, "recovery": 9}
+    assert path.phase_durations_s == expected
+    assert path.duration_s == 32
+
+
+def test_skewed_worker_clocks_do_not_change_the_total():
+    path = find_critical_path(
+        RUN_INFO, [build_task(0, [], 90, 91, 2), build_task(1, [0], -9, -8, 5)]
+    )
+    assert sum(path.phase_durations_s.values()) == 5
+    assert min(path.phase_durations_s.values()) == 0
+
+
+def test_run_without_commits_has_an_empty_path():
+    assert find_critical_path(RUN_INFO, [build_task(0, [], None, None, None)]).segments == []
+
+
+def test_overlapping_executions_get_separate_lanes():
+    tasks = [build_task(0, [], 0, 5, 9), build_task(1, [], 1, 2, 9), build_task(2, [], 3, 4, 9)]
+    assert [execution.lane_index for execution in assign_lanes(tasks)] == [0, 1, 1]
