@@ -35,11 +35,13 @@ HANDSHAKE_TIMEOUT_S = 10.0
 
 # Of a task's standard output and standard error, the first and last half of this size are kept.
 MAX_TASK_LOG_SIZE = 16 * KIB
-# An output up to this size travels inside the executor's reply.
-MAX_EXECUTOR_REPLY_OUTPUT_SIZE = 64 * KIB
 # An executor copies an input up to this size, and maps a larger one.
 MAX_COPIED_INPUT_SIZE = 256 * KIB
 MAX_CACHED_FUNCTION_COUNT = 256
+# Runs share a worker's cache of functions and environments. A larger blob is stored per run.
+MAX_CODE_CACHE_SIZE = 64 * MIB
+MAX_CACHED_CODE_BLOB_SIZE = 4 * MIB
+MAX_CONCURRENT_BLOB_READS = 4
 # An executor is replaced when it has loaded this many environments.
 MAX_EXECUTOR_ENVIRONMENT_COUNT = 32
 # An executor is replaced when its memory has grown by its slot's share of the worker's memory
@@ -92,5 +94,10 @@ MAX_ACTIVE_PLAN_SIZE = 1 * GIB
 MIN_FREE_DISK_SIZE = 1 * GIB  # Or a tenth of the file system, if that is less.
 MAX_UNWRITTEN_HISTORY_SIZE = 256 * MIB
 MAX_QUEUED_COMMAND_COUNT = 500_000
-MAX_PENDING_REQUEST_COUNT = 50_000  # Per client connection.
+MAX_PENDING_REQUEST_COUNT = 50_000  # Watches per connection, and other requests per shard.
 MAX_LISTED_RUN_COUNT = 10_000  # Per request.
+
+# An object up to this size is fetched in one UDP datagram.
+MAX_DATAGRAM_OBJECT_SIZE = 65_000
+MAX_DATAGRAM_WINDOW_SIZE = 1 * MIB
+MAX_RESOLVED_HOST_COUNT = 16_384

@@ -1,0 +1,1 @@
+"""Object storage in a worker, and transfers between workers."""

@@ -1,0 +1,121 @@
+"""A shared-memory file whose pages are reused, because a page fault costs far more than a copy."""
+
+import asyncio
+import mmap
+import os
+from bisect import bisect_left, bisect_right, insort
+
+from caravel.protocol.limits import MIB
+
+# Pages that stay free for one to two intervals go back to the kernel.
+TRIM_INTERVAL_S = 5.0
+# The unit of trimming: one event loop iteration releases at most this many bytes.
+_REGION_SIZE = 2 * MIB
+
+
+def round_to_pages(size: int) -> int:
+    return (max(size, 1) + mmap.PAGESIZE - 1) & -mmap.PAGESIZE
+
+
+class ExtentAllocator:
+    """Best-fit allocation of ranges in `[0, capacity)`. Adjacent free ranges are merged."""
+
+    def __init__(self, capacity: int) -> None:
+        self._sizes: dict[int, int] = {}
+        self._offsets: list[int] = []
+        self._by_size: list[tuple[int, int]] = []
+        self._add_extent(0, capacity)
+
+    def allocate(self, size: int) -> int | None:
+        index = bisect_left(self._by_size, (size, 0))
+        if index == len(self._by_size):
+            return None
+        offset = self._by_size[index][1]
+        free_size = self._remove_extent(offset)
+        if free_size > size:
+            self._add_extent(offset + size, free_size - size)
+        return offset
+
+    def free(self, offset: int, size: int) -> None:
+        if offset + size in self._sizes:
+            size += self._remove_extent(offset + size)
+        index = bisect_left(self._offsets, offset)
+        if index:
+            previous_offset = self._offsets[index - 1]
+            if previous_offset + self._sizes[previous_offset] == offset:
+                offset = previous_offset
+                size += self._remove_extent(previous_offset)
+        self._add_extent(offset, size)
+
+    def list_free_extents(self, start: int, end: int) -> list[tuple[int, int]]:
+        """Return the free parts of `[start, end)` as `(offset, size)`."""
+        first_index = max(bisect_right(self._offsets, start) - 1, 0)
+        extents = []
+        for offset in self._offsets[first_index : bisect_left(self._offsets, end)]:
+            low, high = max(offset, start), min(offset + self._sizes[offset], end)
+            if low < high:
+                extents.append((low, high - low))
+        return extents
+
+    def _add_extent(self, offset: int, size: int) -> None:
+        self._sizes[offset] = size
+        insort(self._offsets, offset)
+        insort(self._by_size, (size, offset))
+
+    def _remove_extent(self, offset: int) -> int:
+        size = self._sizes.pop(offset)
+        del self._offsets[bisect_left(self._offsets, offset)]
+        del self._by_size[bisect_left(self._by_size, (size, offset))]
+        return size
+
+
+class Arena:
+    """Page-aligned extents of one sparse memfd, which the size of /dev/shm does not limit."""
+
+    def __init__(self, capacity: int) -> None:
+        capacity = round_to_pages(capacity)
+        self.descriptor = os.memfd_create("caravel-arena")
+        os.ftruncate(self.descriptor, capacity)
+        self._mapping = mmap.mmap(self.descriptor, capacity)
+        self.view = memoryview(self._mapping)
+        self._allocator = ExtentAllocator(capacity)
+        self._recent_regions: set[int] = set()  # Had an extent freed in this interval.
+        self._idle_regions: set[int] = set()  # Had one freed in the previous interval only.
+        self._trim_timer: asyncio.Handle | None = None
+
+    def allocate(self, size: int) -> int | None:
+        """Return the offset of `size` bytes, or None if no free extent is large enough."""
+        return self._allocator.allocate(round_to_pages(size))
+
+    def free(self, offset: int, size: int) -> None:
+        size = round_to_pages(size)
+        self._allocator.free(offset, size)
+        regions = range(offset // _REGION_SIZE, (offset + size - 1) // _REGION_SIZE + 1)
+        self._recent_regions.update(regions)
+        self._idle_regions.difference_update(regions)
+        if self._trim_timer is None:
+            self._start_interval()
+
+    def get_resident_size(self) -> int:
+        return os.fstat(self.descriptor).st_blocks * 512
+
+    def close(self) -> None:
+        """Close the descriptor. The mapping lasts until its last view is dropped."""
+        if self._trim_timer is not None:
+            self._trim_timer.cancel()
+        os.close(self.descriptor)
+
+    def _start_interval(self) -> None:
+        self._trim_timer = asyncio.get_running_loop().call_later(TRIM_INTERVAL_S, self._trim_region)
+
+    def _trim_region(self) -> None:
+        if self._idle_regions:
+            start = self._idle_regions.pop() * _REGION_SIZE
+            for offset, size in self._allocator.list_free_extents(start, start + _REGION_SIZE):
+                self._mapping.madvise(mmap.MADV_REMOVE, offset, size)
+            self._trim_timer = asyncio.get_running_loop().call_soon(self._trim_region)
+        elif self._recent_regions:
+            self._idle_regions, self._recent_regions = self._recent_regions, set()
+            self._start_interval()
+        else:
+            self._trim_timer = None

@@ -1,0 +1,18 @@
+"""Totals for metrics and benchmarks."""
+
+import msgspec
+
+
+class DataCounters(msgspec.Struct):
+    """Sizes count object bytes only, without framing."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    spilled_bytes: int = 0
+    evicted_bytes: int = 0
+    fetches: int = 0
+    failed_fetches: int = 0
+    redirects: int = 0
+    digest_mismatches: int = 0
+    opened_connections: int = 0
+    datagram_timeouts: int = 0

@@ -1,0 +1,265 @@
+"""Brings the inputs of tasks into the local object store."""
+
+import asyncio
+import functools
+import logging
+from collections import deque
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, Protocol
+
+from caravel.protocol import limits
+from caravel.protocol.errors import CaravelError, StorageFullError
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
+from caravel.protocol.tasks import OutputReference
+from caravel.worker.data.buffers import Buffer
+from caravel.worker.data.counters import DataCounters
+from caravel.worker.data.datagrams import DatagramEndpoint
+from caravel.worker.data.download import Download, Outcome
+from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.data.objects import ObjectKey
+from caravel.worker.data.pool import ConnectionPool
+from caravel.worker.data.sources import SourceSelector
+from caravel.worker.data.wire import is_bulk_size
+
+logger = logging.getLogger(__name__)
+
+FetchCallback = Callable[[list[OutputReference], StorageFullError | None], None]
+
+_STORED_READ_TIMEOUT_S = 30.0
+
+
+class BlobReader(Protocol):
+    async def read_blob(
+        self,
+        run_id: RunId,
+        blob_id: BlobId,
+        timeout_s: float,
+        allocate: Callable[[int], memoryview] | None = None,
+    ) -> memoryview: ...
+
+
+class _Waiter:
+    """One call of `fetch_inputs`."""
+
+    __slots__ = ("error", "missing", "on_done", "remaining_count")
+
+    def __init__(self, on_done: FetchCallback) -> None:
+        self.on_done = on_done
+        self.remaining_count = 0
+        self.missing: list[OutputReference] = []
+        self.error: StorageFullError | None = None
+
+
+class _Window:
+    """Bounds the number of fetches in flight."""
+
+    __slots__ = ("free_count", "queue")
+
+    def __init__(self, size: int) -> None:
+        self.free_count = size
+        self.queue: deque[_Fetch] = deque()
+
+
+class _Fetch:
+    """The only fetch of one object on this worker."""
+
+    __slots__ = ("buffer", "download", "is_cancelled", "key", "sources", "waiters", "window")
+
+    def __init__(self, key: ObjectKey, sources: SourceSelector, window: _Window) -> None:
+        self.key = key
+        self.sources = sources
+        self.window = window
+        self.waiters: list[tuple[_Waiter, OutputReference]] = []
+        self.buffer: Buffer | None = None
+        self.download: Download | None = None
+        self.is_cancelled = False
+
+
+class Fetcher:
+    def __init__(
+        self,
+        worker_id: WorkerId,
+        store: ObjectStore,
+        pool: ConnectionPool,
+        datagrams: DatagramEndpoint,
+        blob_client: BlobReader,
+        counters: DataCounters,
+    ) -> None:
+        self._worker_id = worker_id
+        self._store = store
+        self._pool = pool
+        self._datagrams = datagrams
+        self._blob_client = blob_client
+        self._counters = counters
+        self._loop = asyncio.get_running_loop()
+        self._fetches: dict[ObjectKey, _Fetch] = {}
+        self._small_window = _Window(limits.MAX_SMALL_FETCH_COUNT)
+        self._bulk_window = _Window(limits.MAX_BULK_FETCH_COUNT)
+        self._is_start_scheduled = False
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def fetch_inputs(
+        self,
+        run_id: RunId,
+        references: Iterable[OutputReference],
+        source_hint: WorkerId | None,
+        on_done: FetchCallback,
+    ) -> bool:
+        """Return True if all `references` are local. Otherwise `on_done` is called later.
+
+        It receives the references that no source supplied, and an error if storage is full.
+        """
+        waiter = None
+        for reference in references:
+            key = run_id, reference.task_index, reference.digest
+            if reference.inline_data is not None or self._store.mark_awaited(key):
+                continue
+            fetch = self._fetches.get(key)
+            if fetch is None:
+                window = self._bulk_window if is_bulk_size(reference.size) else self._small_window
+                sources = SourceSelector(self._worker_id, reference, source_hint)
+                fetch = self._fetches[key] = _Fetch(key, sources, window)
+                window.queue.append(fetch)
+                self._schedule_start()
+            else:
+                fetch.sources.update_reference(reference)
+            waiter = waiter or _Waiter(on_done)
+            waiter.remaining_count += 1
+            fetch.waiters.append((waiter, reference))
+        return waiter is None
+
+    def get_download(self, key: ObjectKey) -> Download | None:
+        fetch = self._fetches.get(key)
+        return None if fetch is None else fetch.download
+
+    def count_fetches(self) -> int:
+        return len(self._fetches)
+
+    def release_run(self, run_id: RunId) -> None:
+        """Cancel the run's fetches, with no callback. Downloads in flight are discarded later."""
+        for key in [key for key in self._fetches if key[0] == run_id]:
+            self._fetches.pop(key).is_cancelled = True
+
+    def close(self) -> None:
+        while self._fetches:
+            self._fetches.popitem()[1].is_cancelled = True
+        for task in self._tasks:
+            task.cancel()
+
+    def _schedule_start(self) -> None:
+        if not self._is_start_scheduled:
+            self._is_start_scheduled = True
+            self._loop.call_soon(self._start_fetches)
+
+    def _start_fetches(self) -> None:
+        self._is_start_scheduled = False
+        for window in (self._small_window, self._bulk_window):
+            while window.queue and window.free_count:
+                fetch = window.queue.popleft()
+                window.free_count -= 1
+                if fetch.is_cancelled or all(waiter.error for waiter, _ in fetch.waiters):
+                    self._finish_fetch(fetch)
+                    continue
+                if window is self._bulk_window:
+                    fetch.buffer = self._store.try_allocate(fetch.sources.reference.size)
+                    if fetch.buffer is None:
+                        self._start_task(fetch, self._allocate_file(fetch))
+                        continue
+                self._start_download(fetch)
+
+    def _start_download(self, fetch: _Fetch) -> None:
+        if fetch.is_cancelled:
+            self._finish_fetch(fetch)
+            return
+        sources = fetch.sources
+        if source := sources.select_source(self._pool.is_suspected):
+            on_end = functools.partial(self._handle_download_end, fetch)
+            request = sources.build_request(fetch.key, source)
+            download = Download(source, request, sources.reference.size, fetch.buffer, on_end)
+            fetch.download = download
+            if sources.attempt_count > 1 or not self._datagrams.start_download(download):
+                self._pool.start_download(download)
+        elif sources.reference.is_stored:
+            self._start_task(fetch, self._read_stored_output(fetch))
+        else:
+            self._finish_fetch(fetch)
+
+    def _handle_download_end(self, fetch: _Fetch, download: Download) -> None:
+        fetch.download = None
+        self._counters.received_bytes += download.received_size
+        if download.outcome is Outcome.COMPLETE:
+            self._store_object(fetch, download.data)
+            return
+        self._counters.redirects += download.outcome is Outcome.REDIRECTED
+        self._counters.digest_mismatches += download.outcome is Outcome.CORRUPT
+        fetch.sources.record_outcome(download)
+        self._start_download(fetch)
+
+    def _store_object(self, fetch: _Fetch, small_data: bytes) -> None:
+        if fetch.is_cancelled:
+            self._finish_fetch(fetch)
+        elif fetch.buffer is not None:
+            fetch.buffer.retain()
+            self._store.add_buffer(fetch.key, fetch.buffer, is_primary=False)
+            self._finish_fetch(fetch)
+        elif self._store.add_bytes(fetch.key, small_data, is_primary=False):
+            self._finish_fetch(fetch)
+        else:
+            self._start_task(fetch, self._spill_small_object(fetch, small_data))
+
+    def _finish_fetch(self, fetch: _Fetch, error: StorageFullError | None = None) -> None:
+        if fetch.buffer is not None:
+            fetch.buffer.release()
+        fetch.window.free_count += 1
+        if fetch.window.queue:
+            self._schedule_start()
+        if fetch.is_cancelled:
+            return
+        is_missing = self._store.get_object(fetch.key) is None
+        self._counters.fetches += 1
+        self._counters.failed_fetches += is_missing
+        del self._fetches[fetch.key]
+        for waiter, reference in fetch.waiters:
+            waiter.error = waiter.error or error
+            if is_missing:
+                waiter.missing.append(reference)
+            waiter.remaining_count -= 1
+            if not waiter.remaining_count:
+                waiter.on_done([] if waiter.error else waiter.missing, waiter.error)
+
+    def _start_task(self, fetch: _Fetch, step: Coroutine[Any, Any, None]) -> None:
+        task = self._loop.create_task(step)
+        self._tasks.add(task)
+        task.add_done_callback(functools.partial(self._handle_task_end, fetch))
+
+    def _handle_task_end(self, fetch: _Fetch, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if task.cancelled():
+            return
+        try:
+            task.result()
+        except StorageFullError as error:
+            self._finish_fetch(fetch, error)
+        except CaravelError as error:
+            logger.warning("cannot read a stored output of run_id=%s: %s", fetch.key[0], error)
+            self._finish_fetch(fetch)
+
+    async def _allocate_file(self, fetch: _Fetch) -> None:
+        fetch.buffer = await self._store.allocate(fetch.sources.reference.size)
+        self._start_download(fetch)
+
+    async def _spill_small_object(self, fetch: _Fetch, data: bytes) -> None:
+        if not fetch.is_cancelled:
+            await self._store.add_data(fetch.key, data, is_primary=False)
+        self._finish_fetch(fetch)
+
+    async def _read_stored_output(self, fetch: _Fetch) -> None:
+        run_id, _, digest = fetch.key
+        buffer = fetch.buffer
+        data = await self._blob_client.read_blob(
+            run_id,
+            build_output_blob_id(run_id, digest),
+            _STORED_READ_TIMEOUT_S,
+            None if buffer is None else lambda size: buffer.map_view(),
+        )
+        self._store_object(fetch, bytes(data) if buffer is None else b"")

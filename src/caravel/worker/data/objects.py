@@ -1,0 +1,87 @@
+"""The entries of the object store, and the queues that order them for eviction and spilling."""
+
+from collections import OrderedDict
+
+import xxhash
+
+from caravel.protocol.identifiers import BlobId, RunId, is_blob_intact
+from caravel.protocol.limits import MIB
+from caravel.worker.data.buffers import Buffer
+
+ObjectKey = tuple[RunId, int, bytes]
+"""`(run_id, task_index, digest)`."""
+
+_BLOB_TASK_INDEX = -1
+_HASH_CHUNK_SIZE = 1 * MIB
+
+
+def build_blob_key(run_id: RunId, blob_id: BlobId) -> ObjectKey:
+    return run_id, _BLOB_TASK_INDEX, blob_id
+
+
+def is_spill_file_intact(key: ObjectKey, buffer: Buffer) -> bool:
+    """Read all of `buffer` and compare it with the digest in `key`. Blocks on the disk."""
+    _, task_index, digest = key
+    try:
+        if task_index == _BLOB_TASK_INDEX:
+            return is_blob_intact(digest, buffer.map_view())
+        hasher = xxhash.xxh3_128()
+        for start in range(0, buffer.size, _HASH_CHUNK_SIZE):
+            hasher.update(buffer.read_range(start, min(_HASH_CHUNK_SIZE, buffer.size - start)))
+    except (OSError, ValueError):  # mmap raises ValueError for a truncated file.
+        return False
+    return hasher.digest() == digest
+
+
+class StoredObject:
+    """An immutable serialized value. `content` is not replaced while the object is pinned."""
+
+    __slots__ = (
+        "content",
+        "is_awaited",
+        "is_primary",
+        "is_removed",
+        "is_spilled",
+        "key",
+        "pin_count",
+        "queue",
+        "size",
+    )
+
+    def __init__(self, key: ObjectKey, content: bytes | Buffer, is_primary: bool) -> None:
+        self.key = key
+        self.content = content
+        if isinstance(content, Buffer):
+            self.size, self.is_spilled = content.size, content.path is not None
+        else:
+            self.size, self.is_spilled = len(content), False
+        # Either flag prevents eviction: the object is spilled instead.
+        self.is_primary = is_primary  # Produced here, and not consumed yet.
+        self.is_awaited = not is_primary  # The input of a local task that has not started.
+        self.is_removed = False
+        self.pin_count = 0
+        self.queue: ObjectQueue | None = None
+
+    def leave_queue(self) -> None:
+        if self.queue is not None:
+            del self.queue.objects[self]
+            self.queue.size -= self.size
+            self.queue = None
+
+
+class ObjectQueue:
+    """Unpinned objects, least recently used first."""
+
+    __slots__ = ("objects", "size")
+
+    def __init__(self) -> None:
+        self.objects: OrderedDict[StoredObject, None] = OrderedDict()
+        self.size = 0
+
+    def append(self, stored: StoredObject) -> None:
+        self.objects[stored] = None
+        self.size += stored.size
+        stored.queue = self
+
+    def get_oldest(self) -> StoredObject:
+        return next(iter(self.objects))

@@ -1,0 +1,123 @@
+"""The arena, and the object store's eviction and spilling."""
+
+import os
+from pathlib import Path
+
+from hypothesis import given, strategies
+
+from caravel.protocol.identifiers import compute_content_blob_id, compute_digest
+from caravel.protocol.limits import KIB, MIB
+from caravel.worker.data import arena
+from caravel.worker.data.objects import build_blob_key
+from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
+from tests.support import wait_until_async
+
+
+async def add_outputs(node, task_indices, size):
+    return [build_key(await node.add_output(index, size)) for index in task_indices]
+
+
+@given(strategies.lists(strategies.integers(-40, 40).filter(bool), max_size=200))
+def test_allocator_agrees_with_a_bitmap(operations):
+    capacity = 256
+    allocator = arena.ExtentAllocator(capacity)
+    bitmap, extents = bytearray(capacity), []
+    for operation in operations:
+        if operation > 0:
+            offset = allocator.allocate(operation)
+            assert (offset is not None) == (bytes(operation) in bitmap)
+            if offset is not None:
+                assert bitmap[offset : offset + operation] == bytes(operation)
+                bitmap[offset : offset + operation] = b"\1" * operation
+                extents.append((offset, operation))
+        elif extents:
+            offset, size = extents.pop(operation % len(extents))
+            allocator.free(offset, size)
+            bitmap[offset : offset + size] = bytes(size)
+    free = [
+        index
+        for offset, size in allocator.list_free_extents(50, 200)
+        for index in range(offset, offset + size)
+    ]
+    assert free == [index for index in range(50, 200) if not bitmap[index]]
+
+
+@run_in_event_loop
+async def test_idle_pages_return_to_the_kernel_and_live_ones_stay(tmp_path, monkeypatch):
+    monkeypatch.setattr(arena, "TRIM_INTERVAL_S", 0.01)
+    async with start_nodes(tmp_path, 1) as (node,):
+        keys = await add_outputs(node, range(3), 3 * MIB)
+        node.store.discard_object(keys[0])
+        node.store.discard_object(keys[2])
+        await wait_until_async(lambda: node.store.arena.get_resident_size() <= 4 * MIB)
+        assert compute_digest(read_object(node.store, keys[1])) == keys[1][2]
+        node.plane.release_run(RUN_ID)
+        await wait_until_async(lambda: node.store.arena.get_resident_size() == 0)
+
+
+@run_in_event_loop
+async def test_consumed_outputs_are_evicted_before_any_spill(tmp_path):
+    async with start_nodes(tmp_path, 1, memory_limit=8 * MIB) as (node,):
+        keys = await add_outputs(node, [0], MIB)
+        for index in range(1, 30):
+            keys += await add_outputs(node, [index], MIB)
+            node.store.mark_consumed(RUN_ID, [index])
+        assert [key for key in keys if node.store.get_object(key)] == [keys[0], *keys[-7:]]
+        assert node.counters.spilled_bytes == 0
+
+
+@run_in_event_loop
+async def test_primary_copies_survive_twenty_times_the_memory_limit(tmp_path):
+    async with start_nodes(tmp_path, 1, memory_limit=MIB) as (node,):
+        keys = await add_outputs(node, range(200), 30 * KIB)
+        keys += await add_outputs(node, range(200, 260), 200 * KIB)
+        keys += await add_outputs(node, [260], 3 * MIB)
+        assert node.store.peak_unevictable_size <= MIB
+        objects = node.store.pin_objects(keys)
+        assert objects[0].is_spilled
+        assert await node.store.verify_spilled(objects)
+        assert all(compute_digest(read_object(node.store, key)) == key[2] for key in keys)
+
+
+@run_in_event_loop
+async def test_pinning_is_all_or_nothing_and_never_blocks_an_allocation(tmp_path):
+    async with start_nodes(tmp_path, 1, memory_limit=4 * MIB) as (node,):
+        store = node.store
+        keys = await add_outputs(node, range(3), MIB)
+        assert store.pin_objects([*keys, (RUN_ID, 3, b"absent")]) is None
+        assert [store.get_object(key).pin_count for key in keys] == [0, 0, 0]
+
+        objects = store.pin_objects(keys)
+        store.mark_consumed(RUN_ID, range(3))
+        buffer = await store.allocate(2 * MIB)
+        assert os.stat(buffer.path).st_blocks * 512 >= 2 * MIB
+
+        store.release_run(RUN_ID)
+        assert store.memory_size == 3 * MIB
+        store.unpin_objects(objects)
+        assert store.memory_size == 0
+
+
+@run_in_event_loop
+async def test_copy_is_evictable_only_after_its_first_use(tmp_path):
+    async with start_nodes(tmp_path, 1, memory_limit=4 * MIB) as (node,):
+        store, key = node.store, (RUN_ID, 0, b"digest")
+        await store.add_data(key, bytes(2 * MIB), is_primary=False)
+        assert store.try_allocate(3 * MIB) is None
+        store.unpin_objects(store.pin_objects([key]))
+        assert store.try_allocate(3 * MIB) is not None
+        assert store.get_object(key) is None
+
+
+@run_in_event_loop
+async def test_corrupt_spill_files_are_detected_and_removed(tmp_path):
+    async with start_nodes(tmp_path, 1, memory_limit=64 * KIB) as (node,):
+        literal = os.urandom(MIB)
+        keys = await add_outputs(node, [0], MIB)
+        keys.append(build_blob_key(RUN_ID, compute_content_blob_id(literal)))
+        await node.store.add_data(keys[1], literal, is_primary=False)
+        for stored in node.store.pin_objects(keys):
+            assert await node.store.verify_spilled([stored])
+            Path(stored.content.path).write_bytes(bytes(MIB))
+            assert not await node.store.verify_spilled([stored])
+        assert node.store.count_objects() == 0
