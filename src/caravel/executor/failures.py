@@ -1,0 +1,56 @@
+"""Describes any exception of user code, however hostile to printing or pickling it is."""
+
+import traceback
+
+import cloudpickle
+
+from caravel.protocol.limits import MAX_ERROR_SIZE
+from caravel.protocol.tasks import FailureKind, TaskFailure
+
+_MAX_TYPE_NAME_SIZE = 256
+_MAX_MESSAGE_SIZE = MAX_ERROR_SIZE // 8
+_MAX_TRACEBACK_SIZE = MAX_ERROR_SIZE * 3 // 8
+_MAX_PICKLE_SIZE = MAX_ERROR_SIZE // 4
+
+
+def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) -> TaskFailure:
+    try:
+        message = message_prefix + str(error)
+    except BaseException:
+        message = message_prefix + "<str() of the exception failed>"
+    if isinstance(error, ModuleNotFoundError) and error.name:
+        package_name = error.name.partition(".")[0]
+        message += f"; install the package that provides {package_name!r} on every worker"
+    # The first frame is the executor's own.
+    frames = error.__traceback__.tb_next if error.__traceback__ else None
+    try:
+        lines = traceback.format_exception(type(error), error, frames)
+    except BaseException:
+        lines = traceback.format_tb(frames)
+    return TaskFailure(
+        kind,
+        _truncate_text(type(error).__name__, _MAX_TYPE_NAME_SIZE),
+        _truncate_text(message, _MAX_MESSAGE_SIZE),
+        _truncate_text("".join(lines), _MAX_TRACEBACK_SIZE),
+        pickled_exception=_pickle_exception(error),
+    )
+
+
+def set_arguments_text(failure: TaskFailure, text: str) -> None:
+    failure.arguments_text = _truncate_text(text, _MAX_MESSAGE_SIZE)
+
+
+def _pickle_exception(error: BaseException) -> bytes | None:
+    try:
+        data: bytes = cloudpickle.dumps(error)
+    except BaseException:
+        return None
+    return data if len(data) <= _MAX_PICKLE_SIZE else None
+
+
+def _truncate_text(text: str, max_size: int) -> str:
+    """Keep both ends of `text`, and escape the lone surrogates that no message can carry."""
+    data = text.encode(errors="backslashreplace")
+    if len(data) > max_size:
+        data = data[: max_size // 2] + b" [...] " + data[-max_size // 2 :]
+    return data.decode(errors="ignore")

@@ -1,0 +1,53 @@
+"""Tunes the executor's allocator and detects leaks."""
+
+import ctypes
+import gc
+import mmap
+import os
+
+from caravel.protocol.limits import MAX_EXECUTOR_GROWTH_LIMIT, MIN_EXECUTOR_GROWTH_LIMIT
+
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_MAX = -4
+# Memory cannot grow much in this much execution time, so short tasks share one measurement.
+_CHECK_INTERVAL_S = 0.002
+
+_libc = ctypes.CDLL(None)
+_mallopt = _libc.mallopt
+_malloc_trim = _libc.malloc_trim
+
+
+def configure_allocator(memory_share: int) -> None:
+    """Keep freed blocks in the heap. By default, each large array faults in fresh pages."""
+    _mallopt(_M_MMAP_MAX, 0)
+    _mallopt(_M_TRIM_THRESHOLD, min(memory_share, MIN_EXECUTOR_GROWTH_LIMIT))
+
+
+class LeakDetector:
+    def __init__(self, memory_share: int) -> None:
+        self._growth_limit = min(
+            max(memory_share, MIN_EXECUTOR_GROWTH_LIMIT), MAX_EXECUTOR_GROWTH_LIMIT
+        )
+        self._statm_descriptor = os.open("/proc/self/statm", os.O_RDONLY)
+        self._size_limit: int | None = None
+        self._unchecked_s = _CHECK_INTERVAL_S
+
+    def detect_leak(self, duration_s: float) -> bool:
+        """Return whether memory has passed the limit, after a task that ran for `duration_s`."""
+        self._unchecked_s += duration_s
+        if self._unchecked_s < _CHECK_INTERVAL_S:
+            return False
+        self._unchecked_s = 0.0
+        size = self._measure_anonymous_size()
+        if self._size_limit is None:
+            # The first task's imports and caches are no leak: a replacement would repeat them.
+            self._size_limit = size + self._growth_limit
+        if size <= self._size_limit:
+            return False
+        gc.collect()
+        _malloc_trim(ctypes.c_size_t(0))
+        return self._measure_anonymous_size() > self._size_limit
+
+    def _measure_anonymous_size(self) -> int:
+        _, resident_pages, shared_pages, _ = os.pread(self._statm_descriptor, 128, 0).split(None, 3)
+        return (int(resident_pages) - int(shared_pages)) * mmap.PAGESIZE

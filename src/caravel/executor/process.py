@@ -1,0 +1,162 @@
+"""The executor's main loop: receive a task, call its function, reply."""
+
+import contextlib
+import faulthandler
+import os
+import socket
+import sys
+import time
+
+import msgspec
+
+from caravel.executor import process_setup
+from caravel.executor.failures import build_failure, set_arguments_text
+from caravel.executor.functions import FunctionCache
+from caravel.executor.heap import LeakDetector, configure_allocator
+from caravel.executor.inputs import InputReader
+from caravel.executor.outputs import OutputWriter
+from caravel.protocol.executor_messages import (
+    AddInputs,
+    AllocateOutput,
+    DataSource,
+    ExecuteTask,
+    ExecutorGreeting,
+    ExecutorReply,
+    ExecutorRequest,
+    ExecutorSettings,
+    OutputAllocated,
+    TaskFailed,
+    TaskSucceeded,
+)
+from caravel.protocol.identifiers import compute_digest
+from caravel.protocol.limits import KIB, MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.tasks import FailureKind
+from caravel.serialization.calls import describe_arguments, load_arguments
+from caravel.serialization.values import deserialize_value, serialize_value
+from caravel.transport.framing import FrameDecoder, FrameEncoder, get_decoder
+
+_RECEIVE_SIZE = 96 * KIB
+# Built before the fork, so that executors share the decoders' memory.
+_decode_settings = msgspec.msgpack.Decoder(ExecutorSettings).decode
+get_decoder(ExecutorRequest)
+
+
+class _WorkerChannel:
+    """Blocking, framed messages to and from the worker."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        self._encoder = FrameEncoder()
+        self._decoder = FrameDecoder(ExecutorRequest)
+        self._requests: list[ExecutorRequest] = []
+
+    def receive_request(self) -> ExecutorRequest:
+        while not self._requests:
+            data = self._connection.recv(_RECEIVE_SIZE)
+            if not data:
+                raise ConnectionResetError("the worker closed the executor's connection")
+            self._requests = self._decoder.decode_messages(data)
+        return self._requests.pop(0)
+
+    def send_reply(self, reply: ExecutorReply) -> None:
+        self._encoder.add_message(reply)
+        self._connection.sendall(self._encoder.take_frame())
+
+
+class _Executor:
+    def __init__(
+        self, connection: socket.socket, settings: ExecutorSettings, arena_descriptor: int
+    ) -> None:
+        self._channel = _WorkerChannel(connection)
+        self._reader = InputReader(arena_descriptor)
+        self._writer = OutputWriter(arena_descriptor)
+        self._functions = FunctionCache(settings.environment_directory, self._reader.copy_data)
+        self._leak_detector = LeakDetector(settings.memory_share)
+
+    def serve_tasks(self) -> None:
+        stdout, stderr = sys.stdout, sys.stderr
+        while True:
+            task = self._receive_task()
+            start = time.monotonic()
+            reply = self._execute_task(task)
+            if isinstance(reply, TaskFailed):
+                with contextlib.suppress(OSError):
+                    set_arguments_text(reply.failure, self._describe_arguments(task))
+            # The reply lets the worker recycle the inputs' memory, so they are released first.
+            if not self._reader.release_inputs():
+                reply.should_retire = True
+            if self._leak_detector.detect_leak(time.monotonic() - start):
+                reply.should_retire = True
+            sys.stdout, sys.stderr = stdout, stderr
+            try:
+                stdout.flush()
+                stderr.flush()
+            except (OSError, ValueError):
+                reply.should_retire = True  # The task closed a stream that later tasks need.
+            self._channel.send_reply(reply)
+
+    def _receive_task(self) -> ExecuteTask:
+        leading_inputs: list[DataSource] = []
+        while isinstance(request := self._channel.receive_request(), AddInputs):
+            leading_inputs += request.inputs
+        assert isinstance(request, ExecuteTask)
+        if leading_inputs:
+            request.inputs = leading_inputs + request.inputs
+        return request
+
+    def _execute_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
+        """Run `task`. Only this frame refers to the task's values, so they end with it."""
+        read_input = self._reader.read_input
+        input_count = len(task.inputs) - task.literal_count
+        error_prefix = "cannot load the function: "
+        try:
+            function = self._functions.prepare_function(task.function_key, task.code)
+            error_prefix = "cannot load the arguments: "
+            buffers = list(map(read_input, task.inputs))
+            values = list(map(deserialize_value, buffers[:input_count]))
+            args, kwargs = load_arguments(task.arguments, values, buffers[input_count:])
+            error_prefix = ""
+            started_at, start = time.time(), time.monotonic()
+            result = function(*args, **kwargs)
+            duration_s = time.monotonic() - start
+            error_prefix = "cannot serialize the return value: "
+            segments = serialize_value(result)
+            size = sum(map(len, segments))
+            if size <= MAX_HEAP_OBJECT_SIZE:
+                data = b"".join(segments)
+                return TaskSucceeded(compute_digest(data), size, data, started_at, duration_s)
+            error_prefix = f"cannot store the return value of size={size}: "
+            self._channel.send_reply(AllocateOutput(size))
+            response = self._channel.receive_request()
+            assert isinstance(response, OutputAllocated)
+            digest = self._writer.write_output(segments, response.destination)
+            return TaskSucceeded(digest, size, None, started_at, duration_s)
+        except BaseException as error:
+            is_retryable = not error_prefix or isinstance(error, OSError | MemoryError)
+            kind: FailureKind = "exception" if is_retryable else "serialization"
+            return TaskFailed(build_failure(kind, error, error_prefix))
+
+    def _describe_arguments(self, task: ExecuteTask) -> str:
+        input_count = len(task.inputs) - task.literal_count
+        literals = list(map(self._reader.read_input, task.inputs[input_count:]))
+        return describe_arguments(task.arguments, input_count, literals)
+
+
+def run_executor(connection: socket.socket, exit_socket_path: str) -> None:
+    """Serve the worker at the other end of `connection`. Raise `ConnectionError` when it closes."""
+    connection.sendall(msgspec.msgpack.encode(ExecutorGreeting(os.getpid(), exit_socket_path)))
+    data, descriptors, _, _ = socket.recv_fds(connection, 8 * KIB, 3)
+    if not data:
+        return
+    settings = _decode_settings(data)
+    arena_descriptor, log_descriptor, liveness_descriptor = descriptors
+    for descriptor in descriptors:
+        os.set_inheritable(descriptor, False)
+    process_setup.arm_liveness_pipe(liveness_descriptor)
+    process_setup.redirect_standard_streams(log_descriptor)
+    process_setup.configure_libraries(settings.memory_share)
+    configure_allocator(settings.memory_share)
+    faulthandler.enable()
+    # The worker learns of a crash from the end of the stream, so no fork may keep it open.
+    os.register_at_fork(after_in_child=connection.close)
+    _Executor(connection, settings, arena_descriptor).serve_tasks()

@@ -1,0 +1,53 @@
+"""Turns a fork of the fork server into one worker's executor."""
+
+import contextlib
+import fcntl
+import io
+import os
+import signal
+import sys
+from typing import cast
+
+from caravel.protocol.limits import MIB
+
+_GDAL_CACHE_FRACTION = 0.25
+# GDAL reads a larger number as bytes instead of megabytes.
+_MAX_GDAL_CACHE_MEGABYTES = 99_999
+
+
+def configure_standard_streams() -> None:
+    """Flush each line, so that a crash or a kill loses no complete line of a task's log."""
+    for stream in (sys.stdout, sys.stderr):
+        cast(io.TextIOWrapper, stream).reconfigure(
+            line_buffering=True, encoding="utf-8", errors="backslashreplace"
+        )
+
+
+def redirect_standard_streams(log_descriptor: int) -> None:
+    null_descriptor = os.open(os.devnull, os.O_RDONLY)
+    os.dup2(null_descriptor, 0)
+    os.dup2(log_descriptor, 1)
+    os.dup2(log_descriptor, 2)
+    os.close(null_descriptor)
+    os.close(log_descriptor)
+
+
+def arm_liveness_pipe(descriptor: int) -> None:
+    """Have the kernel kill this process group when the worker's end of the pipe closes.
+
+    Signal-driven I/O needs no thread and no GIL, and does not depend on the fork server.
+    """
+    fcntl.fcntl(descriptor, fcntl.F_SETOWN, -os.getpid())
+    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        os.read(descriptor, 1)
+        raise ConnectionResetError("the worker exited before its executor was ready")
+
+
+def configure_libraries(memory_share: int) -> None:
+    megabytes = max(1, int(memory_share * _GDAL_CACHE_FRACTION) // MIB)
+    os.environ.setdefault("GDAL_CACHEMAX", str(min(megabytes, _MAX_GDAL_CACHE_MEGABYTES)))
+    # Unlike `random`, NumPy does not reseed its global generator in a fork.
+    if numpy_random := sys.modules.get("numpy.random"):
+        numpy_random.seed()

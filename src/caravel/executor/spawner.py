@@ -1,0 +1,144 @@
+"""The fork server's processes. They have no threads, no credentials and no user code."""
+
+import contextlib
+import gc
+import importlib
+import importlib.util
+import os
+import resource
+import select
+import shutil
+import signal
+import socket
+import sys
+import traceback
+from typing import NoReturn
+
+from caravel.executor.fork_server import PRELOAD_VARIABLE
+from caravel.executor.process import run_executor
+from caravel.executor.process_setup import configure_standard_streams
+
+_DEFAULT_PRELOADS = ("numpy", "numpy.random", "rasterio")
+# A fork with GDAL loaded takes 4 ms, so several processes accept from the one socket.
+_MAX_SPAWNER_COUNT = 8
+_CORES_PER_SPAWNER = 4
+_MAX_EXIT_CODE_COUNT = 16_384
+_QUERY_TIMEOUT_S = 1.0
+_STANDARD_INPUT = 0
+
+
+class Spawner:
+    """Forks an executor per connection to `spawn_listener`, and reports exit codes."""
+
+    def __init__(self, spawn_listener: socket.socket, directory: str) -> None:
+        self._spawn_listener = spawn_listener
+        self._exit_socket_path = os.path.join(directory, str(os.getpid()))
+        self._exit_listener = socket.socket(socket.AF_UNIX)
+        self._exit_listener.bind(self._exit_socket_path)
+        self._exit_listener.listen(socket.SOMAXCONN)
+        self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self._executor_pids: set[int] = set()
+        self._exit_codes: dict[int, int] = {}
+
+    def serve_requests(self) -> None:
+        """Return when standard input closes."""
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(self._signal_writer, warn_on_full_buffer=False)
+        handlers = {
+            self._spawn_listener.fileno(): self._spawn_executor,
+            self._exit_listener.fileno(): self._report_exit_code,
+            self._signal_reader: self._reap_exited_children,
+        }
+        poller = select.poll()
+        for descriptor in (_STANDARD_INPUT, *handlers):
+            poller.register(descriptor, select.POLLIN)
+        while True:
+            for descriptor, _ in poller.poll():
+                if descriptor == _STANDARD_INPUT:
+                    return
+                # The requester sees a closed connection, and reports or retries it.
+                with contextlib.suppress(OSError, ValueError):
+                    handlers[descriptor]()
+
+    def _spawn_executor(self) -> None:
+        connection, _ = self._spawn_listener.accept()
+        with connection:
+            pid = os.fork()
+            if pid == 0:
+                self._become_executor(connection)
+            self._executor_pids.add(pid)
+
+    def _become_executor(self, connection: socket.socket) -> NoReturn:
+        try:
+            os.setpgid(0, 0)
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            self._spawn_listener.close()
+            self._exit_listener.close()
+            os.close(self._signal_reader)
+            os.close(self._signal_writer)
+            with contextlib.suppress(ConnectionError):
+                run_executor(connection, self._exit_socket_path)
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+
+    def _report_exit_code(self) -> None:
+        """Answer a worker whose connection to an executor has closed."""
+        connection, _ = self._exit_listener.accept()
+        with connection:
+            connection.settimeout(_QUERY_TIMEOUT_S)
+            pid = int(connection.recv(32))
+            if pid in self._executor_pids:
+                self._reap_child(pid)
+            if pid in self._exit_codes:
+                connection.sendall(b"%d" % self._exit_codes.pop(pid))
+
+    def _reap_exited_children(self) -> None:
+        os.read(self._signal_reader, 4096)
+        while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            self._reap_child(child.si_pid)
+
+    def _reap_child(self, pid: int) -> None:
+        # The ID cannot be reused before the wait, so the signals reach only the executor and the
+        # processes that it started.
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+            os.killpg(pid, signal.SIGKILL)
+        self._executor_pids.discard(pid)
+        self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        if len(self._exit_codes) > _MAX_EXIT_CODE_COUNT:
+            del self._exit_codes[next(iter(self._exit_codes))]
+
+
+def _preload_modules() -> None:
+    names = [name for name in _DEFAULT_PRELOADS if importlib.util.find_spec(name.partition(".")[0])]
+    for name in names + os.environ.get(PRELOAD_VARIABLE, "").replace(",", " ").split():
+        try:
+            importlib.import_module(name)
+        except Exception as error:
+            print(f"caravel: cannot preload module {name!r}: {error!r}", file=sys.stderr)
+
+
+def main() -> None:
+    spawn_listener = socket.socket(fileno=int(sys.argv.pop()))
+    spawn_listener.setblocking(False)
+    directory = os.path.dirname(spawn_listener.getsockname())
+    # A mapping of a spill file holds a descriptor, and a join may have thousands of inputs.
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    _preload_modules()
+    configure_standard_streams()
+    # A collection writes to every tracked object, which would copy the shared pages.
+    gc.freeze()
+    core_count = len(os.sched_getaffinity(0))
+    for _ in range(min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1):
+        if os.fork() == 0:
+            break
+    Spawner(spawn_listener, directory).serve_requests()
+    shutil.rmtree(directory, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""Execution of a worker's tasks in its executor processes."""

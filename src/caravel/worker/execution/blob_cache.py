@@ -1,0 +1,85 @@
+"""Reads the functions, environments and literals of tasks from the store, once per worker."""
+
+import asyncio
+from collections import OrderedDict, defaultdict
+
+from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
+from caravel.protocol.limits import (
+    MAX_CACHED_CODE_BLOB_SIZE,
+    MAX_CODE_CACHE_SIZE,
+    MAX_CONCURRENT_BLOB_READS,
+)
+from caravel.protocol.tasks import TaskSpec
+from caravel.store.blobs.client import BlobClient
+from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.data.objects import ObjectKey, build_blob_key
+from caravel.worker.execution.blob_retries import retry_blob_transfer
+
+
+class BlobCache:
+    """Code stays on the heap for later runs. Literals and large code go to the object store."""
+
+    def __init__(self, blob_client: BlobClient, store: ObjectStore) -> None:
+        self._blob_client = blob_client
+        self._store = store
+        self._code: OrderedDict[BlobId, bytes] = OrderedDict()
+        self._code_size = 0
+        self._reads: dict[ObjectKey, asyncio.Task[None]] = {}
+        # By shard and kind, so that a stalled shard or large literals delay no other run's code.
+        self._semaphores: defaultdict[tuple[int, bool], asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_BLOB_READS)
+        )
+
+    def get_code(self, blob_id: BlobId) -> bytes | None:
+        data = self._code.get(blob_id)
+        if data is not None:
+            self._code.move_to_end(blob_id)
+        return data
+
+    def list_missing_blobs(self, spec: TaskSpec) -> list[BlobId]:
+        template = spec.template
+        blob_ids = (template.function_blob_id, template.environment_blob_id, *spec.literal_blob_ids)
+        return [
+            blob_id
+            for blob_id in blob_ids
+            if blob_id is not None
+            and blob_id not in self._code
+            and not self._store.mark_awaited(build_blob_key(spec.run_id, blob_id))
+        ]
+
+    async def fetch_blobs(self, spec: TaskSpec) -> None:
+        """Make the blobs of `spec` local. Raises `StorageFullError`.
+
+        The tasks of a run share reads, so cancel the calls for a run only all together.
+        """
+        reads = []
+        for blob_id in self.list_missing_blobs(spec):
+            key = build_blob_key(spec.run_id, blob_id)
+            reads.append(self._reads.get(key) or self._start_read(spec, blob_id, key))
+        await asyncio.gather(*reads)
+
+    def cancel_reads(self, run_id: RunId) -> None:
+        for key, read in self._reads.items():
+            if key[0] == run_id:
+                read.cancel()
+
+    def _start_read(self, spec: TaskSpec, blob_id: BlobId, key: ObjectKey) -> asyncio.Task[None]:
+        is_literal = blob_id in spec.literal_blob_ids
+        read = asyncio.create_task(self._read_blob(spec.run_id, blob_id, is_literal))
+        self._reads[key] = read
+        read.add_done_callback(lambda _: self._reads.pop(key))
+        return read
+
+    async def _read_blob(self, run_id: RunId, blob_id: BlobId, is_literal: bool) -> None:
+        async def read_once(timeout_s: float) -> memoryview:
+            async with self._semaphores[get_shard_index(run_id), is_literal]:
+                return await self._blob_client.read_blob(run_id, blob_id, timeout_s)
+
+        data = await retry_blob_transfer(run_id, read_once)
+        if is_literal or len(data) > MAX_CACHED_CODE_BLOB_SIZE:
+            await self._store.add_data(build_blob_key(run_id, blob_id), data, is_primary=False)
+        elif blob_id not in self._code:
+            self._code[blob_id] = bytes(data)
+            self._code_size += len(data)
+            while self._code_size > MAX_CODE_CACHE_SIZE:
+                self._code_size -= len(self._code.popitem(last=False)[1])

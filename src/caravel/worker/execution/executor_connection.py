@@ -1,0 +1,134 @@
+"""The worker's side of one executor process."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import socket
+from collections.abc import Callable
+from typing import cast
+
+import msgspec
+
+from caravel.protocol.executor_messages import (
+    ExecutorGreeting,
+    ExecutorReply,
+    ExecutorRequest,
+    ExecutorSettings,
+    FunctionKey,
+)
+from caravel.protocol.identifiers import BlobId
+from caravel.transport.framing import FrameDecoder, FrameEncoder, FrameError
+from caravel.worker.execution.task_log import TaskLog
+
+_BACKLOG_RETRY_DELAY_S = 0.05
+_EXIT_CODE_TIMEOUT_S = 2.0
+
+
+class ExecutorConnection(asyncio.Protocol):
+    on_reply: Callable[["ExecutorConnection", ExecutorReply], None]
+    on_close: Callable[["ExecutorConnection"], None]
+
+    def __init__(
+        self,
+        connection: socket.socket,
+        greeting: ExecutorGreeting,
+        log_descriptor: int,
+        liveness_descriptor: int,
+    ) -> None:
+        self.pid = greeting.pid
+        self.log = TaskLog(log_descriptor)
+        self.is_killed = False
+        self.function_keys: set[FunctionKey] = set()
+        self.environment_ids: set[BlobId | None] = {None}
+        self._connection = connection
+        self._exit_socket_path = greeting.exit_socket_path
+        self._liveness_descriptor = liveness_descriptor
+        self._encoder = FrameEncoder()
+        self._decoder = FrameDecoder(ExecutorReply)
+        self._transport: asyncio.Transport | None = None
+
+    async def start_reading(self) -> None:
+        await asyncio.get_running_loop().create_unix_connection(lambda: self, sock=self._connection)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            replies = self._decoder.decode_messages(data)
+        except FrameError:
+            self.kill()
+            return
+        for reply in replies:
+            if not self.is_killed:
+                self.on_reply(self, reply)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self.on_close(self)
+
+    def send(self, request: ExecutorRequest) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._encoder.add_message(request)
+            self._transport.write(self._encoder.take_frame())
+
+    def kill(self) -> None:
+        """Kill the executor's process group. `on_close` follows when the executor has exited."""
+        if self.is_killed:
+            return
+        self.is_killed = True
+        # Closing the liveness pipe is not enough if user code has closed the other end.
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.killpg(self.pid, signal.SIGKILL)
+        os.close(self._liveness_descriptor)
+
+    def close(self) -> None:
+        self.kill()
+        self.log.close()
+        if self._transport is not None:
+            self._transport.abort()
+
+    async def fetch_exit_code(self) -> int | None:
+        """Return the exit code, negative for a signal, or None if the fork server is gone."""
+        try:
+            async with asyncio.timeout(_EXIT_CODE_TIMEOUT_S):
+                with socket.socket(socket.AF_UNIX) as connection:
+                    await _connect_socket(connection, self._exit_socket_path)
+                    connection.send(b"%d" % self.pid)
+                    return int(await asyncio.get_running_loop().sock_recv(connection, 32))
+        except (OSError, ValueError):
+            return None
+
+
+async def spawn_executor(
+    fork_server_path: str, settings: ExecutorSettings, arena_descriptor: int
+) -> ExecutorConnection:
+    """Have the fork server start an executor. Raise `OSError` if it does not."""
+    with contextlib.ExitStack() as executor_ends, contextlib.ExitStack() as worker_ends:
+        connection = worker_ends.enter_context(socket.socket(socket.AF_UNIX))
+        await _connect_socket(connection, fork_server_path)
+        data = await asyncio.get_running_loop().sock_recv(connection, 1024)
+        if not data:
+            raise ConnectionResetError(f"the fork server at {fork_server_path} could not fork")
+        greeting = msgspec.msgpack.decode(data, type=ExecutorGreeting)
+        log_reader, log_writer = os.pipe()
+        worker_ends.callback(os.close, log_reader)
+        executor_ends.callback(os.close, log_writer)
+        liveness_reader, liveness_writer = os.pipe()
+        worker_ends.callback(os.close, liveness_writer)
+        executor_ends.callback(os.close, liveness_reader)
+        descriptors = [arena_descriptor, log_writer, liveness_reader]
+        socket.send_fds(connection, [msgspec.msgpack.encode(settings)], descriptors)
+        worker_ends.pop_all()
+    return ExecutorConnection(connection, greeting, log_reader, liveness_writer)
+
+
+async def _connect_socket(connection: socket.socket, path: str) -> None:
+    # With a full backlog, a non-blocking Unix socket fails with EAGAIN and stays unconnected.
+    connection.setblocking(False)
+    while True:
+        try:
+            return connection.connect(path)
+        except BlockingIOError:
+            await asyncio.sleep(_BACKLOG_RETRY_DELAY_S)

@@ -1,0 +1,48 @@
+"""Collects what an executor and its child processes write to standard output and error."""
+
+import asyncio
+import io
+import os
+
+from caravel.protocol.limits import KIB, MAX_TASK_LOG_SIZE
+
+_PIPE_CAPACITY = 64 * KIB
+_HALF_SIZE = MAX_TASK_LOG_SIZE // 2
+
+
+class TaskLog:
+    """The read end of an executor's log pipe. Keeps the start and the end of a long log."""
+
+    def __init__(self, descriptor: int) -> None:
+        os.set_blocking(descriptor, False)
+        self._pipe = io.FileIO(descriptor)
+        self._data = bytearray()
+        self._omitted_size = 0
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(descriptor, self._read_pipe)
+
+    def take_text(self) -> str:
+        """Return the text written since the previous call."""
+        self._read_pipe()
+        if not self._data:
+            return ""
+        data, self._data = self._data, bytearray()
+        if self._omitted_size:
+            data[_HALF_SIZE:_HALF_SIZE] = b"\n[%d bytes omitted]\n" % self._omitted_size
+            self._omitted_size = 0
+        return data.decode(errors="replace")
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._pipe.fileno())
+        self._pipe.close()
+
+    def _read_pipe(self) -> None:
+        data: bytes | None = self._pipe.read(_PIPE_CAPACITY)
+        if data is None:
+            return
+        if not data:
+            self._loop.remove_reader(self._pipe.fileno())
+        self._data += data
+        if len(self._data) > MAX_TASK_LOG_SIZE:
+            self._omitted_size += len(self._data) - MAX_TASK_LOG_SIZE
+            del self._data[_HALF_SIZE:-_HALF_SIZE]

@@ -1,0 +1,313 @@
+"""Takes a task from its spec to its output: fetch, pin, execute, store, upload."""
+
+import asyncio
+import functools
+import time
+from collections.abc import Coroutine
+from typing import Any
+
+from caravel.configuration.worker_settings import WorkerSettings
+from caravel.protocol.errors import StorageFullError
+from caravel.protocol.executor_messages import DataSource, FileRange, TaskSucceeded
+from caravel.protocol.identifiers import RunId, WorkerId, build_output_blob_id, get_shard_index
+from caravel.protocol.limits import MAX_INLINE_DURABLE_OUTPUT_SIZE, MAX_INLINE_OUTPUT_SIZE
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.store.blobs.client import BlobClient
+from caravel.transport.credentials import Credentials
+from caravel.transport.listener import Listener
+from caravel.worker.data.buffers import Buffer
+from caravel.worker.data.objects import StoredObject, build_blob_key
+from caravel.worker.data.plane import DataPlane
+from caravel.worker.execution.blob_cache import BlobCache
+from caravel.worker.execution.blob_retries import retry_blob_transfer
+from caravel.worker.execution.coroutine_groups import CoroutineGroups
+from caravel.worker.execution.executor_pool import Execution, ExecutorPool
+from caravel.worker.scheduling.runner import RunnerListener
+
+_FetchResult = tuple[list[OutputReference], StorageFullError | None]
+
+
+class _PinnedExecution(Execution):
+    """An execution, and the storage that must not be recycled until it ends."""
+
+    pinned_objects: list[StoredObject]
+    output_buffer: Buffer | None = None
+
+
+class TaskRunner:
+    """Implements `Runner`. Construct it in the event loop, after the listener has started."""
+
+    events: RunnerListener
+
+    def __init__(
+        self,
+        settings: WorkerSettings,
+        worker_id: WorkerId,
+        credentials: Credentials,
+        listener: Listener,
+        blob_client: BlobClient,
+    ) -> None:
+        self.data_plane = DataPlane(
+            listener, credentials, worker_id, settings.memory_limit, settings.directory, blob_client
+        )
+        self._store = self.data_plane.store
+        self._blob_client = blob_client
+        self._blobs = BlobCache(blob_client, self._store)
+        self._pool: ExecutorPool[_PinnedExecution] = ExecutorPool(
+            settings, self._store.arena_descriptor, self
+        )
+        self._coroutines = CoroutineGroups()
+        self._fetch_durations: dict[RunId, dict[int, float]] = {}
+
+    async def start(self) -> None:
+        await self._pool.start()
+
+    def close(self) -> None:
+        self._coroutines.cancel_all()
+        self._pool.close()
+        self.data_plane.close()
+
+    def fetch_inputs(self, spec: TaskSpec, source_hint: WorkerId | None) -> bool:
+        fetch = self._start_fetch(spec.run_id, spec.inputs, source_hint) if spec.inputs else None
+        if fetch is None and not self._blobs.list_missing_blobs(spec):
+            return True
+        self._start_coroutine(spec, self._complete_fetch(spec, fetch, time.monotonic()))
+        return False
+
+    def execute_task(self, spec: TaskSpec) -> None:
+        execution = self._pin_execution(spec)
+        if execution is None:
+            self._start_coroutine(spec, self._report_interruption(spec))
+        elif execution.pinned_objects and any(
+            stored.is_spilled for stored in execution.pinned_objects
+        ):
+            self._verify_and_submit(execution)
+        else:
+            self._pool.submit_execution(execution)
+
+    def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
+        self._start_coroutine(spec, self._upload_output(spec, output))
+
+    async def copy_outputs(
+        self, run_id: RunId, references: list[OutputReference]
+    ) -> list[OutputReference]:
+        """Fetch another worker's outputs, and return those now held here as primary copies."""
+        if fetch := self._start_fetch(run_id, references, None):
+
+            async def wait_for_fetch() -> None:
+                await fetch
+
+            # Releasing the run cancels the inner task, which ends the wait without an error.
+            await asyncio.wait([self._coroutines.start_coroutine(run_id, wait_for_fetch())])
+        return [
+            reference
+            for reference in references
+            if self._store.mark_primary((run_id, reference.task_index, reference.digest))
+        ]
+
+    def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None:
+        self._store.discard_object((run_id, task_index, digest))
+
+    def mark_consumed(self, run_id: RunId, task_indices: list[int]) -> None:
+        self._store.mark_consumed(run_id, task_indices)
+
+    def release_run(self, run_id: RunId) -> None:
+        self._coroutines.cancel_group(run_id)
+        self._blobs.cancel_reads(run_id)
+        self._pool.cancel_run(run_id)
+        self.data_plane.release_run(run_id)
+        self._fetch_durations.pop(run_id, None)
+
+    def is_memory_scarce(self) -> bool:
+        return self._store.is_memory_scarce()
+
+    def get_memory_size(self) -> int:
+        return self._store.memory_size
+
+    def allocate_output(self, execution: _PinnedExecution, size: int) -> None:
+        if buffer := self._store.try_allocate(size):
+            self._assign_output_buffer(execution, buffer)
+        else:
+            self._start_coroutine(execution.spec, self._allocate_spill_file(execution, size))
+
+    def handle_execution_success(
+        self, execution: _PinnedExecution, reply: TaskSucceeded, log_text: str
+    ) -> None:
+        self._store.unpin_objects(execution.pinned_objects)
+        spec, data = execution.spec, reply.data
+        output = TaskOutput(
+            reply.digest, reply.size, None, reply.started_at, reply.duration_s, None, log_text
+        )
+        if fetch_durations := self._fetch_durations.get(spec.run_id):
+            output.fetch_s = fetch_durations.pop(spec.task_index, 0.0)
+        inline_limit = MAX_INLINE_DURABLE_OUTPUT_SIZE if spec.is_durable else MAX_INLINE_OUTPUT_SIZE
+        if reply.size <= inline_limit and spec.expected_digest is None:
+            output.inline_data = data
+            self.events.handle_task_success(spec, output)
+            return
+        key = (spec.run_id, spec.task_index, reply.digest)
+        # Once it is uploaded, the local copy of a durable output is only a cache.
+        is_primary = not _needs_upload(spec)
+        if data is None:
+            assert execution.output_buffer is not None
+            self._store.add_buffer(key, execution.output_buffer, is_primary)
+        elif not self._store.add_bytes(key, data, is_primary):
+            self._start_coroutine(spec, self._spill_output(spec, output, data))
+            return
+        self._publish_output(spec, output)
+
+    def handle_execution_failure(self, execution: _PinnedExecution, failure: TaskFailure) -> None:
+        self._store.unpin_objects(execution.pinned_objects)
+        if execution.output_buffer is not None:
+            execution.output_buffer.release()
+        if failure.kind != "cancelled":
+            self.events.handle_task_failure(execution.spec, failure)
+
+    def _start_coroutine(
+        self, spec: TaskSpec, coroutine: Coroutine[Any, Any, None]
+    ) -> asyncio.Task[None]:
+        return self._coroutines.start_coroutine(spec.run_id, coroutine)
+
+    def _start_fetch(
+        self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
+    ) -> asyncio.Future[_FetchResult] | None:
+        """Return None if all `references` are local."""
+
+        def set_result(missing: list[OutputReference], error: StorageFullError | None) -> None:
+            if not fetch.done():
+                fetch.set_result((missing, error))
+
+        if self.data_plane.fetcher.fetch_inputs(run_id, references, source_hint, set_result):
+            return None
+        fetch: asyncio.Future[_FetchResult] = asyncio.get_running_loop().create_future()
+        return fetch
+
+    async def _complete_fetch(
+        self, spec: TaskSpec, fetch: asyncio.Future[_FetchResult] | None, start: float
+    ) -> None:
+        try:
+            await self._blobs.fetch_blobs(spec)
+            missing, fetch_error = ([], None) if fetch is None else await fetch
+            if fetch_error is not None:
+                raise fetch_error
+        except StorageFullError as error:
+            self.events.handle_task_failure(spec, _build_storage_failure(error))
+            return
+        durations = self._fetch_durations.setdefault(spec.run_id, {})
+        durations[spec.task_index] = time.monotonic() - start
+        self.events.handle_inputs_fetched(spec, missing)
+
+    def _pin_execution(self, spec: TaskSpec) -> _PinnedExecution | None:
+        """Pin all that `spec` reads from the object store, or nothing if some of it is absent."""
+        run_id, template = spec.run_id, spec.template
+        sources: list[DataSource] = []
+        stored_keys = {}  # By index in `sources`.
+        for reference in spec.inputs:
+            if reference.inline_data is None:
+                stored_keys[len(sources)] = (run_id, reference.task_index, reference.digest)
+            sources.append(reference.inline_data or b"")
+        blob_ids = [*spec.literal_blob_ids, template.function_blob_id]
+        if template.environment_blob_id is not None:
+            blob_ids.append(template.environment_blob_id)
+        for blob_id in blob_ids:
+            data = self._blobs.get_code(blob_id)
+            if data is None:
+                stored_keys[len(sources)] = build_blob_key(run_id, blob_id)
+            sources.append(data or b"")
+        pinned_objects = self._store.pin_objects(stored_keys.values()) if stored_keys else []
+        if pinned_objects is None:
+            return None
+        for object_index, source_index in enumerate(stored_keys):
+            content = pinned_objects[object_index].content
+            sources[source_index] = content if isinstance(content, bytes) else _get_range(content)
+        environment = None if template.environment_blob_id is None else sources.pop()
+        execution = _PinnedExecution(spec, sources.pop(), environment, sources)
+        execution.pinned_objects = pinned_objects
+        return execution
+
+    def _verify_and_submit(self, execution: _PinnedExecution) -> None:
+        async def verify_inputs() -> None:
+            if await self._store.verify_spilled(execution.pinned_objects):
+                self._pool.submit_execution(execution)
+            else:
+                self._store.unpin_objects(execution.pinned_objects)
+                self.events.handle_task_interrupted(execution.spec)
+
+        def unpin_if_cancelled(task: asyncio.Task[None]) -> None:
+            # A `finally` would not run if the task is cancelled before its first step.
+            if task.cancelled():
+                self._store.unpin_objects(execution.pinned_objects)
+
+        self._start_coroutine(execution.spec, verify_inputs()).add_done_callback(unpin_if_cancelled)
+
+    async def _report_interruption(self, spec: TaskSpec) -> None:
+        self.events.handle_task_interrupted(spec)
+
+    def _assign_output_buffer(self, execution: _PinnedExecution, buffer: Buffer) -> None:
+        if execution.executor is None:  # The executor died during the allocation.
+            buffer.release()
+        else:
+            execution.output_buffer = buffer
+            self._pool.send_destination(execution, _get_range(buffer))
+
+    async def _allocate_spill_file(self, execution: _PinnedExecution, size: int) -> None:
+        try:
+            self._assign_output_buffer(execution, await self._store.allocate(size))
+        except StorageFullError as error:
+            self._pool.abort_execution(execution, _build_storage_failure(error))
+
+    async def _spill_output(self, spec: TaskSpec, output: TaskOutput, data: bytes) -> None:
+        key = (spec.run_id, spec.task_index, output.digest)
+        try:
+            await self._store.add_data(key, data, is_primary=not _needs_upload(spec))
+        except StorageFullError as error:
+            self.events.handle_task_failure(spec, _build_storage_failure(error))
+        else:
+            self._publish_output(spec, output)
+
+    def _publish_output(self, spec: TaskSpec, output: TaskOutput) -> None:
+        if _needs_upload(spec):
+            self.upload_output(spec, output)
+            self.events.handle_slot_released(spec)
+        else:
+            self.events.handle_task_success(spec, output)
+
+    async def _upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
+        attempt = functools.partial(self._attempt_upload, spec, output)
+        if await retry_blob_transfer(spec.run_id, attempt):
+            self.events.handle_task_success(spec, output)
+        else:
+            self.events.handle_task_interrupted(spec)
+
+    async def _attempt_upload(self, spec: TaskSpec, output: TaskOutput, timeout_s: float) -> bool:
+        """Set `output.receipts`, or return False if the local copy is evicted or corrupt."""
+        key = (spec.run_id, spec.task_index, output.digest)
+        pinned_objects = self._store.pin_objects([key])
+        if pinned_objects is None:
+            return False
+        output.receipts = None
+        try:
+            if not await self._store.verify_spilled(pinned_objects):
+                return False
+            content = pinned_objects[0].content
+            data = content if isinstance(content, bytes) else content.map_view()
+            blobs = {build_output_blob_id(spec.run_id, output.digest): data}
+            shard_index = get_shard_index(spec.run_id)
+            output.receipts = await self._blob_client.upload_blobs(shard_index, blobs, timeout_s)
+            return True
+        finally:
+            if output.receipts is None:
+                self._store.mark_awaited(key)  # The next attempt needs it.
+            self._store.unpin_objects(pinned_objects)
+
+
+def _needs_upload(spec: TaskSpec) -> bool:
+    return spec.is_durable and spec.expected_digest is None
+
+
+def _get_range(buffer: Buffer) -> FileRange:
+    return FileRange(buffer.path, buffer.offset, buffer.size)
+
+
+def _build_storage_failure(error: StorageFullError) -> TaskFailure:
+    return TaskFailure("exception", type(error).__name__, str(error))
