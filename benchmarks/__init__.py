@@ -1,0 +1,1 @@
+"""Benchmarks. Run each module with `python -m benchmarks.NAME --help`."""

@@ -1,0 +1,1 @@
+"""Load generation, resource accounting and reports."""

@@ -1,0 +1,117 @@
+"""Open-loop load from several client processes."""
+
+import argparse
+import gc
+import math
+import multiprocessing
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from multiprocessing.connection import Connection
+from typing import Any
+
+from benchmarks.engines import EngineClient, load_engine
+from benchmarks.workloads.arrivals import Arrival
+from benchmarks.workloads.workflow import Graph, compute_checksum
+
+BUILD_LEAD_S = 1.0
+CLIENT_GC_THRESHOLD = 100_000
+
+
+@dataclass
+class RunOutcome:
+    arrival_s: float
+    user: str
+    shape_name: str
+    latency_s: float = math.inf  # From the scheduled arrival until the client has the output.
+    error: str | None = "unfinished"
+    checksum: int | None = None
+    run_id: str | None = None
+    task_count: int = 0
+    work_s: float = 0.0
+    critical_path_s: float = 0.0
+    details: dict[str, Any] = field(default_factory=dict)
+
+    def compute_lower_bound_s(self, slot_count: int) -> float:
+        return max(self.critical_path_s, self.work_s / slot_count)
+
+
+class ClientPool:
+    """Runs `target(options, address, share, connection)` in one process per share."""
+
+    def __init__(
+        self, target: Callable[..., None], options: argparse.Namespace, address: str, shares: list
+    ) -> None:
+        context = multiprocessing.get_context("spawn")
+        self.process_ids = []
+        self._connections = []
+        for share in shares:
+            connection, child_connection = context.Pipe()
+            arguments = options, address, share, child_connection
+            process = context.Process(target=target, args=arguments, daemon=True)
+            process.start()
+            child_connection.close()
+            self.process_ids.append(process.pid)
+            self._connections.append(connection)
+
+    def send_to_all(self, message: object) -> None:
+        for connection in self._connections:
+            connection.send(message)
+
+    def receive_from_all(self) -> list[Any]:
+        return [connection.recv() for connection in self._connections]
+
+
+def connect_client(options: argparse.Namespace, address: str) -> EngineClient:
+    gc.set_threshold(CLIENT_GC_THRESHOLD)
+    return load_engine(options.engine).Client(options, address)
+
+
+def submit_arrivals(
+    options: argparse.Namespace, address: str, arrivals: list[Arrival], connection: Connection
+) -> None:
+    """Submit `arrivals` on schedule. Results are checked after the timed part."""
+    client = connect_client(options, address)
+    outcomes = [RunOutcome(item.time_s, item.user, item.shape_name) for item in arrivals]
+    for arrival in {arrival.shape_name: arrival for arrival in arrivals}.values():
+        arrival.build_workflow()  # Loads the traces.
+    connection.send("ready")
+    start_time = connection.recv()
+
+    def execute_run(graphs: list[Graph], outcome: RunOutcome) -> None:
+        time.sleep(max(start_time + outcome.arrival_s - time.time(), 0))
+        try:
+            outcome.run_id, get_output = client.submit_graph(graphs.pop(), outcome.user)
+            output = get_output()
+            outcome.latency_s = time.time() - start_time - outcome.arrival_s
+            outcome.checksum, outcome.error = compute_checksum(output), None
+        except Exception as error:
+            outcome.error = f"{type(error).__name__}: {error}"[:300]
+
+    threads = []
+    for arrival, outcome in zip(arrivals, outcomes, strict=True):
+        time.sleep(max(start_time + arrival.time_s - BUILD_LEAD_S - time.time(), 0))
+        arguments = [arrival.build_workflow().build_graph()], outcome
+        threads.append(threading.Thread(target=execute_run, args=arguments, daemon=True))
+        threads[-1].start()
+    end_time = start_time + options.duration + options.timeout
+    for thread in threads:
+        thread.join(max(end_time - time.time(), 0))
+    outcomes = [RunOutcome(**vars(outcome)) for outcome in outcomes]  # Ignores late results.
+    connection.send("finished")
+    connection.recv()
+    for arrival, outcome in zip(arrivals, outcomes, strict=True):
+        check_outcome(client, arrival, outcome)
+    connection.send(outcomes)
+
+
+def check_outcome(client: EngineClient, arrival: Arrival, outcome: RunOutcome) -> None:
+    workflow = arrival.build_workflow()
+    outcome.task_count = len(workflow.shape)
+    outcome.work_s = sum(workflow.durations_s)
+    outcome.critical_path_s = workflow.compute_critical_path_s()
+    if outcome.error is None:
+        if outcome.checksum != workflow.compute_expected_checksum():
+            outcome.error, outcome.latency_s = "wrong result", math.inf
+        outcome.details = client.describe_run(outcome.run_id)

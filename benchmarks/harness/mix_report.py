@@ -1,0 +1,76 @@
+"""The figures of one run of the Caldera mix."""
+
+import bisect
+from collections import Counter
+from typing import Any
+
+from benchmarks.harness.load import RunOutcome
+from benchmarks.harness.statistics import summarize_samples
+
+FLOOD_USER = "flooder"
+SMALL_RUN_SIZE = 100
+# A run that is active in this period after a fault counts as exposed to it.
+EXPOSURE_S = 1.0
+
+
+def summarize_outcomes(
+    outcomes: list[RunOutcome], ideal_latencies_s: list[float], slot_count: int
+) -> dict[str, Any]:
+    def summarize_slowdowns(selection: list[RunOutcome]) -> dict[str, float]:
+        return summarize_samples(
+            outcome.latency_s / outcome.compute_lower_bound_s(slot_count) for outcome in selection
+        )
+
+    completed = [outcome for outcome in outcomes if outcome.error is None]
+    makespan_s = max((item.arrival_s + item.latency_s for item in completed), default=1.0)
+    report = {
+        "errors": Counter(item.error.partition(":")[0] for item in outcomes if item.error),
+        "completed_tasks_per_s": round(sum(item.task_count for item in completed) / makespan_s),
+        "slowdown_by_shape": {
+            name: summarize_slowdowns([item for item in outcomes if item.shape_name == name])
+            for name in sorted({outcome.shape_name for outcome in outcomes})
+        },
+    }
+    if edge_size := sum(outcome.details.get("edge_size", 0) for outcome in completed):
+        local_size = sum(outcome.details["local_edge_size"] for outcome in completed)
+        report["local_edge_fraction"] = round(local_size / edge_size, 3)
+    if any(outcome.user == FLOOD_USER for outcome in outcomes):
+        report["other_users_small_run_slowdown"] = summarize_slowdowns(
+            [o for o in outcomes if o.user != FLOOD_USER and o.task_count <= SMALL_RUN_SIZE]
+        )
+    report["ideal_slowdown"] = summarize_samples(
+        latency_s / outcome.compute_lower_bound_s(slot_count)
+        for outcome, latency_s in zip(outcomes, ideal_latencies_s, strict=True)
+    )
+    report["slowdown"] = summarize_slowdowns(outcomes)
+    return report
+
+
+def summarize_faults(
+    outcomes: list[RunOutcome],
+    ideal_latencies_s: list[float],
+    start_time: float,
+    fault_times: list[float],
+) -> dict[str, Any]:
+    """Delays are against the ideal scheduler, so they include recomputation and all overhead."""
+    touched_delays_s, exposed_delays_s, other_delays_s, takeovers_s = [], [], [], []
+    for outcome, ideal_latency_s in zip(outcomes, ideal_latencies_s, strict=True):
+        delay_s = outcome.latency_s - ideal_latency_s
+        arrival_time = start_time + outcome.arrival_s
+        is_exposed = any(
+            -EXPOSURE_S < fault_time - arrival_time < outcome.latency_s
+            for fault_time in fault_times
+        )
+        (exposed_delays_s if is_exposed else other_delays_s).append(delay_s)
+        if outcome.details.get("is_touched"):
+            touched_delays_s.append(delay_s)
+        for takeover_time in outcome.details.get("takeover_times", ()):
+            if fault_count := bisect.bisect(fault_times, takeover_time):
+                takeovers_s.append(takeover_time - fault_times[fault_count - 1])
+    return {
+        "fault_count": len(fault_times),
+        "fault_to_task_restart_s": summarize_samples(takeovers_s),
+        "delay_of_runs_that_lost_work_s": summarize_samples(touched_delays_s),
+        "delay_of_runs_active_at_a_fault_s": summarize_samples(exposed_delays_s),
+        "delay_of_other_runs_s": summarize_samples(other_delays_s),
+    }

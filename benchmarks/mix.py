@@ -1,0 +1,110 @@
+"""Run the Caldera mix, check every result, and report slowdown beside an ideal scheduler's.
+
+The defaults are Caldera's peak, which needs about 32 cores and 32 GB.
+"""
+
+import argparse
+import contextlib
+import json
+import random
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from benchmarks.engines import add_engine_arguments, load_engine
+from benchmarks.engines.caravel_engine import FAULT_NAMES
+from benchmarks.harness.ideal import simulate_ideal_latencies
+from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
+from benchmarks.harness.mix_report import FLOOD_USER, summarize_faults, summarize_outcomes
+from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
+from benchmarks.workloads.arrivals import generate_arrivals
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_engine_arguments(parser, workers=1000, slots=8)
+    parser.add_argument("--rate", type=float, default=15_000, help="offered tasks per second")
+    parser.add_argument("--flood-rate", type=float, help="further tasks per second from one user")
+    parser.add_argument("--duration", type=float, default=60, help="seconds of arrivals")
+    parser.add_argument("--scale", type=float, default=0.001, help="of the 1 to 60 MB payloads")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--clients", type=int, default=8, help="client processes")
+    parser.add_argument("--fault", choices=["none", *FAULT_NAMES], default="kill-worker")
+    parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
+    parser.add_argument("--timeout", type=float, default=120, help="seconds after the arrivals")
+    parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
+    options = parser.parse_args()
+    if options.engine != "caravel" or options.cluster:
+        options.fault = "none"
+    return options
+
+
+def run_mix(options: argparse.Namespace) -> dict[str, Any]:
+    arrivals = generate_arrivals(options.seed, options.rate, options.duration, options.scale)
+    if options.flood_rate:
+        arrivals += generate_arrivals(
+            options.seed + 10**6, options.flood_rate, options.duration, options.scale, FLOOD_USER
+        )
+        arrivals.sort(key=lambda arrival: arrival.time_s)
+    memory_samples_gb = [read_used_memory_gb()]
+    fault_times: list[float] = []
+    is_finished = threading.Event()
+
+    def sample_memory() -> None:
+        while not is_finished.wait(1.0):
+            memory_samples_gb.append(read_used_memory_gb())
+
+    def inject_faults() -> None:
+        generator = random.Random(options.seed)
+        while (offset_s := (len(fault_times) + 0.5) * options.fault_interval) < options.duration:
+            time.sleep(max(start_time + offset_s - time.time(), 0))
+            fault_times.append(cluster.inject_fault(options.fault, generator))
+
+    launch_time = time.time()
+    with contextlib.closing(load_engine(options.engine).Cluster(options)) as cluster:
+        report: dict[str, Any] = {"cluster_start_s": round(time.time() - launch_time, 1)}
+        shares = [arrivals[index :: options.clients] for index in range(options.clients)]
+        clients = ClientPool(submit_arrivals, options, cluster.address, shares)
+        client_roles = dict.fromkeys(clients.process_ids, "client")
+        clients.receive_from_all()
+        cpu_meter = CpuMeter(cluster.list_process_roles() | client_roles)
+        start_time = time.time() + BUILD_LEAD_S
+        clients.send_to_all(start_time)
+        targets = [sample_memory] if options.fault == "none" else [sample_memory, inject_faults]
+        threads = [threading.Thread(target=target, daemon=True) for target in targets]
+        for thread in threads:
+            thread.start()
+        clients.receive_from_all()
+        cpu_meter.stop(cluster.list_process_roles() | client_roles)
+        is_finished.set()
+        for thread in threads:
+            thread.join()
+        clients.send_to_all("check")
+        slot_count = options.workers * options.slots
+        ideal_latencies_s = simulate_ideal_latencies(arrivals, slot_count)
+        outcomes = [outcome for share in clients.receive_from_all() for outcome in share]
+
+    outcomes.sort(key=lambda outcome: outcome.arrival_s)
+    if options.outcomes:
+        options.outcomes.write_text(json.dumps([vars(outcome) for outcome in outcomes]))
+    task_count = sum(outcome.task_count for outcome in outcomes)
+    report["offered_tasks_per_s"] = round(task_count / options.duration)
+    if fault_times:
+        report |= summarize_faults(outcomes, ideal_latencies_s, start_time, fault_times)
+    report |= summarize_outcomes(outcomes, ideal_latencies_s, slot_count)
+    report["peak_memory_gb"] = round(max(memory_samples_gb) - memory_samples_gb[0], 1)
+    report["cpu_us_per_task"] = cpu_meter.compute_microseconds_per_task(task_count)
+    return report
+
+
+def main() -> None:
+    report = run_mix(parse_options())
+    for name, value in report.items():
+        print(f"{name}: {json.dumps(value)}")
+    sys.exit("wrong result" in report["errors"])
+
+
+if __name__ == "__main__":
+    main()

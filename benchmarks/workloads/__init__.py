@@ -1,0 +1,1 @@
+"""Engine-neutral graphs and arrivals."""

@@ -1,0 +1,19 @@
+"""Task functions. Each output depends on every byte of every input, and on their order."""
+
+import time
+
+import xxhash
+
+
+def compute_payload(size: int, seed: int, *inputs: bytes) -> bytes:
+    for payload in inputs:
+        seed = xxhash.xxh3_64_intdigest(payload, seed)
+    return seed.to_bytes(8, "little") * max(size // 8, 1)
+
+
+def simulate_task(duration_s: float, size: int, seed: int, *inputs: bytes) -> bytes:
+    """Return `compute_payload(size, seed, *inputs)` after at least `duration_s` seconds."""
+    finish_time = time.monotonic() + duration_s
+    payload = compute_payload(size, seed, *inputs)
+    time.sleep(max(finish_time - time.monotonic(), 0.0))
+    return payload

@@ -1,0 +1,57 @@
+"""One run's tasks with their durations and sizes, and its form as a keyed graph."""
+
+import uuid
+from dataclasses import dataclass
+from typing import Any
+
+import xxhash
+
+from benchmarks.workloads.functions import compute_payload, simulate_task
+from benchmarks.workloads.shapes import Shape
+
+Graph = dict[tuple[str, int], tuple[Any, ...]]
+
+
+@dataclass(frozen=True)
+class Workflow:
+    """The last task is the output."""
+
+    shape: Shape
+    durations_s: list[float]
+    sizes: list[int]
+    seed: int
+
+    def build_graph(self) -> Graph:
+        # Dask identifies tasks by key across all runs, and groups them by the key's name.
+        name = f"task-{uuid.uuid4().hex}"
+        keys = [(name, index) for index in range(len(self.shape))]
+        graph: Graph = {}
+        for index, inputs in enumerate(self.shape):
+            duration_s = self.durations_s[index]
+            call = (simulate_task, duration_s) if duration_s else (compute_payload,)
+            input_keys = map(keys.__getitem__, inputs)
+            graph[keys[index]] = (*call, self.sizes[index], self.seed + index, *input_keys)
+        return graph
+
+    def compute_expected_checksum(self) -> int:
+        """Evaluate the tasks sequentially, without their sleeps."""
+        last_readers = {item: index for index, inputs in enumerate(self.shape) for item in inputs}
+        values: dict[int, bytes] = {}
+        for index, inputs in enumerate(self.shape):
+            payloads = [values.pop(i) if last_readers[i] == index else values[i] for i in inputs]
+            values[index] = compute_payload(self.sizes[index], self.seed + index, *payloads)
+        return compute_checksum(values[len(self.shape) - 1])
+
+    def compute_critical_path_s(self) -> float:
+        finish_times: list[float] = []
+        for inputs, duration_s in zip(self.shape, self.durations_s, strict=True):
+            finish_times.append(max(map(finish_times.__getitem__, inputs), default=0) + duration_s)
+        return finish_times[-1]
+
+
+def compute_checksum(payload: bytes) -> int:
+    return xxhash.xxh3_64_intdigest(payload)
+
+
+def create_noop_workflow(shape: Shape, seed: int) -> Workflow:
+    return Workflow(shape, [0.0] * len(shape), [8] * len(shape), seed)
