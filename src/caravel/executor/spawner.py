@@ -5,7 +5,6 @@ import gc
 import importlib
 import importlib.util
 import os
-import resource
 import select
 import shutil
 import signal
@@ -125,9 +124,6 @@ def main() -> None:
     spawn_listener = socket.socket(fileno=int(sys.argv.pop()))
     spawn_listener.setblocking(False)
     directory = os.path.dirname(spawn_listener.getsockname())
-    # A mapping of a spill file holds a descriptor, and a join may have thousands of inputs.
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     _preload_modules()
     configure_standard_streams()
     # A collection writes to every tracked object, which would copy the shared pages.

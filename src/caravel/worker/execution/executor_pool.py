@@ -263,3 +263,15 @@ class ExecutorPool(Generic[ExecutionT]):
         if self._own_fork_server is not None:
             self._own_fork_server.stop()
             self._own_fork_server = None
+
+
+def _build_crash_failure(exit_code: int | None) -> TaskFailure:
+    if exit_code is None:
+        cause = "exited with an unknown status"
+    elif exit_code >= 0:
+        cause = f"exited with exit_code={exit_code}"
+    else:
+        cause = f"was killed by {_SIGNAL_NAMES.get(-exit_code, f'signal {-exit_code}')}"
+    if exit_code == -signal.SIGKILL:
+        cause += "; if the machine ran out of memory, use smaller tasks or fewer slots"
+    return TaskFailure("crash", "ExecutorCrash", f"the task's executor process {cause}")
