@@ -101,3 +101,16 @@ MAX_LISTED_RUN_COUNT = 10_000  # Per request.
 MAX_DATAGRAM_OBJECT_SIZE = 65_000
 MAX_DATAGRAM_WINDOW_SIZE = 1 * MIB
 MAX_RESOLVED_HOST_COUNT = 16_384
+
+# Durable blobs move in chunks of this size, with this many chunks of one transfer in flight.
+BLOB_CHUNK_SIZE = 1 * MIB
+BLOB_WINDOW_CHUNK_COUNT = 8
+MAX_BLOB_BATCH_COUNT = 512  # Blob IDs in one request, GC entry or reference query.
+MAX_BLOB_READS_PER_CONNECTION = 32
+MAX_BLOB_UPLOADS_PER_CONNECTION = 8  # Unfinished uploads of blobs that span several chunks.
+MAX_PENDING_BLOB_REQUEST_SIZE = 256 * MIB  # Per replica; past it the replica stops reading.
+MAX_BLOB_CACHE_SIZE = 64 * MIB
+MAX_BLOB_QUEUE_LENGTH = 200_000  # Repair and GC queues; an overflow starts a full scan.
+MAX_BLOB_TOMBSTONE_COUNT = 32_768
+# Uploads leave this much free for the WAL and the history, so that runs can still be deleted.
+MIN_FREE_BLOB_DISK_SIZE = 256 * MIB

@@ -1,0 +1,1 @@
+"""Durable blobs: code, literals, run outputs and checkpoints, kept outside the Raft log."""
