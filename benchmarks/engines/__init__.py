@@ -27,6 +27,9 @@ class EngineClient(Protocol):
     def describe_run(self, run_id: str | None) -> dict[str, Any]:
         return {}
 
+    def close(self) -> None:
+        return
+
 
 def load_engine(name: str) -> ModuleType:
     return importlib.import_module(f"{__name__}.{name.partition('-')[0]}_engine")
@@ -37,4 +40,5 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
     parser.add_argument("--workers", type=int, default=workers)
     parser.add_argument("--slots", type=int, default=slots, help="per worker")
     parser.add_argument("--shards", type=int, help="Caravel only")
+    parser.add_argument("--ray-nodes", type=int, default=1, help="Ray only")
     parser.add_argument("--cluster", help="use the running Caravel cluster of this cluster file")

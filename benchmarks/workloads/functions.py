@@ -2,6 +2,7 @@
 
 import time
 
+import numpy as np
 import xxhash
 
 
@@ -17,3 +18,20 @@ def simulate_task(duration_s: float, size: int, seed: int, *inputs: bytes) -> by
     payload = compute_payload(size, seed, *inputs)
     time.sleep(max(finish_time - time.monotonic(), 0.0))
     return payload
+
+
+def sleep_until(end_time: float, value: int) -> int:
+    time.sleep(max(end_time - time.time(), 0.0))
+    return value
+
+
+def create_array(size: int, value: int) -> np.ndarray:
+    return np.full(size // 8, value, dtype=np.int64)
+
+
+def increment_array(array: np.ndarray) -> np.ndarray:
+    return array + 1
+
+
+def sum_ends(*arrays: np.ndarray) -> int:
+    return sum(rank * int(array[0] + array[-1]) for rank, array in enumerate(arrays, start=1))

@@ -22,9 +22,7 @@ class Workflow:
     seed: int
 
     def build_graph(self) -> Graph:
-        # Dask identifies tasks by key across all runs, and groups them by the key's name.
-        name = f"task-{uuid.uuid4().hex}"
-        keys = [(name, index) for index in range(len(self.shape))]
+        keys = generate_keys(len(self.shape))
         graph: Graph = {}
         for index, inputs in enumerate(self.shape):
             duration_s = self.durations_s[index]
@@ -47,6 +45,12 @@ class Workflow:
         for inputs, duration_s in zip(self.shape, self.durations_s, strict=True):
             finish_times.append(max(map(finish_times.__getitem__, inputs), default=0) + duration_s)
         return finish_times[-1]
+
+
+def generate_keys(task_count: int) -> list[tuple[str, int]]:
+    # Dask identifies tasks by key across all runs, and groups them by the key's name.
+    name = f"task-{uuid.uuid4().hex}"
+    return [(name, index) for index in range(task_count)]
 
 
 def compute_checksum(payload: bytes) -> int:

@@ -1,0 +1,77 @@
+"""Dask distributed: one process per worker and one thread per slot, with monitoring reduced."""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable
+from typing import Any
+
+import distributed
+from dask._task_spec import convert_legacy_graph, fuse_linear_task_spec
+
+from benchmarks.engines import EngineClient, EngineCluster
+from benchmarks.engines.isolation import prepare_peer_environment
+from benchmarks.workloads.workflow import Graph
+
+SCHEDULER_PORT = 8786
+# A DASK_DISTRIBUTED__<name> environment variable overrides each of these.
+SETTINGS = {
+    "ADMIN__EVENT_LOOP": "uvloop",
+    "ADMIN__SYSTEM_MONITOR__INTERVAL": "5s",
+    "ADMIN__TICK__INTERVAL": "1s",
+    "COMM__TIMEOUTS__CONNECT": "120s",
+    "SCHEDULER__WORKER_SATURATION": "inf",
+    "SCHEDULER__WORK_STEALING": "False",
+    "WORKER__PROFILE__ENABLED": "False",
+}
+
+
+class Cluster(EngineCluster):
+    def __init__(self, options: argparse.Namespace) -> None:
+        prepare_peer_environment()
+        self._directory = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+        for name, value in SETTINGS.items():
+            os.environ.setdefault(f"DASK_DISTRIBUTED__{name}", value)
+        os.environ["DASK_LOGGING__DISTRIBUTED"] = "error"
+        os.environ["DASK_TEMPORARY_DIRECTORY"] = self._directory.name
+        self.address = f"tcp://127.0.0.1:{SCHEDULER_PORT}"
+        self._processes: dict[subprocess.Popen, str] = {}
+        self._start_process("scheduler", f"--port={SCHEDULER_PORT}")
+        worker_arguments = f"--nthreads={options.slots}", "--no-nanny", "--memory-limit=0"
+        for _ in range(options.workers):
+            self._start_process("worker", self.address, *worker_arguments)
+        with distributed.Client(self.address, timeout=120) as client:
+            client.wait_for_workers(options.workers)
+
+    def _start_process(self, role: str, *arguments: str) -> None:
+        command = [sys.executable, "-m", f"distributed.cli.dask_{role}", *arguments]
+        command += ["--host=127.0.0.1", "--no-dashboard", "--dashboard-address=127.0.0.1:0"]
+        command.append("--preload=import gc; gc.set_threshold(100_000)")
+        self._processes[subprocess.Popen(command)] = role
+
+    def list_process_roles(self) -> dict[int, str]:
+        return {process.pid: role for process, role in self._processes.items()}
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+        for process in self._processes:
+            process.wait()
+        self._directory.cleanup()
+
+
+class Client(EngineClient):
+    def __init__(self, options: argparse.Namespace, address: str) -> None:
+        self._client = distributed.Client(address, direct_to_workers=True)
+        self._fuses_chains = options.engine == "dask-fused"
+
+    def submit_graph(self, graph: Graph, user: str) -> tuple[None, Callable[[], Any]]:
+        output_key = next(reversed(graph))
+        if self._fuses_chains:
+            graph = fuse_linear_task_spec(convert_legacy_graph(graph), {output_key})
+        return None, self._client.get(graph, output_key, sync=False).result
+
+    def close(self) -> None:
+        self._client.close()
