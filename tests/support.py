@@ -1,7 +1,10 @@
 """Functions shared by the tests."""
 
 import asyncio
+import contextlib
 import time
+
+import psutil
 
 
 def wait_until(condition, timeout_s=60.0, interval_s=0.02):
@@ -19,3 +22,20 @@ async def wait_until_async(condition, timeout_s=60.0, interval_s=0.005):
         while not (value := condition()):
             await asyncio.sleep(interval_s)
     return value
+
+
+def list_live_processes(processes):
+    """Return those of the `psutil.Process` objects that have not exited."""
+    live_processes = []
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+                live_processes.append(process)
+    return live_processes
+
+
+def submit_sum(client, count=20, **options):
+    """Submit a fan-out and a join whose result is `sum(range(count))`."""
+    graph = {f"term-{index}": (abs, -index) for index in range(count)}
+    graph["total"] = (sum, list(graph))
+    return client.submit_graph(graph, "total", **options)

@@ -7,7 +7,7 @@ from caravel.configuration.cluster_file import ClusterConfig
 MAX_PACKET_SIZE = 128 * 1024
 
 
-class _Message(msgspec.Struct, frozen=True, tag=True):
+class _Message(msgspec.Struct, tag=True):
     pass
 
 

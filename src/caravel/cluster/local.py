@@ -20,7 +20,12 @@ from caravel.cluster.local_directory import LOOPBACK_HOST, prepare_local_cluster
 from caravel.cluster.polling import poll_until
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.resources import resolve_worker_resources
-from caravel.configuration.cluster_file import CLUSTER_FILE_NAME, ClusterConfig, load_cluster_config
+from caravel.configuration.cluster_file import (
+    CLUSTER_FILE_NAME,
+    ClusterConfig,
+    ObjectStorageConfig,
+    load_cluster_config,
+)
 from caravel.protocol.errors import NodeStartError
 from caravel.transport.credentials import issue_credentials
 
@@ -48,8 +53,9 @@ class LocalCluster:
 
     `slots` and `memory_limit` (bytes) are per worker, and default to equal shares of the cores and
     of half the memory. A new cluster has 3 `replicas` and 1 shard, or 2 from 256 workers.
-    An existing `directory` is reopened with its own shards and replicas. Without a `directory`,
-    the cluster's data is deleted when it closes. A dead node stays dead until `restart_node`.
+    An existing `directory` is reopened with its own shards, replicas and object storage.
+    Without a `directory`, the cluster's data is deleted when it closes.
+    A dead node stays dead until `restart_node`.
     """
 
     def __init__(
@@ -60,6 +66,7 @@ class LocalCluster:
         replicas: int | None = None,
         directory: str | os.PathLike[str] | None = None,
         memory_limit: int | None = None,
+        object_storage: ObjectStorageConfig | None = None,
     ) -> None:
         self._slots, self._memory_limit = resolve_worker_resources(workers, slots, memory_limit)
         self._worker_indices = itertools.count()
@@ -73,7 +80,9 @@ class LocalCluster:
                 resources.callback(remove_cluster_directory, self.directory)
             self.lock = DirectoryLock(self.directory)
             resources.callback(self.lock.release)
-            config = prepare_local_cluster(self.directory, workers, shards, replicas, resources)
+            config = prepare_local_cluster(
+                self.directory, workers, shards, replicas, object_storage, resources
+            )
             self.launcher = Launcher(self.directory, is_temporary, [self.lock.descriptor])
             resources.callback(self.launcher.stop)
             self.lock.record_owner(self.launcher.process.pid)

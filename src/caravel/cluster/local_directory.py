@@ -12,6 +12,7 @@ from caravel.cluster.resources import validate_integer
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
     ClusterConfig,
+    ObjectStorageConfig,
     load_cluster_config,
     save_cluster_config,
 )
@@ -33,6 +34,7 @@ def prepare_local_cluster(
     worker_count: int,
     shard_count: int | None,
     replica_count: int | None,
+    object_storage: ObjectStorageConfig | None,
     reservations: contextlib.ExitStack,
 ) -> ClusterConfig:
     """Create or reopen the cluster in `directory`. Its ports are held by `reservations`."""
@@ -47,10 +49,15 @@ def prepare_local_cluster(
         shard_count = shard_count or (1 if worker_count < _MIN_WORKER_COUNT_FOR_TWO_SHARDS else 2)
         unassigned = [join_address(LOOPBACK_HOST, 0)] * (replica_count or DEFAULT_REPLICA_COUNT)
         shards = _reserve_addresses([unassigned] * shard_count, reservations)
-        return create_cluster(directory, shards, use_tls=False)
+        return create_cluster(directory, shards, use_tls=False, object_storage=object_storage)
 
     config = load_cluster_config(cluster_file)
     _validate_reopening(config, directory, shard_count, replica_count)
+    if object_storage is not None and config.object_storage is None:
+        raise ConfigurationError(
+            f"the cluster in directory={directory} keeps its blobs on disk; "
+            "omit object_storage, or choose another directory"
+        )
     shards = _reserve_addresses(config.shards, reservations)
     if shards != config.shards:
         config.shards = shards

@@ -9,6 +9,7 @@ from caravel.cluster.layout import get_replica_name, list_replica_directories
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
     ClusterConfig,
+    ObjectStorageConfig,
     load_cluster_config,
     save_cluster_config,
     validate_shards,
@@ -28,7 +29,12 @@ def validate_replica_count(replica_count: object) -> None:
         )
 
 
-def create_cluster(directory: Path, shards: list[list[str]], use_tls: bool) -> ClusterConfig:
+def create_cluster(
+    directory: Path,
+    shards: list[list[str]],
+    use_tls: bool,
+    object_storage: ObjectStorageConfig | None = None,
+) -> ClusterConfig:
     """Write new credentials, one directory per replica and the cluster file to `directory`."""
     validate_shards(shards)
     for addresses in shards:
@@ -48,7 +54,7 @@ def create_cluster(directory: Path, shards: list[list[str]], use_tls: bool) -> C
         from caravel.configuration.certificates import add_certificates
 
         credentials = add_certificates(credentials, directory)
-    config = ClusterConfig(os.urandom(8).hex(), shards, credentials)
+    config = ClusterConfig(os.urandom(8).hex(), shards, credentials, object_storage)
     for shard_index in range(len(shards)):
         initialize_shard(config, shard_index, directory)
     # Written last: a cluster file implies that its replicas were initialized.

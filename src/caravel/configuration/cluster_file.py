@@ -3,10 +3,12 @@
 import os
 import tomllib
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from caravel.configuration.private_files import write_private_file
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
@@ -20,10 +22,21 @@ CLUSTER_FILE_VARIABLE = "CARAVEL_CLUSTER"
 DEFAULT_DIRECTORY = Path(".caravel")
 
 
+class ObjectStorageConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """An S3-compatible bucket that holds the durable blobs instead of the replicas' disks."""
+
+    bucket: str
+    credentials_file: str  # A TOML file that only store replicas open.
+    endpoint: str | None = None
+    region: str = "us-east-1"
+    prefix: str = ""
+
+
 class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     cluster_id: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_-]{1,64}\Z")]
     shards: list[list[str]]  # shards[shard_index][replica_index] is a "host:port" address.
     credentials: Credentials
+    object_storage: ObjectStorageConfig | None = None
 
     def validate_replica(self, shard_index: int, replica_index: int) -> None:
         if not 0 <= shard_index < len(self.shards):
@@ -57,18 +70,17 @@ def load_cluster_config(cluster_file: str | Path | None = None) -> ClusterConfig
         raise ConfigurationError(f"cluster_file={path} is not UTF-8; save it as UTF-8") from None
     except (tomllib.TOMLDecodeError, msgspec.ValidationError, ConfigurationError) as error:
         raise ConfigurationError(f"cluster_file={path} is invalid: {error}") from None
-    if (certificate_file := config.credentials.certificate_file) is not None:
-        config = _replace_certificate_file(config, str(path.parent / certificate_file))
-    return config
+    return _convert_paths(config, lambda file: os.path.normpath(path.parent / file))
 
 
 def save_cluster_config(config: ClusterConfig, cluster_file: Path) -> None:
     """Write `config`, which contains a secret, with mode 0600."""
     validate_shards(config.shards)
-    if (certificate_file := config.credentials.certificate_file) is not None:
-        # A relative path stays valid when the directory is copied to another machine.
-        relative_path = os.path.relpath(certificate_file, cluster_file.parent)
-        config = _replace_certificate_file(config, relative_path)
+    # A relative path stays valid when the directory is copied to another machine.
+    directory_prefix = os.path.abspath(cluster_file.parent) + os.sep
+    config = _convert_paths(
+        config, lambda file: os.path.abspath(file).removeprefix(directory_prefix)
+    )
     document = {"format_version": FORMAT_VERSION, **msgspec.to_builtins(config)}
     write_private_file(cluster_file, msgspec.toml.encode(document))
 
@@ -105,6 +117,12 @@ def _decode_cluster_config(text: str) -> ClusterConfig:
     return config
 
 
-def _replace_certificate_file(config: ClusterConfig, certificate_file: str) -> ClusterConfig:
-    credentials = msgspec.structs.replace(config.credentials, certificate_file=certificate_file)
-    return msgspec.structs.replace(config, credentials=credentials)
+def _convert_paths(config: ClusterConfig, convert_path: Callable[[str], str]) -> ClusterConfig:
+    credentials, storage = config.credentials, config.object_storage
+    if credentials.certificate_file is not None:
+        credentials = replace(
+            credentials, certificate_file=convert_path(credentials.certificate_file)
+        )
+    if storage is not None:
+        storage = replace(storage, credentials_file=convert_path(storage.credentials_file))
+    return replace(config, credentials=credentials, object_storage=storage)

@@ -1,15 +1,18 @@
 """Conversion between "host:port" strings and socket addresses."""
 
 import ipaddress
+import re
 import socket
+
+_ADDRESS_PATTERN = re.compile(r"([\w.-]+|\[[\w:.%]+\]):([0-9]{1,5})")
 
 
 def split_address(address: str) -> tuple[str, int]:
     """Return the host and port of `address`. An IPv6 host is written in brackets."""
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    if match is None or (port := int(match[2])) > 65535:
         raise ValueError(f"address={address!r} is not HOST:PORT with a port from 0 to 65535")
-    return host.strip("[]"), int(port)
+    return match[1].strip("[]"), port
 
 
 def join_address(host: str, port: int) -> str:
