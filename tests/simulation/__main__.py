@@ -1,0 +1,45 @@
+"""Run many seeds: python -m tests.simulation raft --seed-count 100000 --process-count 12"""
+
+import argparse
+import multiprocessing
+import sys
+import traceback
+from collections import Counter
+from functools import partial
+
+from tests.simulation.raft_scenario import simulate_raft
+
+SCENARIOS = {"raft": simulate_raft}
+MAX_TRACEBACK_COUNT = 2
+
+
+def run_seed(scenario, seed):
+    try:
+        return seed, SCENARIOS[scenario](seed), None
+    except Exception:
+        return seed, Counter(), traceback.format_exc()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--seed-count", type=int, default=1000)
+    parser.add_argument("--process-count", type=int, default=None)
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    totals, failure_count = Counter(), 0
+    with multiprocessing.Pool(arguments.process_count) as pool:
+        for seed, counters, error in pool.imap(partial(run_seed, arguments.scenario), seeds, 10):
+            totals += counters
+            if error is not None:
+                failure_count += 1
+                detail = error if failure_count <= MAX_TRACEBACK_COUNT else error.splitlines()[-1]
+                print(f"{seed=}: {detail}", flush=True)
+    print(", ".join(f"{name}: {count}" for name, count in sorted(totals.items())))
+    print(f"{failure_count} of {len(seeds)} seeds failed")
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

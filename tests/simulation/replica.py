@@ -1,0 +1,179 @@
+"""Drives the production Raft core, WAL and recovery on the fake environment, as RaftNode does."""
+
+from contextlib import suppress
+
+from caravel.raft.core import RaftCore
+from caravel.raft.messages import NO_NONCE, SnapshotRequest, Trust
+from caravel.raft.storage import RaftStorage, initialize_wal
+from caravel.raft.wal import WriteAheadLog
+from tests.simulation.environment import CrashError, CrashPoint, FakeDisk, FakeMarker, Process
+
+
+class Replica:
+    """One machine. `core` is None while its process is down."""
+
+    def __init__(self, shard, index):
+        self.shard, self.index, self.clock = shard, index, shard.clock
+        self.crash_point = CrashPoint()
+        self.disk = FakeDisk(self.crash_point)
+        self.marker = FakeMarker(self.crash_point)
+        self.has_lost_state = False
+        self.core = self.application = None
+        self.process = Process(self.clock)
+        self.process.is_alive = False
+        initialize_wal(self._open_wal())
+
+    def _open_wal(self):
+        return WriteAheadLog(self.disk.wal_files, preallocation_size=256)
+
+    def _recover(self):
+        self.process = Process(self.clock, self._flush_effects)
+        self.application = self.shard.create_application(self)
+        self._storage = RaftStorage(self._open_wal(), self.marker, self.clock.random)
+        return self._storage.recover(self._load_snapshot)
+
+    def _load_snapshot(self, snapshot):
+        self.applied_index = 0
+        if snapshot.index in self.disk.snapshots:
+            self.application.load_snapshot(self.disk.snapshots[snapshot.index])
+            self.applied_index = snapshot.index
+        return self.applied_index == snapshot.index
+
+    def start(self):
+        if self.core is not None:
+            return
+        self.core = RaftCore(
+            self.index,
+            len(self.shard.replicas),
+            self._recover(),
+            self.clock.random,
+            self.clock.now,
+            limits=self.shard.flow_limits,
+        )
+        self.is_leader = self._is_saving = self._is_verifying = False
+        self._batch_in_flight = self._timer_deadline = None
+        self._reads = []
+        self.process.run_step(self.core.handle_peer_connected, self.clock.now)
+
+    def _run_until_crash(self, operation, *arguments):
+        self.crash_point.remaining_count = self.clock.random.randrange(5)
+        with suppress(CrashError):
+            operation(*arguments)
+        self.crash_point.remaining_count = None
+
+    def crash(self):
+        """Kill the process in the middle of its write or, if it is down, of a recovery."""
+        if self.core is None:
+            self._run_until_crash(self._recover)
+        elif self._batch_in_flight is not None:
+            self._run_until_crash(self._storage.write, self._batch_in_flight)
+            self.shard.counters["crashes during a write"] += 1
+        self.process.is_alive = False
+        self.core = self.application = None
+
+    def lose_power(self):
+        self.crash()
+        self.marker.remove()
+        for file in self.disk.wal_files:
+            file.lose_power(self.clock.random)
+
+    def confirm_read(self, on_confirmed):
+        """Call `on_confirmed` once a read is linearizable, unless leadership ends first."""
+        self._reads.append((self.core.replication.start_read(), on_confirmed))
+
+    def receive_message(self, message, snapshot_data):
+        self.process.run_step(self._handle_message, message, snapshot_data)
+
+    def receive_disconnect(self, index):
+        self.process.run_step(lambda: self.core.handle_peer_disconnected(index, self.clock.now))
+
+    def _handle_message(self, message, snapshot_data):
+        if snapshot_data is not None and message.snapshot.index > self.core.log.commit_index:
+            self.disk.snapshots[message.snapshot.index] = snapshot_data
+        self.core.handle_message(message, self.clock.now)
+
+    def _handle_timer(self, deadline):
+        if deadline == self._timer_deadline:
+            self._timer_deadline = None
+            self.core.handle_timer(self.clock.now)
+
+    def _complete_write(self):
+        batch, self._batch_in_flight = self._batch_in_flight, None
+        self._storage.write(batch)
+        if self.core.voter.trust < batch.hard_state.trust is Trust.VERIFIED:
+            self.has_lost_state = False
+        if self.core.voter.nonce != batch.hard_state.nonce:
+            self.shard.counters["superseded nonces"] += 1
+        if batch.snapshot is not None:
+            snapshots = self.disk.snapshots.items()
+            self.disk.snapshots = {
+                index: data for index, data in snapshots if index >= batch.snapshot.index
+            }
+        self.core.handle_write_complete(self.clock.now)
+
+    def _flush_effects(self):
+        core, shard = self.core, self.shard
+        shard.checker.check_replica(self)
+        if core.replication is not None and core.log.commit_index > core.log.applied_index:
+            shard.on_commit(self)
+        self._apply_entries()
+        for index, message in core.take_messages():
+            is_snapshot = isinstance(message, SnapshotRequest)
+            data = self.disk.snapshots[message.snapshot.index] if is_snapshot else None
+            shard.network.send(
+                self.index, index, shard.replicas[index].receive_message, message, data
+            )
+        self._update_leadership()
+        deadline = core.get_timer_deadline()
+        if self._timer_deadline is None or deadline < self._timer_deadline:
+            self._timer_deadline = deadline
+            self.clock.call_at(deadline, self.process.run_step, self._handle_timer, deadline)
+        if not self._is_verifying and core.is_awaiting_verification:
+            self._is_verifying = True
+            self.process.call_later(shard.draw_disk_latency(), self._verify_nonce, core.state.nonce)
+        if (batch := core.take_write()) is not None:
+            self._batch_in_flight = batch
+            self.process.call_later(shard.draw_disk_latency(), self._complete_write)
+            shard.on_write_start(self)
+
+    def _verify_nonce(self, nonce):
+        if self.application.is_complete():
+            self._is_verifying = False
+            self.core.mark_verified(nonce)
+        else:
+            self.process.call_later(0.1, self._verify_nonce, nonce)
+
+    def _update_leadership(self):
+        if self.is_leader != self.core.is_serving:
+            self.is_leader, self._reads = self.core.is_serving, []
+            self.application.handle_leadership(self.is_leader)
+
+    def _apply_entries(self):
+        log, application = self.core.log, self.application
+        self._update_leadership()
+        if log.snapshot.index > self.applied_index:
+            assert self._load_snapshot(log.snapshot)
+            self.shard.counters["installed snapshots"] += 1
+        while (entry := log.take_committed_entry()) is not None:
+            self.applied_index = log.applied_index
+            if entry.payload is not None:
+                application.apply_entry(log.applied_index, entry.payload)
+            elif entry.nonce != NO_NONCE:
+                application.apply_nonce(log.applied_index, entry.replica_index, entry.nonce)
+        self._update_leadership()
+        while self._reads and self.core.replication.can_read(self._reads[0][0]):
+            self._reads.pop(0)[1]()
+        if (
+            not self._is_saving
+            and log.applied_index - log.snapshot.index >= self.shard.snapshot_interval
+        ):
+            self._is_saving = True
+            snapshot = log.describe_applied_state(), application.save_snapshot()
+            self.process.call_later(
+                3 * self.shard.draw_disk_latency(), self._publish_snapshot, *snapshot
+            )
+
+    def _publish_snapshot(self, snapshot, data):
+        self._is_saving = False
+        self.disk.snapshots[snapshot.index] = data
+        self.core.log.compact(snapshot, self.shard.retained_bytes)

@@ -1,0 +1,77 @@
+"""A simulated shard, and the checker of Raft's safety properties."""
+
+from collections import Counter
+
+from caravel.raft.messages import Trust
+from caravel.raft.replication import FlowLimits
+from tests.simulation.environment import Clock, Network
+from tests.simulation.replica import Replica
+
+
+class RaftChecker:
+    """Sees every replica after each of its steps."""
+
+    def __init__(self):
+        self.committed_entries = []
+        self._commit_terms = []
+        self._leaders = {}
+
+    def check_replica(self, replica):
+        core, log = replica.core, replica.core.log
+        if core.replication is not None:
+            if core.state.term not in self._leaders:
+                self._leaders[core.state.term] = core.replication
+                self._check_leader_completeness(core)
+            assert self._leaders[core.state.term] is core.replication, (
+                "safety: two leaders in a term"
+            )
+        for index in range(log.applied_index + 1, log.commit_index + 1):
+            if index > len(self.committed_entries):
+                self.committed_entries.append(log.get_entry(index))
+                self._commit_terms.append(core.state.term)
+            expected = self.committed_entries[index - 1]
+            assert log.get_entry(index) == expected, f"safety: two entries committed at {index=}"
+
+    def _check_leader_completeness(self, core):
+        for index, entry in enumerate(self.committed_entries, 1):
+            if self._commit_terms[index - 1] < core.state.term:
+                assert core.log.has_entry(index, entry.term), (
+                    f"safety: leader lacks committed {index=}"
+                )
+
+
+class Shard:
+    """The seed picks the replica count, the latencies, the fault rates and the flow limits."""
+
+    def __init__(self, seed, create_application):
+        self.clock = Clock(seed)
+        choose = self.clock.random.choice
+        self.network = Network(self.clock)
+        self.checker = RaftChecker()
+        self.counters = Counter()
+        self.create_application = create_application
+        self.on_write_start = self.on_commit = lambda replica: None
+        self.disk_latency_s = choose([0.0005, 0.005, 0.04])
+        self.slow_sync_rate = choose([0, 0, 0.03])
+        self.snapshot_interval = choose([3, 10, 40, 10_000])
+        self.retained_bytes = choose([0, 500, 5000])
+        self.flow_limits = choose([FlowLimits(), FlowLimits(1, 1), FlowLimits(200, 1000)])
+        self.replicas = [Replica(self, index) for index in range(choose([1, *[3] * 12, *[5] * 7]))]
+
+    def start_replicas(self):
+        for replica in self.replicas:
+            replica.start()
+
+    def draw_disk_latency(self):
+        is_slow = self.clock.draw_boolean(self.slow_sync_rate)
+        return self.clock.random.expovariate(1 / (0.5 if is_slow else self.disk_latency_s))
+
+    def get_leaders(self):
+        """Return the replicas that consider themselves leaders, including deposed ones."""
+        return [replica for replica in self.replicas if replica.core and replica.is_leader]
+
+    def has_converged(self, index):
+        return all(
+            replica.core.voter.trust is Trust.VERIFIED and replica.applied_index >= index
+            for replica in self.replicas
+        )

@@ -1,0 +1,164 @@
+"""WAL decoding, and the trust that recovery places in a disk."""
+
+from contextlib import closing, suppress
+from random import Random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
+from caravel.raft import wal as wal_module
+from caravel.raft.directory import RaftDirectory, initialize_raft_directory
+from caravel.raft.messages import Entry, Trust, WriteBatch
+from caravel.raft.storage import RaftStorage, initialize_wal
+from caravel.raft.wal import WriteAheadLog
+from tests.simulation.environment import CrashError, CrashPoint, FakeDisk, FakeFile, FakeMarker
+
+fuzz = settings(max_examples=300, deadline=None, derandomize=True)
+record_lists = st.lists(st.tuples(st.binary(max_size=80), st.booleans()), max_size=10)
+
+
+def write_records(records, crash_point=None):
+    """Return the files, the open log and the bodies since the last base record."""
+    files = FakeDisk(crash_point).wal_files
+    wal, bodies = WriteAheadLog(files, preallocation_size=64), []
+    for body, is_base in [(b"first", True), *records]:
+        wal.append(body, is_base)
+        bodies = [body] if is_base else [*bodies, body]
+    return files, wal, bodies
+
+
+def read_bodies(files):
+    records, is_corrupt = WriteAheadLog(files).recover()
+    return [bytes(record.body) for record in records], is_corrupt
+
+
+@fuzz
+@given(st.binary(max_size=200), st.binary(max_size=200))
+def test_arbitrary_bytes_yield_no_record(first, second):
+    assert read_bodies([FakeFile(b"CWAL" + first), FakeFile(second)]) == ([], True)
+
+
+@fuzz
+@given(record_lists, st.booleans(), st.integers(0, 2), st.integers())
+def test_torn_write_loses_at_most_its_own_record(records, is_base, operation_count, seed):
+    crash_point = CrashPoint()
+    files, wal, bodies = write_records(records, crash_point)
+    crash_point.remaining_count, body = operation_count, b"torn" * 30
+    with suppress(CrashError):
+        wal.append(body, is_base)
+    for file in files:
+        file.lose_power(Random(seed))
+    assert read_bodies(files) in [(bodies, False), ([body] if is_base else [*bodies, body], False)]
+
+
+@fuzz
+@given(record_lists, st.integers(0, 1), st.integers(0, 900), st.integers(0, 900), st.binary())
+def test_spliced_file_yields_only_written_records_in_order(records, file_index, start, size, data):
+    files, _, _ = write_records(records)
+    files[file_index].synced[start : start + size] = data
+    written = [b"first", *(body for body, _ in records)]
+    recovered, _ = WriteAheadLog(files).recover()
+    for position, record in enumerate(recovered):
+        assert record.sequence == recovered[0].sequence + position
+        assert record.body == written[record.sequence - 1]
+
+
+def test_every_flipped_byte_before_the_last_record_is_reported_as_corruption():
+    files, _, _ = write_records([(b"old", False), (b"base", True), (b"a", False), (b"b", False)])
+    records, _ = WriteAheadLog(files).recover()
+    for offset in range(records[-2].end_offset):
+        files[1].synced[offset] ^= 1
+        assert read_bodies(files)[1], f"{offset=}"
+        files[1].synced[offset] ^= 1
+
+
+def test_record_inside_a_payload_is_not_reported_as_corruption():
+    other_files, other_wal, _ = write_records([])
+    other_wal.salt = 7
+    for _ in range(5):
+        other_wal.append(b"embedded", is_base=True)
+    files, _, bodies = write_records([(other_files[1].read(), False)])
+    assert read_bodies(files) == (bodies, False)
+
+
+def test_unknown_format_version_is_refused(monkeypatch):
+    with monkeypatch.context() as context:
+        context.setattr(wal_module, "FORMAT_VERSION", 99)
+        files, _, _ = write_records([])
+    with pytest.raises(IncompatibleVersionError, match="format_version=99"):
+        read_bodies(files)
+
+
+class VerifiedReplica:
+    """The files of a verified replica with two entries. `backup` has only the first."""
+
+    def __init__(self):
+        self.disk, self.marker, self._random = FakeDisk(None), FakeMarker(), Random(0)
+        initialize_wal(WriteAheadLog(self.disk.wal_files))
+        self.state = replace(self.recover().hard_state, trust=Trust.VERIFIED)
+        self._storage.write(WriteBatch(self.state, 0, 1, [Entry(1, b"first")]))
+        self.backup = self.disk.copy()
+        self._storage.write(WriteBatch(self.state, 0, 2, [Entry(1, b"second")]))
+
+    def recover(self, is_snapshot_intact=True):
+        self._storage = RaftStorage(WriteAheadLog(self.disk.wal_files), self.marker, self._random)
+        return self._storage.recover(lambda snapshot: is_snapshot_intact)
+
+    def remove_marker(self):
+        self.marker.remove()
+
+    def wipe_disk(self):
+        self.disk = FakeDisk(None)
+
+    def restore_backup(self):
+        self.disk = self.backup
+
+    def corrupt_last_record(self):
+        for file in self.disk.wal_files:
+            file.synced = file.synced.replace(b"second", b"sec0nd")
+
+    def lose_snapshot(self):
+        self.recover(is_snapshot_intact=False)
+
+
+@pytest.mark.parametrize(
+    ("faults", "expected_trust", "expected_entry_count"),
+    [
+        ([], Trust.VERIFIED, 2),
+        (["recover", "recover"], Trust.VERIFIED, 2),
+        (["remove_marker"], Trust.UNVERIFIED, 2),
+        (["remove_marker", "recover"], Trust.UNVERIFIED, 2),
+        (["restore_backup"], Trust.DAMAGED, 1),
+        (["restore_backup", "remove_marker"], Trust.UNVERIFIED, 1),
+        (["restore_backup", "recover", "remove_marker"], Trust.DAMAGED, 1),
+        (["corrupt_last_record"], Trust.DAMAGED, 1),
+        (["wipe_disk", "remove_marker"], Trust.DAMAGED, 0),
+        (["lose_snapshot"], Trust.DAMAGED, 0),
+    ],
+)
+def test_trust_after_faults(faults, expected_trust, expected_entry_count):
+    replica = VerifiedReplica()
+    for fault in faults:
+        getattr(replica, fault)()
+    recovered = replica.recover()
+    is_verified = expected_trust is Trust.VERIFIED
+    assert recovered.hard_state.trust is expected_trust
+    assert len(recovered.entries) == expected_entry_count
+    assert (recovered.hard_state.nonce == replica.state.nonce) == is_verified
+    assert bool(replica.marker.read()) == is_verified
+
+
+def test_directory_is_initialized_once_and_for_one_shard(tmp_path):
+    initialize_raft_directory(tmp_path, "cluster-0")
+    with pytest.raises(ConfigurationError, match="already holds a replica"):
+        initialize_raft_directory(tmp_path, "cluster-0")
+    with pytest.raises(ConfigurationError, match="belongs to shard 'cluster-0'"):
+        RaftDirectory(tmp_path, "cluster-1")
+    with (
+        closing(RaftDirectory(tmp_path, "cluster-0")),
+        pytest.raises(ConfigurationError, match="in use"),
+    ):
+        RaftDirectory(tmp_path, "cluster-0")
