@@ -92,3 +92,15 @@ class InvalidArgumentError(CaravelError, ValueError):
 
 class StorageFullError(CaravelError):
     """An object fits neither in a worker's memory nor on its disk."""
+
+
+class BlobTransferError(CaravelError):
+    """One replica could not store or serve a blob. Another replica or a later attempt may."""
+
+
+class BlobMissingError(BlobTransferError):
+    """A replica answered that it has no intact copy of a blob."""
+
+
+class SharedBlobStorageError(CaravelError):
+    """An upload went to several replicas, but they share object storage and one is enough."""

@@ -1,0 +1,118 @@
+"""Messages of the channel that moves durable blobs to and from a store replica."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId
+from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT
+from caravel.protocol.structs import Message
+from caravel.protocol.tasks import BlobReceipt
+
+BLOB_CHANNEL = "blob"
+
+# A blob ID becomes a file name, so its length is checked when it is decoded.
+CheckedBlobId = Annotated[BlobId, Meta(min_length=1 + DIGEST_SIZE, max_length=64)]
+BlobIdBatch = Annotated[list[CheckedBlobId], Meta(max_length=MAX_BLOB_BATCH_COUNT)]
+Size = Annotated[int, Meta(ge=0, lt=1 << 62)]
+
+
+class ReadChunk(Message):
+    """Returns `Chunk` or `BlobMissing`. `run_id` names the plan that may have the blob inline."""
+
+    run_id: RunId | None
+    blob_id: CheckedBlobId
+    offset: Size
+
+
+class FindBlobs(Message):
+    """Returns `BlobsSaved` for those of `blob_ids` that are already durable."""
+
+    blob_ids: BlobIdBatch
+
+
+class WriteBlobs(Message):
+    """Saves blobs that together fit in one chunk. Returns `BlobsSaved`."""
+
+    blobs: Annotated[dict[CheckedBlobId, memoryview], Meta(max_length=MAX_BLOB_BATCH_COUNT)]
+
+
+class WriteChunk(Message):
+    """Chunks are sent in order. Returns `BlobsSaved` for the last one, else `ChunkAccepted`."""
+
+    upload_id: int
+    blob_id: CheckedBlobId
+    blob_size: Size
+    offset: Size
+    data: memoryview
+
+
+UploadBody = FindBlobs | WriteBlobs | WriteChunk
+
+
+class BlobRequest(Message):
+    request_id: int
+    body: ReadChunk | UploadBody
+    is_sole_recipient: bool  # No other replica receives this upload.
+
+
+class AbortUpload(Message):
+    upload_id: int
+
+
+class ReportCorruption(Message):
+    """The chunks that the replica served for `blob_id` did not match its digest."""
+
+    blob_id: CheckedBlobId
+
+
+class ReportOrphans(Message):
+    """A follower's unreferenced blobs, which only the leader can propose for deletion."""
+
+    blob_ids: BlobIdBatch
+
+
+ClientToBlobServer = BlobRequest | AbortUpload | ReportCorruption | ReportOrphans
+
+
+class Chunk(Message):
+    blob_size: Size
+    data: memoryview
+
+
+class BlobMissing(Message):
+    pass
+
+
+class ChunkAccepted(Message):
+    pass
+
+
+class BlobsSaved(Message):
+    blob_ids: BlobIdBatch
+    receipt: BlobReceipt
+
+
+class SoleRecipientRequired(Message):
+    """The replicas share object storage, so an upload goes to one of them only."""
+
+
+class RequestRefused(Message):
+    reason: str
+
+
+BlobResult = (
+    Chunk | BlobMissing | ChunkAccepted | BlobsSaved | SoleRecipientRequired | RequestRefused
+)
+
+
+class BlobReply(Message):
+    request_id: int
+    result: BlobResult
+
+
+class KeepAlive(Message):
+    """Sent while requests are pending, so that a slow disk is not taken for a paused replica."""
+
+
+BlobServerToClient = BlobReply | KeepAlive

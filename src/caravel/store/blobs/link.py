@@ -1,0 +1,191 @@
+"""A multiplexed connection to the blob channel of one replica."""
+
+import asyncio
+import itertools
+
+from caravel.protocol import limits
+from caravel.protocol.blob_messages import (
+    BLOB_CHANNEL,
+    BlobReply,
+    BlobRequest,
+    BlobResult,
+    BlobServerToClient,
+    ClientToBlobServer,
+    ReadChunk,
+    RequestRefused,
+    UploadBody,
+)
+from caravel.protocol.errors import (
+    AuthenticationError,
+    BlobTransferError,
+    ClusterUnavailableError,
+    IncompatibleVersionError,
+)
+from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
+from caravel.transport.credentials import Credentials
+
+MAX_SILENCE_S = 10.0
+"""After this silence a connection is replaced, since TCP backs off for minutes in a partition."""
+
+REJECTION_ERRORS = (AuthenticationError, IncompatibleVersionError)
+
+_SUSPICION_S = 10.0
+
+
+class BlobLink:
+    """Connects on demand. A request fails when the replica is silent, not when it is slow."""
+
+    def __init__(self, address: str, credentials: Credentials) -> None:
+        self.address = address
+        self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
+        self.upload_slots = asyncio.Semaphore(limits.MAX_BLOB_UPLOADS_PER_CONNECTION)
+        self._credentials = credentials
+        self._loop = asyncio.get_running_loop()
+        self._connection: Connection | None = None
+        self._connect_task: asyncio.Task[Exception | None] | None = None
+        self._ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[BlobResult]] = {}
+        # In call order. They refer to their callers' buffers, so a stalled replica costs no memory.
+        self._unsent_requests: dict[int, BlobRequest] = {}
+        self._drain_task: asyncio.Task[None] | None = None
+        self._received_at = 0.0
+        self._unanswered_since: float | None = None
+        self._suspected_until = 0.0
+
+    @property
+    def is_suspected(self) -> bool:
+        """Whether a recent request failed, so that other replicas should be tried first."""
+        return self._loop.time() < self._suspected_until
+
+    def generate_upload_id(self) -> int:
+        return next(self._ids)
+
+    async def send_request(
+        self, body: ReadChunk | UploadBody, silence_timeout_s: float, is_sole_recipient: bool = True
+    ) -> BlobResult:
+        """Return the replica's answer, or raise `BlobTransferError`."""
+        await self.connect(silence_timeout_s)
+        request_id = next(self._ids)
+        reply = self._replies[request_id] = self._loop.create_future()
+
+        def check_silence() -> None:
+            nonlocal timer
+            remaining_s = self._received_at + silence_timeout_s - self._loop.time()
+            if remaining_s > 0:
+                timer = self._loop.call_later(remaining_s, check_silence)
+            elif not reply.done():
+                reply.set_result(RequestRefused(f"no answer within {silence_timeout_s=}"))
+
+        timer = self._loop.call_later(silence_timeout_s, check_silence)
+        if self._unanswered_since is None:
+            self._unanswered_since = self._loop.time()
+        try:
+            self._unsent_requests[request_id] = BlobRequest(request_id, body, is_sole_recipient)
+            self._write_requests()
+            result = await reply
+        finally:
+            timer.cancel()
+            del self._replies[request_id]
+            self._unsent_requests.pop(request_id, None)
+        if isinstance(result, RequestRefused):
+            raise self._record_failure(result.reason)
+        return result
+
+    def send_notice(self, message: ClientToBlobServer) -> None:
+        """Send a message that has no reply. It is dropped while the link is disconnected."""
+        if self._connection is not None:
+            self._connection.send(message)
+
+    def close(self) -> None:
+        if self._connect_task is not None:
+            self._connect_task.cancel()
+        if self._connection is not None:
+            self._connection.close()
+
+    async def connect(self, timeout_s: float) -> None:
+        if self._connection is not None and not self._connection.is_closed:
+            since = self._unanswered_since
+            if since is None or self._loop.time() - since < MAX_SILENCE_S:
+                return
+            self._connection.close()
+        if self._connect_task is None or self._connect_task.done():
+            self._connect_task = self._loop.create_task(self._open_connection())
+        # All callers share the task, which outlives the timeout or cancellation of any of them.
+        task = self._connect_task
+        await asyncio.wait([task], timeout=timeout_s)
+        if not task.done() or task.cancelled():
+            raise self._record_failure(f"no connection within {timeout_s=}")
+        error = task.result()
+        if isinstance(error, REJECTION_ERRORS):
+            raise error
+        if error is not None or self._connection is None or self._connection.is_closed:
+            raise self._record_failure(repr(error) if error else "the connection closed")
+
+    def _write_requests(self) -> None:
+        connection = self._connection
+        while connection is not None and self._unsent_requests and self._drain_task is None:
+            if connection.is_writing_paused:
+                self._drain_task = self._loop.create_task(self._write_after_drain(connection))
+            else:
+                connection.send(self._unsent_requests.pop(next(iter(self._unsent_requests))))
+
+    async def _write_after_drain(self, connection: Connection) -> None:
+        await connection.drain()
+        self._drain_task = None
+        self._write_requests()
+
+    async def _open_connection(self) -> Exception | None:
+        try:
+            self._connection = await open_connection(
+                self.address,
+                self._credentials,
+                BLOB_CHANNEL,
+                BlobServerToClient,
+                self._handle_message,
+                self._handle_close,
+            )
+        except CONNECT_ERRORS as error:
+            return error
+        self._unanswered_since = None
+        return None
+
+    def _handle_message(self, message: BlobServerToClient) -> None:
+        self._received_at = self._loop.time()
+        self._unanswered_since = None
+        if isinstance(message, BlobReply):
+            reply = self._replies.get(message.request_id)
+            if reply is not None and not reply.done():
+                reply.set_result(message.result)
+
+    def _handle_close(self) -> None:
+        for reply in self._replies.values():
+            if not reply.done():
+                reply.set_result(RequestRefused("the connection closed"))
+
+    def _record_failure(self, reason: str) -> BlobTransferError:
+        self._suspected_until = self._loop.time() + _SUSPICION_S
+        return BlobTransferError(f"address={self.address}: {reason}")
+
+
+class LinkPool:
+    """One link per replica, replaced when the replica's address changes."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._links: dict[tuple[int, int], BlobLink] = {}
+        self._is_closed = False
+
+    def get_link(self, shard_index: int, replica_index: int, address: str) -> BlobLink:
+        if self._is_closed:
+            raise ClusterUnavailableError("the client was closed during a blob transfer")
+        link = self._links.get((shard_index, replica_index))
+        if link is None or link.address != address:
+            if link is not None:
+                link.close()
+            link = self._links[shard_index, replica_index] = BlobLink(address, self._credentials)
+        return link
+
+    def close(self) -> None:
+        self._is_closed = True
+        for link in self._links.values():
+            link.close()

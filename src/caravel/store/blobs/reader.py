@@ -1,0 +1,62 @@
+"""Serves chunks from a cache, from plans and from storage."""
+
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+
+from caravel.protocol.blob_messages import Chunk, ReadChunk
+from caravel.protocol.identifiers import BlobId, is_blob_intact
+from caravel.protocol.limits import MAX_BLOB_CACHE_SIZE
+from caravel.store.blobs.host import BlobHost
+from caravel.store.blobs.storage import BlobStorage
+from caravel.store.blobs.verification import is_output_blob
+
+_CACHE_ENTRY_OVERHEAD_SIZE = 512
+
+
+class BlobReader:
+    """Caches code and literals of one chunk, which every worker of a run reads."""
+
+    def __init__(
+        self, storage: BlobStorage, host: BlobHost, on_corruption: Callable[[BlobId], None]
+    ) -> None:
+        self.report_corruption = on_corruption
+        self._storage = storage
+        self._host = host
+        self._cache: OrderedDict[BlobId, Chunk] = OrderedDict()
+        self._cache_size = 0
+
+    def get_resident_chunk(self, request: ReadChunk) -> Chunk | None:
+        """Return the chunk if that needs no I/O."""
+        if request.offset != 0 or is_output_blob(request.blob_id):
+            return None
+        if (chunk := self._cache.get(request.blob_id)) is not None:
+            self._cache.move_to_end(request.blob_id)
+            return chunk
+        if request.run_id is None:
+            return None
+        data = self._host.get_inline_blob(request.run_id, request.blob_id)
+        return None if data is None else Chunk(len(data), memoryview(data))
+
+    async def read_chunk(self, request: ReadChunk) -> Chunk | None:
+        blob_id = request.blob_id
+        try:
+            chunk = await self._storage.read_chunk(blob_id, request.offset)
+        except OSError:
+            self.report_corruption(blob_id)
+            raise
+        if chunk is None or len(chunk.data) < chunk.blob_size:
+            return chunk  # The recipient verifies a blob of several chunks.
+        if not is_blob_intact(blob_id, chunk.data):
+            self.report_corruption(blob_id)
+            return None
+        if not is_output_blob(blob_id) and blob_id not in self._cache:
+            self._cache[blob_id] = chunk
+            self._cache_size += chunk.blob_size + _CACHE_ENTRY_OVERHEAD_SIZE
+            while self._cache_size > MAX_BLOB_CACHE_SIZE:
+                self.evict_blobs([next(iter(self._cache))])
+        return chunk
+
+    def evict_blobs(self, blob_ids: Iterable[BlobId]) -> None:
+        for blob_id in blob_ids:
+            if (chunk := self._cache.pop(blob_id, None)) is not None:
+                self._cache_size -= chunk.blob_size + _CACHE_ENTRY_OVERHEAD_SIZE

@@ -1,0 +1,168 @@
+"""Composes the blob storage, server, garbage collection and repair of one replica."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Collection
+from pathlib import Path
+
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.errors import BlobTransferError
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.tasks import BlobReceipt
+from caravel.raft.background import BackgroundTasks
+from caravel.store.blobs.collector import BlobCollector
+from caravel.store.blobs.disk_storage import DiskStorage
+from caravel.store.blobs.files import BlobFiles
+from caravel.store.blobs.host import BlobHost
+from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, CollectBlobs
+from caravel.store.blobs.link import BlobLink, LinkPool
+from caravel.store.blobs.queues import split_ids
+from caravel.store.blobs.reader import BlobReader
+from caravel.store.blobs.server import BlobServer
+from caravel.store.blobs.storage import PARTITION_COUNT, BlobStorage
+from caravel.store.blobs.sweeper import BlobSweeper
+from caravel.transport.listener import Listener
+
+logger = logging.getLogger(__name__)
+
+SCAN_DELAY_S = 2.0
+_MIN_SCAN_INTERVAL_S = 30.0
+_MAX_SCAN_INTERVAL_S = 24 * 3600.0
+_SCAN_BATCH_INTERVAL_S = 0.01
+
+
+class BlobService:
+    """Every replica calls the `handle_` methods as it applies entries, also before `start`."""
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        shard_index: int,
+        replica_index: int,
+        directory: Path,
+        ledger: BlobLedger,
+        host: BlobHost,
+    ) -> None:
+        self._shard_index = shard_index
+        self._replica_index = replica_index
+        self._ledger = ledger
+        self._host = host
+        self._links = LinkPool(config.credentials)
+        self._is_scan_requested = asyncio.Event()
+        request_scan = self._is_scan_requested.set
+        self._collector = BlobCollector(host, self._get_peer_links, request_scan)
+        files = BlobFiles(directory)
+        self._storage: BlobStorage
+        self._repairer: BlobRepairer | None = None  # Object storage keeps its own redundancy.
+        if config.object_storage is None:
+            self._storage = disk_storage = DiskStorage(files)
+            # A copy can arrive after the epoch that deleted its blob, so it is a GC candidate.
+            self._repairer = BlobRepairer(
+                disk_storage, host, self._get_peer_links, self._collector.add_released, request_scan
+            )
+        else:
+            from caravel.store.blobs.object_storage import open_object_storage  # Optional extra.
+
+            self._storage = open_object_storage(
+                config.object_storage, f"{config.cluster_id}/{shard_index}", ledger, host
+            )
+        self._reader = BlobReader(self._storage, host, self._handle_corruption)
+        self._sweeper = BlobSweeper(
+            files.swept_epoch_path, self._storage, ledger, host, self._handle_deleted
+        )
+        self._cleanup = contextlib.ExitStack()
+
+    def start(self, listener: Listener) -> None:
+        server = BlobServer(
+            listener, self._storage, self._reader, self._collector, self._issue_receipt
+        )
+        for close in (self._storage.close, self._links.close, server.close):
+            self._cleanup.callback(close)
+        coroutines = [
+            self._collector.collect_continuously(),
+            self._sweeper.sweep_continuously(),
+            self._scan_periodically(),
+        ]
+        if self._repairer is not None:
+            coroutines.append(self._repairer.repair_continuously())
+        background_tasks = BackgroundTasks()
+        for coroutine in coroutines:
+            self._cleanup.callback(background_tasks.start(coroutine).cancel)
+
+    def close(self) -> None:
+        self._cleanup.close()
+
+    def handle_referenced(self, blob_ids: Collection[BlobId]) -> None:
+        self._collector.discard_candidates(blob_ids)
+        if self._repairer is not None:
+            self._repairer.add_unchecked(blob_ids)
+
+    def handle_released(self, blob_ids: Collection[BlobId]) -> None:
+        self._collector.add_released(blob_ids)
+
+    def handle_collection(self, command: CollectBlobs) -> None:
+        self._collector.discard_candidates(command.blob_ids)
+        self._sweeper.request_sweep()
+
+    def handle_snapshot(self) -> None:
+        self._sweeper.request_sweep()
+        self._is_scan_requested.set()
+
+    async def wait_until_complete(self) -> None:
+        """Return once this replica holds every blob that is referenced and that a peer has."""
+        if self._repairer is not None:
+            # A deletion that is still queued must not remove a copy that counted as held.
+            await self._sweeper.sweep_applied_epochs()
+            await self._repairer.wait_until_complete()
+
+    def _issue_receipt(self) -> BlobReceipt:
+        if not isinstance(self._storage, DiskStorage):
+            # Object keys contain the epoch, so no deletion of an applied epoch affects new objects.
+            return BlobReceipt(OBJECT_STORAGE_INDEX, 0, self._ledger.gc_epoch)
+        nonce = self._host.get_nonce()
+        if nonce != self._ledger.get_nonce(self._replica_index):
+            raise BlobTransferError(f"replica_index={self._replica_index} is still catching up")
+        return BlobReceipt(self._replica_index, nonce, self._sweeper.swept_epoch)
+
+    def _handle_corruption(self, blob_id: BlobId) -> None:
+        logger.warning("a read of blob_id=%s failed verification", blob_id.hex())
+        if self._repairer is not None:
+            self._repairer.add_suspected(blob_id)
+
+    def _handle_deleted(self, blob_ids: list[BlobId]) -> None:
+        self._reader.evict_blobs(blob_ids)
+        if self._repairer is not None:
+            # An entry may have referenced one of them again during the deletion.
+            self._repairer.add_unchecked(blob_ids)
+
+    def _get_peer_links(self) -> list[BlobLink]:
+        return [
+            self._links.get_link(self._shard_index, replica_index, address)
+            for replica_index, address in enumerate(self._host.get_replica_addresses())
+            if replica_index != self._replica_index
+        ]
+
+    async def _scan_periodically(self) -> None:
+        """Find what the queues miss after a restart, a snapshot or an overflow."""
+        await asyncio.sleep(SCAN_DELAY_S)
+        while True:
+            self._is_scan_requested.clear()
+            try:
+                if self._repairer is not None:
+                    await self._repairer.scan_references()
+                await self._scan_for_orphans()
+            except (OSError, BlobTransferError) as error:
+                logger.warning("the blob scan failed and will be repeated: %s", error)
+                self._is_scan_requested.set()
+            if self._is_scan_requested.is_set():
+                await asyncio.sleep(_MIN_SCAN_INTERVAL_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_MAX_SCAN_INTERVAL_S):
+                    await self._is_scan_requested.wait()
+
+    async def _scan_for_orphans(self) -> None:
+        for partition_index in range(PARTITION_COUNT):
+            for blob_ids in split_ids(await self._storage.list_partition(partition_index)):
+                self._collector.add_unclaimed(self._collector.select_unreferenced(blob_ids))
+                await asyncio.sleep(_SCAN_BATCH_INTERVAL_S)

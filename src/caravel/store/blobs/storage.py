@@ -1,0 +1,48 @@
+"""The interface that a replica's disk and object storage both implement."""
+
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from caravel.protocol.blob_messages import Chunk
+from caravel.protocol.identifiers import BlobId
+
+FORMAT_VERSION = "v1"
+PARTITION_COUNT = 256
+
+
+def get_partition_name(blob_id: BlobId) -> str:
+    """Return the first digest byte of `blob_id` in hexadecimal."""
+    return blob_id[1:2].hex()
+
+
+class BlobWriter(Protocol):
+    """Writes one blob, which stays invisible until it is committed."""
+
+    async def write_chunk(self, data: memoryview) -> None: ...
+
+    async def commit_blob(self) -> None:
+        """Verify the blob's digest, then make the blob durable."""
+
+    async def abort_blob(self) -> None:
+        """Discard an uncommitted blob. It never raises, and may repeat or overlap other calls."""
+
+
+class BlobStorage(Protocol):
+    """Failures raise `OSError` or `BlobTransferError`."""
+
+    async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
+        """Return those of `blob_ids` that a receipt may cover without an upload."""
+
+    async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
+        """Verify `blobs` and make them durable."""
+
+    def open_writer(self, blob_id: BlobId, blob_size: int) -> BlobWriter: ...
+
+    async def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None: ...
+
+    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
+        """Delete each blob for the GC epoch that it maps to."""
+
+    async def list_partition(self, partition_index: int) -> list[BlobId]: ...
+
+    def close(self) -> None: ...

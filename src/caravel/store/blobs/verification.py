@@ -1,0 +1,36 @@
+"""Checks a blob against its ID one chunk at a time."""
+
+import hashlib
+
+import xxhash
+
+from caravel.protocol.errors import BlobTransferError
+from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, build_output_blob_id
+
+_OUTPUT_PREFIX = build_output_blob_id(run_id="", digest=b"")
+
+
+def is_output_blob(blob_id: BlobId) -> bool:
+    return blob_id.startswith(_OUTPUT_PREFIX)
+
+
+class BlobVerifier:
+    """The incremental form of `is_blob_intact`."""
+
+    def __init__(self, blob_id: BlobId) -> None:
+        is_output = is_output_blob(blob_id)
+        self._hash = xxhash.xxh3_128() if is_output else hashlib.sha256()
+        self._expected_digest = blob_id[1 : 1 + DIGEST_SIZE] if is_output else blob_id[1:]
+
+    def add_chunk(self, data: bytes | memoryview) -> None:
+        self._hash.update(data)
+
+    def is_intact(self) -> bool:
+        return self._hash.digest() == self._expected_digest
+
+    def check_digest(self) -> None:
+        if not self.is_intact():
+            raise BlobTransferError(
+                f"the data has digest={self._hash.hexdigest()}, but its blob ID has "
+                f"digest={self._expected_digest.hex():.64}; the buffer changed during the upload"
+            )
