@@ -205,6 +205,12 @@ class PingLeader(Message):
     """Returns None. Only the leader answers."""
 
 
+class TransferLeadership(Message):
+    """Starts a leadership transfer and returns None without waiting for it."""
+
+    replica_index: int
+
+
 class SetShardAddresses(Message):
     """Adds a shard to the shard map or changes its addresses. Returns None."""
 
@@ -235,6 +241,7 @@ RequestBody = (
     | DrainWorker
     | GetReplicaStatus
     | PingLeader
+    | TransferLeadership
     | SetShardAddresses
     | PutUser
     | ListUsers

@@ -114,3 +114,15 @@ MAX_BLOB_QUEUE_LENGTH = 200_000  # Repair and GC queues; an overflow starts a fu
 MAX_BLOB_TOMBSTONE_COUNT = 32_768
 # Uploads leave this much free for the WAL and the history, so that runs can still be deleted.
 MIN_FREE_BLOB_DISK_SIZE = 256 * MIB
+
+# Graph compilation. A literal travels in its task's arguments up to the first size, shares a blob
+# of `LITERAL_PACK_SIZE` with other literals up to the second, and has its own blob above that.
+MAX_INLINE_LITERAL_SIZE = 1 * KIB
+MAX_PACKED_LITERAL_SIZE = 64 * KIB
+LITERAL_PACK_SIZE = 256 * KIB
+# Beyond these totals for one plan, arguments and small blobs become stored blobs.
+MAX_TOTAL_INLINE_ARGUMENT_SIZE = 4 * MIB
+MAX_TOTAL_INLINE_BLOB_SIZE = 256 * KIB
+MAX_RETRY_COUNT = 100
+# Entries in each of the client's caches of local modules and class definitions.
+MAX_CODE_CACHE_SIZE = 4096

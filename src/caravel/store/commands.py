@@ -1,0 +1,78 @@
+"""The format of a shard's log entries."""
+
+import msgspec
+
+from caravel.protocol.client_messages import DeleteRun, PutUser, SetShardAddresses
+from caravel.protocol.errors import CaravelError, IncompatibleVersionError
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.plan import Plan
+from caravel.protocol.structs import Message, Record
+from caravel.protocol.tasks import BlobReceipt
+from caravel.protocol.worker_messages import AnyTaskCommand
+from caravel.store.blobs.ledger import CollectBlobs
+from caravel.store.runs.record import RunHeader
+
+BATCH_FORMAT_VERSION = 1
+
+
+class AddRun(Message):
+    header: RunHeader
+    plan: Plan
+    slot_count: int  # Of the workers that were connected to the leader.
+    receipts: list[BlobReceipt]
+    idempotency_key: str | None
+
+
+class AddRetry(Message):
+    header: RunHeader
+    # The failed run's record, compressed by zlib. When this entry is replayed, the history file
+    # may already hold a later deletion of that run.
+    archive: bytes
+    slot_count: int
+
+
+class CancelActiveRun(Message):
+    run_id: RunId
+    user: str
+
+
+ClientOperation = AddRun | AddRetry | CancelActiveRun | DeleteRun | SetShardAddresses | PutUser
+Outcome = RunId | CaravelError | None
+
+
+class ClientCommand(Message):
+    request_id: int  # Meaningful only to the leader that proposed the command.
+    operation: ClientOperation
+
+
+class ReleaseWorker(Message):
+    worker_id: WorkerId
+
+
+Command = AnyTaskCommand | ClientCommand | ReleaseWorker | CollectBlobs
+
+
+class Batch(Record):
+    proposed_at: float  # The leader's Unix time, which every replica uses as the current time.
+    commands: list[Command]
+
+
+_encoder = msgspec.msgpack.Encoder()
+_decoder = msgspec.msgpack.Decoder(Batch)
+
+
+def encode_batch(batch: Batch) -> bytes:
+    return bytes([BATCH_FORMAT_VERSION]) + _encoder.encode(batch)
+
+
+def decode_batch(payload: bytes) -> Batch:
+    return _decoder.decode(remove_format_version(payload, BATCH_FORMAT_VERSION, "a log entry"))
+
+
+def remove_format_version(data: bytes, expected_version: int, description: str) -> memoryview:
+    if data[0] != expected_version:
+        raise IncompatibleVersionError(
+            f"{description} has format_version={data[0]}, and this release reads only "
+            f"{expected_version}; run the release that wrote it"
+        )
+    return memoryview(data)[1:]

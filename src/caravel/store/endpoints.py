@@ -1,0 +1,107 @@
+"""A replica's client, worker and metrics channels."""
+
+from functools import partial
+from weakref import WeakSet
+
+from caravel.protocol.client_messages import (
+    CLIENT_CHANNEL,
+    GetReplicaStatus,
+    ReplicaStatus,
+    Request,
+)
+from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
+from caravel.store.leader.client_gateway import send_reply
+from caravel.store.redirects import Redirector
+from caravel.store.replica import Replica
+from caravel.transport.connection import Connection
+from caravel.transport.listener import Listener
+from caravel.transport.metrics import NodeMetrics, serve_metrics
+
+
+class ReplicaEndpoints:
+    """Passes traffic to the leader's gateways, or redirects it if this replica does not lead."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._redirector = Redirector(replica.raft, replica.replica_index)
+        self._served_connections: WeakSet[Connection] = WeakSet()
+        replica.on_leadership_loss = self._redirect_served_connections
+
+    def add_channels(self, listener: Listener) -> None:
+        state = self._replica.state
+        listener.is_revoked = lambda principal: state.is_revoked(principal.credential_id)
+        listener.add_channel(WORKER_CHANNEL, WorkerToStore, self._accept_worker)
+        listener.add_channel(
+            CLIENT_CHANNEL, Request, self._accept_client, ("node", "admin", "user")
+        )
+        serve_metrics(listener, self._collect_metrics)
+
+    def _accept_worker(self, connection: Connection) -> None:
+        if (leader := self._replica.leader) is None:
+            self._redirector.redirect_connection(connection)
+        else:
+            self._served_connections.add(connection)
+            leader.workers.accept_connection(connection)
+
+    def _accept_client(self, connection: Connection) -> None:
+        connection.on_message = partial(self._handle_request, connection)
+        connection.on_close = partial(self._handle_client_close, connection)
+
+    def _handle_request(self, connection: Connection, request: Request) -> None:
+        principal = connection.principal
+        if principal.role != "node" and self._replica.state.is_revoked(principal.credential_id):
+            connection.close()  # The next handshake reports the revocation.
+        elif isinstance(request.body, GetReplicaStatus):
+            send_reply(connection, request.request_id, self._build_status())
+        elif (leader := self._replica.leader) is None:
+            self._redirector.redirect_connection(connection)
+        else:
+            self._served_connections.add(connection)
+            leader.clients.handle_request(connection, request)
+
+    def _handle_client_close(self, connection: Connection) -> None:
+        if (leader := self._replica.leader) is not None:
+            leader.clients.cancel_watches(connection)
+
+    def _redirect_served_connections(self) -> None:
+        for connection in self._served_connections:
+            self._redirector.redirect_connection(connection)
+        self._served_connections.clear()
+
+    def _build_status(self) -> ReplicaStatus:
+        replica = self._replica
+        raft, table, leader = replica.raft, replica.state.table, replica.leader
+        return ReplicaStatus(
+            shard_index=replica.shard_index,
+            replica_index=replica.replica_index,
+            is_leader=raft.is_leader,
+            leader_index=raft.leader_index,
+            is_verified=raft.is_verified,
+            term=raft.term,
+            applied_index=raft.applied_index,
+            stall_reason=raft.describe_stall(),
+            shards=replica.get_shards(),
+            worker_count=len(leader.workers.registry.sessions) if leader else 0,
+            active_run_count=len(table.runs),
+            outstanding_task_count=table.count_outstanding_tasks(),
+            committed_task_count=table.committed_task_count,
+        )
+
+    def _collect_metrics(self) -> NodeMetrics:
+        status, leader = self._build_status(), self._replica.leader
+        values: dict[str, float] = {
+            "store_is_leader": int(status.is_leader),
+            "store_is_verified": int(status.is_verified),
+            "store_term": status.term,
+            "store_applied_index": status.applied_index,
+            "store_workers": status.worker_count,
+            "store_active_runs": status.active_run_count,
+            "store_outstanding_tasks": status.outstanding_task_count,
+            "store_tasks_committed_total": status.committed_task_count,
+            "store_unwritten_history_bytes": self._replica.state.history.unwritten_size,
+            "store_queued_commands": len(leader.batcher.queued_commands) if leader else 0,
+            "store_runs_refused_total": leader.admission.refusal_count if leader else 0,
+            "store_workers_suspected_total": leader.workers.suspicion_count if leader else 0,
+        }
+        catch_up_reason = None if status.is_verified else "the replica has not caught up yet"
+        return NodeMetrics(values, status.stall_reason or catch_up_reason)

@@ -1,0 +1,308 @@
+"""The history file: its schema and its SQL. Every function blocks."""
+
+import contextlib
+import dataclasses
+import itertools
+import json
+import sqlite3
+import zlib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal
+
+from caravel.protocol.client_messages import ListRuns, RunInfo
+from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
+from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
+from caravel.protocol.limits import KIB, MIB
+
+SCHEMA_VERSION = 1
+# A larger file is checked as it is read, so that the restart time does not grow with the history.
+MAX_FULLY_CHECKED_SIZE = 128 * MIB
+# A name prefix with more matches than this is found sooner by a scan in time order.
+MAX_SORTED_NAME_MATCH_COUNT = 10_000
+MIN_COMPRESSED_SIZE = 16 * KIB
+_ROWS_PER_STATEMENT = 1000
+
+_SCHEMA = f"""
+PRAGMA auto_vacuum = FULL;
+PRAGMA journal_mode = WAL;
+BEGIN;
+CREATE TABLE progress (written_index INTEGER NOT NULL);
+INSERT INTO progress VALUES (0);
+CREATE TABLE runs (
+    run_id TEXT PRIMARY KEY, finished_index INTEGER NOT NULL, user TEXT NOT NULL,
+    status TEXT NOT NULL, name BLOB, submitted_at REAL NOT NULL, info BLOB NOT NULL
+);
+CREATE INDEX runs_by_time ON runs (submitted_at, name);
+CREATE INDEX runs_by_user ON runs (user, submitted_at, name);
+CREATE INDEX runs_by_status ON runs (status, submitted_at, name);
+CREATE INDEX runs_by_user_status ON runs (user, status, submitted_at, name);
+CREATE INDEX runs_by_name ON runs (name, submitted_at, user, status);
+CREATE TABLE run_details (run_id TEXT PRIMARY KEY, result BLOB NOT NULL, archive BLOB NOT NULL);
+CREATE TABLE blob_references (
+    blob_id BLOB, run_id TEXT, PRIMARY KEY (blob_id, run_id)
+) WITHOUT ROWID;
+CREATE INDEX blob_references_by_run ON blob_references (run_id);
+-- The references of deleted runs, for the replay of entries older than the deletion.
+CREATE TABLE released_references (
+    blob_id BLOB, deleted_index INTEGER, finished_index INTEGER,
+    PRIMARY KEY (blob_id, deleted_index, finished_index) ON CONFLICT IGNORE
+) WITHOUT ROWID;
+CREATE TABLE tombstones (
+    run_id TEXT PRIMARY KEY, finished_index INTEGER NOT NULL, deleted_index INTEGER NOT NULL
+) WITHOUT ROWID;
+CREATE TABLE idempotency_keys (
+    user TEXT, key TEXT, run_id TEXT NOT NULL, change_index INTEGER NOT NULL, PRIMARY KEY (user, key)
+) WITHOUT ROWID;
+PRAGMA user_version = {SCHEMA_VERSION};
+COMMIT;
+"""
+
+DetailColumn = Literal["result", "archive"]
+
+
+@dataclasses.dataclass(slots=True)
+class RunRow:
+    finished_index: int
+    info: RunInfo
+    blob_ids: set[BlobId]
+    encoded_info: bytes
+    result: bytes
+    archive: bytes
+
+
+@dataclasses.dataclass
+class ChangeSet:
+    """The changes up to `last_index`, which one transaction writes."""
+
+    last_index: int = 0
+    runs: dict[RunId, RunRow] = dataclasses.field(default_factory=dict)
+    # run_id -> (finished_index, deleted_index)
+    tombstones: dict[RunId, tuple[int, int]] = dataclasses.field(default_factory=dict)
+    # (user, key) -> (run_id, change_index)
+    keys: dict[tuple[str, str], tuple[RunId, int]] = dataclasses.field(default_factory=dict)
+    size: int = 0
+
+
+def _pack_value(data: bytes) -> bytes:
+    """Return a digest, a compression flag and `data`. SQLite has no checksums of its own."""
+    body = b"\1" + zlib.compress(data, 1) if len(data) >= MIN_COMPRESSED_SIZE else b"\0" + data
+    return compute_digest(body) + body
+
+
+def _verify_value(value: bytes) -> bytes:
+    body = value[DIGEST_SIZE:]
+    if compute_digest(body) != value[:DIGEST_SIZE]:
+        raise CorruptStateError("a row of the history file fails its checksum")
+    return body
+
+
+def _unpack_value(value: bytes) -> bytes:
+    body = _verify_value(value)
+    return zlib.decompress(body[1:]) if body[0] else body[1:]
+
+
+def is_corruption_error(error: Exception) -> bool:
+    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    corruption_codes = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+    return isinstance(error, CorruptStateError) or primary_code in corruption_codes
+
+
+def connect_database(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, check_same_thread=False)
+    connection.execute("PRAGMA synchronous = FULL")
+    connection.execute(f"PRAGMA journal_size_limit = {64 * MIB}")
+    return connection
+
+
+def prepare_database(path: Path) -> int:
+    """Create or check the file at `path`, and return the last change index that it holds."""
+    with contextlib.closing(connect_database(path)) as connection:
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version == 0:
+            connection.executescript(_SCHEMA)
+        elif version != SCHEMA_VERSION:
+            raise IncompatibleVersionError(
+                f"{path} has schema_version={version}, and this release reads only "
+                f"{SCHEMA_VERSION}; run the release that wrote it"
+            )
+        elif path.stat().st_size <= MAX_FULLY_CHECKED_SIZE:
+            _check_integrity(connection)
+        return int(connection.execute("SELECT written_index FROM progress").fetchone()[0])
+
+
+def _check_integrity(connection: sqlite3.Connection) -> None:
+    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if verdict != "ok":
+        raise CorruptStateError(f"the history file fails its integrity check: {verdict}")
+    rows = connection.execute("SELECT info, result, archive FROM runs NATURAL JOIN run_details")
+    for value in itertools.chain.from_iterable(rows):
+        _verify_value(value)
+
+
+def remove_database(path: Path) -> None:
+    for suffix in ("", "-wal", "-shm"):
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+
+
+def copy_database(source_path: Path, target_path: Path) -> None:
+    with (
+        contextlib.closing(connect_database(source_path)) as source,
+        contextlib.closing(connect_database(target_path)) as target,
+    ):
+        source.backup(target)
+
+
+def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
+    runs = changes.runs.items()
+    rows_by_table: dict[str, list[tuple[Any, ...]]] = {
+        "runs": [_get_run_columns(row) for _, row in runs],
+        "run_details": [
+            (run_id, _pack_value(row.result), _pack_value(row.archive)) for run_id, row in runs
+        ],
+        "blob_references": [(blob_id, run_id) for run_id, row in runs for blob_id in row.blob_ids],
+        "tombstones": [(run_id, *indices) for run_id, indices in changes.tombstones.items()],
+        "idempotency_keys": [(*key, *value) for key, value in changes.keys.items()],
+    }
+    deleted_run_ids = [(run_id,) for run_id in changes.tombstones]
+    with connection:
+        for table, rows in rows_by_table.items():
+            _execute_with_rows(connection, f"INSERT INTO {table} VALUES %s", rows)
+        _execute_with_rows(
+            connection,
+            "INSERT INTO released_references SELECT blob_id, deleted_index, finished_index "
+            "FROM tombstones NATURAL JOIN blob_references WHERE run_id IN (VALUES %s)",
+            deleted_run_ids,
+        )
+        for table in ("runs", "run_details", "blob_references"):
+            statement = f"DELETE FROM {table} WHERE run_id IN (VALUES %s)"
+            _execute_with_rows(connection, statement, deleted_run_ids)
+        connection.execute("UPDATE progress SET written_index = ?", (changes.last_index,))
+
+
+def _get_run_columns(row: RunRow) -> tuple[Any, ...]:
+    info = row.info
+    name = None if info.name is None else info.name.encode()
+    status, packed_info = info.status.value, _pack_value(row.encoded_info)
+    return info.id, row.finished_index, info.user, status, name, info.submitted_at, packed_info
+
+
+def _execute_with_rows(
+    connection: sqlite3.Connection, statement: str, rows: list[tuple[Any, ...]]
+) -> None:
+    # `executemany` would wait for the GIL once per row, behind a busy event loop.
+    for start in range(0, len(rows), _ROWS_PER_STATEMENT):
+        chunk = rows[start : start + _ROWS_PER_STATEMENT]
+        placeholders = ",".join([f"({','.join('?' * len(chunk[0]))})"] * len(chunk))
+        connection.execute(statement % placeholders, list(itertools.chain.from_iterable(chunk)))
+
+
+def read_run_indices(
+    connection: sqlite3.Connection, run_id: RunId
+) -> tuple[int, int | None] | None:
+    """Return the change indices at which the run finished and was deleted."""
+    row: tuple[int, int | None] | None = connection.execute(
+        "SELECT finished_index, NULL FROM runs WHERE run_id = :run_id UNION ALL "
+        "SELECT finished_index, deleted_index FROM tombstones WHERE run_id = :run_id",
+        {"run_id": run_id},
+    ).fetchone()
+    return row
+
+
+def read_keyed_run_id(
+    connection: sqlite3.Connection, user: str, key: str, max_index: int
+) -> RunId | None:
+    row = connection.execute(
+        "SELECT run_id FROM idempotency_keys WHERE user = ? AND key = ? AND change_index <= ?",
+        (user, key, max_index),
+    ).fetchone()
+    return None if row is None else str(row[0])
+
+
+def read_detail(
+    connection: sqlite3.Connection, run_id: RunId, column: DetailColumn
+) -> bytes | None:
+    statement = f"SELECT {column} FROM run_details WHERE run_id = ?"
+    row = connection.execute(statement, (run_id,)).fetchone()
+    return None if row is None else _unpack_value(row[0])
+
+
+def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) -> list[bytes]:
+    """Return the newest `limit` encoded `RunInfo` records that match `query`."""
+    parameters: dict[str, Any] = {
+        "user": query.user,
+        "status": query.status,
+        "before": float("inf") if query.submitted_before is None else query.submitted_before,
+        "limit": limit,
+    }
+    equal_columns = [column for column in ("user", "status") if parameters[column] is not None]
+    conditions = ["submitted_at < :before", *(f"{column} = :{column}" for column in equal_columns)]
+    index_suffix = "_".join(equal_columns) or "time"
+    if query.name_prefix:
+        prefix = query.name_prefix.encode()
+        parameters.update(low=prefix, high=prefix + b"\xff")  # UTF-8 never contains 0xff.
+        conditions.append("name >= :low AND name < :high")
+        excess_match = connection.execute(
+            f"SELECT 1 FROM runs INDEXED BY runs_by_name WHERE {conditions[-1]} "
+            f"LIMIT 1 OFFSET {MAX_SORTED_NAME_MATCH_COUNT}",
+            parameters,
+        ).fetchone()
+        if excess_match is None:
+            index_suffix = "name"
+    rows = connection.execute(
+        f"SELECT info FROM runs WHERE rowid IN (SELECT rowid FROM runs "
+        f"INDEXED BY runs_by_{index_suffix} WHERE {' AND '.join(conditions)} "
+        "ORDER BY submitted_at DESC LIMIT :limit)",
+        parameters,
+    ).fetchall()
+    return [_unpack_value(value) for (value,) in rows]
+
+
+def read_run_blob_ids(connection: sqlite3.Connection, run_id: RunId) -> set[BlobId]:
+    rows = connection.execute("SELECT blob_id FROM blob_references WHERE run_id = ?", (run_id,))
+    return {blob_id for (blob_id,) in rows}
+
+
+def find_referenced_blobs(
+    connection: sqlite3.Connection,
+    blob_ids: Sequence[BlobId],
+    change_index: int,
+    excluded_run_ids: set[RunId],
+) -> set[BlobId]:
+    """Return those of `blob_ids` that a finished run referenced at `change_index`."""
+    if not blob_ids:
+        return set()
+    candidates = ",".join(f"(?{index + 3})" for index in range(len(blob_ids)))
+    statement = f"""
+        SELECT column1 AS blob_id FROM (VALUES {candidates}) WHERE EXISTS (
+            SELECT 1 FROM blob_references AS reference CROSS JOIN runs USING (run_id)
+            WHERE reference.blob_id = column1 AND finished_index <= ?1
+            AND run_id NOT IN (SELECT value FROM json_each(?2))
+        ) OR EXISTS (
+            SELECT 1 FROM released_references AS reference
+            WHERE reference.blob_id = column1 AND deleted_index > ?1 AND finished_index <= ?1
+        )"""
+    parameters = [change_index, json.dumps(list(excluded_run_ids)), *blob_ids]
+    return set(_select_blob_ids(connection, statement, parameters))
+
+
+def _select_blob_ids(
+    connection: sqlite3.Connection, statement: str, parameters: list[Any]
+) -> list[BlobId]:
+    return [blob_id for (blob_id,) in connection.execute(statement, parameters)]
+
+
+def read_blob_ids(
+    connection: sqlite3.Connection, after_id: BlobId, limit: int, excluded_run_ids: set[RunId]
+) -> list[BlobId]:
+    """Return the `limit` lowest referenced blob IDs above `after_id`."""
+    # One seek per blob: a million runs may share one.
+    statement = """
+        WITH RECURSIVE found (blob_id) AS (
+            VALUES (?1) UNION ALL SELECT (
+                SELECT blob_id FROM blob_references WHERE blob_id > found.blob_id
+                AND run_id NOT IN (SELECT value FROM json_each(?2)) ORDER BY blob_id LIMIT 1
+            ) FROM found WHERE blob_id IS NOT NULL LIMIT ?3 + 1
+        ) SELECT blob_id FROM found WHERE blob_id > ?1"""
+    parameters = [after_id, json.dumps(list(excluded_run_ids)), limit]
+    return _select_blob_ids(connection, statement, parameters)

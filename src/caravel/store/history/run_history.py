@@ -1,0 +1,252 @@
+"""The history as the event loop sees it: the file, plus the changes not yet written to it."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import sqlite3
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
+from caravel.protocol.errors import CorruptStateError
+from caravel.protocol.identifiers import BlobId, RunId
+from caravel.raft.background import abort_process
+from caravel.raft.directory import sync_path
+from caravel.store.history import database
+from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
+
+logger = logging.getLogger(__name__)
+
+WRITE_INTERVAL_S = 0.5
+
+HistoryState = Literal["absent", "finished", "deleted"]
+
+_info_decoder = msgspec.msgpack.Decoder(RunInfo)
+
+
+def matches_query(info: RunInfo, query: ListRuns) -> bool:
+    return (
+        query.user in (None, info.user)
+        and query.status in (None, info.status)
+        and (info.name or "").startswith(query.name_prefix or "")
+        and (query.submitted_before is None or info.submitted_at < query.submitted_before)
+    )
+
+
+class RunHistory:
+    """Finished runs, tombstones and idempotency keys, each stamped with a change index.
+
+    The change index counts the changes that the log has made to the history. A log index would be
+    too coarse, since one entry can both finish and delete a run.
+
+    After a restart the file is ahead of the entries being replayed. Lookups that decide the
+    outcome of an entry therefore take the current `change_index`, and changes that the file
+    already holds are skipped.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._changes: deque[ChangeSet] = deque([ChangeSet()])  # Only the last one is mutable.
+        self._written_index = 0
+        self._has_changes = asyncio.Event()
+        self._write_lock = asyncio.Lock()
+        self._resources = contextlib.ExitStack()
+
+    def open(self, min_index: int) -> None:
+        """Raise CorruptStateError unless the file is intact and reaches `min_index`."""
+        self.close()
+        try:
+            self._written_index = database.prepare_database(self._path)
+        except sqlite3.DatabaseError as error:
+            if database.is_corruption_error(error):
+                raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
+            raise
+        if self._written_index < min_index:
+            raise CorruptStateError(
+                f"{self._path} ends at change_index={self._written_index}, "
+                f"and the snapshot requires change_index={min_index}"
+            )
+        sync_path(self._path.parent)
+        self._changes = deque([ChangeSet()])
+        self._loop_connection, self._read_connection, self._write_connection = (
+            self._resources.enter_context(contextlib.closing(database.connect_database(self._path)))
+            for _ in range(3)
+        )
+        self._reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-reader"))
+        self._writer = self._resources.enter_context(ThreadPoolExecutor(1, "history-writer"))
+
+    def close(self) -> None:
+        self._resources.close()
+
+    def replace_file(self, source_path: Path | None) -> None:
+        """Close and remove the file, then move `source_path` to its path, if given."""
+        self.close()
+        database.remove_database(self._path)
+        # A write-ahead log that survived a power loss would be applied to the new file.
+        sync_path(self._path.parent)
+        if source_path is not None:
+            source_path.rename(self._path)
+
+    async def export_file(self, target_path: Path) -> None:
+        with self._abort_on_corruption():
+            await asyncio.to_thread(database.copy_database, self._path, target_path)
+
+    @property
+    def unwritten_size(self) -> int:
+        return sum(changes.size for changes in self._changes)
+
+    def add_run(
+        self, change_index: int, result: RunResult, archive: bytes, blob_ids: set[BlobId]
+    ) -> None:
+        encode = msgspec.msgpack.encode
+        row = RunRow(
+            change_index, result.info, blob_ids, encode(result.info), encode(result), archive
+        )
+        changes = self._get_change_set(change_index)
+        changes.runs[result.info.id] = row
+        changes.size += len(archive) + len(row.result)
+
+    def add_key(self, change_index: int, user: str, key: str, run_id: RunId) -> None:
+        self._get_change_set(change_index).keys[user, key] = (run_id, change_index)
+
+    def delete_run(self, change_index: int, run_id: RunId) -> None:
+        """Replace a finished run by a tombstone."""
+        indices = self._get_run_indices(run_id)
+        if indices is not None and indices[1] is None:
+            self._get_change_set(change_index).tombstones[run_id] = (indices[0], change_index)
+
+    def _get_change_set(self, change_index: int) -> ChangeSet:
+        if change_index <= self._written_index:
+            return ChangeSet()  # Discarded: the file has this entry's changes.
+        self._has_changes.set()
+        self._changes[-1].last_index = change_index
+        return self._changes[-1]
+
+    def get_run_state(self, change_index: int, run_id: RunId) -> HistoryState:
+        indices = self._get_run_indices(run_id)
+        if indices is None or indices[0] > change_index:
+            return "absent"
+        return "finished" if indices[1] is None or indices[1] > change_index else "deleted"
+
+    def _get_run_indices(self, run_id: RunId) -> tuple[int, int | None] | None:
+        for changes in reversed(self._changes):
+            if run_id in changes.tombstones:
+                return changes.tombstones[run_id]
+            if run_id in changes.runs:
+                return changes.runs[run_id].finished_index, None
+        with self._abort_on_corruption():
+            return database.read_run_indices(self._loop_connection, run_id)
+
+    def get_keyed_run_id(self, change_index: int, user: str, key: str) -> RunId | None:
+        for changes in self._changes:
+            if (user, key) in changes.keys:
+                return changes.keys[user, key][0]
+        with self._abort_on_corruption():
+            return database.read_keyed_run_id(self._loop_connection, user, key, change_index)
+
+    async def read_detail(self, run_id: RunId, column: DetailColumn) -> bytes | None:
+        """Return the encoded result or the archive of a finished run."""
+        for changes in reversed(self._changes):
+            if run_id in changes.tombstones:
+                return None
+            if row := changes.runs.get(run_id):
+                return row.result if column == "result" else row.archive
+        with self._abort_on_corruption():
+            return await asyncio.get_running_loop().run_in_executor(
+                self._reader, database.read_detail, self._read_connection, run_id, column
+            )
+
+    async def list_runs(self, query: ListRuns) -> list[RunInfo]:
+        """Return, in any order, matching runs that include the newest `query.limit`."""
+        rows, deleted_ids = self._get_unwritten_runs()
+        limit = query.limit + len(deleted_ids)
+        with self._abort_on_corruption():
+            encoded_infos = await asyncio.get_running_loop().run_in_executor(
+                self._reader, database.read_run_infos, self._read_connection, query, limit
+            )
+        infos = itertools.chain(
+            map(_info_decoder.decode, encoded_infos),
+            (row.info for row in rows if matches_query(row.info, query)),
+        )
+        return list({info.id: info for info in infos if info.id not in deleted_ids}.values())
+
+    def get_run_blob_ids(self, run_id: RunId) -> set[BlobId]:
+        for changes in self._changes:
+            if row := changes.runs.get(run_id):
+                return row.blob_ids
+        with self._abort_on_corruption():
+            return database.read_run_blob_ids(self._loop_connection, run_id)
+
+    def find_referenced_blobs(self, change_index: int, blob_ids: Sequence[BlobId]) -> set[BlobId]:
+        rows, deleted_ids = self._get_unwritten_runs()
+        with self._abort_on_corruption():
+            written_ids = database.find_referenced_blobs(
+                self._loop_connection, blob_ids, change_index, deleted_ids
+            )
+        return written_ids.union(*(row.blob_ids for row in rows)).intersection(blob_ids)
+
+    def list_referenced_blobs(self, after_id: BlobId, limit: int) -> set[BlobId]:
+        """Return referenced blob IDs that include the `limit` lowest above `after_id`."""
+        rows, deleted_ids = self._get_unwritten_runs()
+        with self._abort_on_corruption():
+            blob_ids = database.read_blob_ids(self._loop_connection, after_id, limit, deleted_ids)
+        return set(blob_ids).union(*(row.blob_ids for row in rows))
+
+    def _get_unwritten_runs(self) -> tuple[list[RunRow], set[RunId]]:
+        """Return the added rows and the deleted run IDs that the file may lack."""
+        deleted_ids = {run_id for changes in self._changes for run_id in changes.tombstones}
+        rows = (row for changes in self._changes for row in changes.runs.values())
+        return [row for row in rows if row.info.id not in deleted_ids], deleted_ids
+
+    async def write_periodically(self) -> None:
+        while True:
+            await self._has_changes.wait()
+            await asyncio.sleep(WRITE_INTERVAL_S)
+            await self.sync()
+
+    async def sync(self) -> None:
+        """Return once every earlier change is durable."""
+        # A cancelled caller must not leave a written change set in the queue.
+        await asyncio.shield(self._write_changes())
+
+    async def _write_changes(self) -> None:
+        async with self._write_lock:
+            queue = self._changes  # `open` may replace it meanwhile.
+            self._has_changes.clear()
+            if not queue[0].last_index:
+                return
+            queue.append(ChangeSet())
+            while queue is self._changes and not await self._try_write(queue[0]):
+                await asyncio.sleep(WRITE_INTERVAL_S)
+            if queue is self._changes:
+                self._written_index = queue.popleft().last_index
+
+    async def _try_write(self, changes: ChangeSet) -> bool:
+        try:
+            with self._abort_on_corruption():
+                await asyncio.get_running_loop().run_in_executor(
+                    self._writer, database.write_changes, self._write_connection, changes
+                )
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+                abort_process(error)
+            logger.warning("the disk of %s is full; the write will be retried", self._path)
+            return False
+        return True
+
+    @contextlib.contextmanager
+    def _abort_on_corruption(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.DatabaseError, CorruptStateError) as error:
+            if not database.is_corruption_error(error):
+                raise
+            # Without the file, the next start catches up from the other replicas.
+            self._path.replace(self._path.with_suffix(".corrupt"))
+            abort_process(error)

@@ -1,0 +1,104 @@
+"""Admission control: refuses new runs before memory or disk run out, heavy users first."""
+
+import random
+import shutil
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from caravel.protocol import limits
+from caravel.protocol.errors import ClusterOverloadedError
+from caravel.protocol.identifiers import RunId
+from caravel.protocol.plan import Plan
+
+RETRY_AFTER_S = 1.0
+DISK_RETRY_AFTER_S = 10.0
+
+DEFAULT_CAPACITY = {
+    "run_count": limits.MAX_ACTIVE_RUN_COUNT,
+    "task_count": limits.MAX_ACTIVE_TASK_COUNT,
+    "plan_size": limits.MAX_ACTIVE_PLAN_SIZE,
+}
+
+
+def _measure_plan(plan: Plan) -> dict[str, int]:
+    plan_size = len(msgspec.msgpack.encode(plan))
+    return {"run_count": 1, "task_count": plan.task_count, "plan_size": plan_size}
+
+
+class AdmissionControl:
+    """A user may hold no more of a resource than is still free.
+
+    One heavy user stops at half of the capacity and two at a third each, so there is always room
+    for a user who holds little.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        get_unwritten_size: Callable[[], int],
+        capacity: dict[str, int] = DEFAULT_CAPACITY,
+    ) -> None:
+        self.refusal_count = 0
+        self._directory = directory
+        self._get_unwritten_size = get_unwritten_size
+        self._capacity = capacity
+        self._total_usage: Counter[str] = Counter()
+        self._usage_by_user: dict[str, Counter[str]] = {}
+        self._reservations: dict[RunId, tuple[str, dict[str, int]]] = {}
+
+    def admit_run(self, run_id: RunId, user: str, plan: Plan) -> None:
+        """Reserve capacity for a new run, or raise ClusterOverloadedError."""
+        self._check_disk()
+        usage = _measure_plan(plan)
+        user_usage = self._usage_by_user.get(user, Counter())
+        for resource, limit in self._capacity.items():
+            total = self._total_usage[resource]
+            if user_usage[resource] + usage[resource] > limit - total:
+                raise self._record_refusal(
+                    f"unfinished runs have {resource}={total} of max_active_{resource}={limit}, "
+                    f"{user_usage[resource]} of it from user={user!r}; wait for runs to finish",
+                    RETRY_AFTER_S,
+                )
+        self._reserve(run_id, user, usage)
+
+    def add_saved_run(self, run_id: RunId, user: str, plan: Plan) -> None:
+        self._reserve(run_id, user, _measure_plan(plan))
+
+    def release_run(self, run_id: RunId) -> None:
+        if run_id in self._reservations:
+            user, usage = self._reservations.pop(run_id)
+            self._total_usage.subtract(usage)
+            self._usage_by_user[user].subtract(usage)
+            if not self._usage_by_user[user]["run_count"]:
+                del self._usage_by_user[user]
+
+    def _reserve(self, run_id: RunId, user: str, usage: dict[str, int]) -> None:
+        self.release_run(run_id)
+        self._reservations[run_id] = (user, usage)
+        self._total_usage.update(usage)
+        self._usage_by_user.setdefault(user, Counter()).update(usage)
+
+    def _check_disk(self) -> None:
+        disk = shutil.disk_usage(self._directory)
+        min_free_size = min(limits.MIN_FREE_DISK_SIZE, disk.total // 10)
+        if disk.free < min_free_size:
+            raise self._record_refusal(
+                f"the store's disk has free_size={disk.free}, below {min_free_size=}; "
+                "free space with `caravel delete`",
+                DISK_RETRY_AFTER_S,
+            )
+        if (unwritten_size := self._get_unwritten_size()) > limits.MAX_UNWRITTEN_HISTORY_SIZE:
+            raise self._record_refusal(
+                f"the store's disk is behind by {unwritten_size=}, over "
+                f"max_unwritten_history_size={limits.MAX_UNWRITTEN_HISTORY_SIZE}",
+                RETRY_AFTER_S,
+            )
+
+    def _record_refusal(self, reason: str, mean_delay_s: float) -> ClusterOverloadedError:
+        self.refusal_count += 1
+        retry_after_s = round(mean_delay_s * random.uniform(0.5, 1.5), 2)
+        message = f"the run was not saved ({retry_after_s=}): {reason}"
+        return ClusterOverloadedError(message, retry_after_s)

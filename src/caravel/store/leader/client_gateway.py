@@ -1,0 +1,178 @@
+"""Dispatches the requests of clients and sends the replies."""
+
+import asyncio
+import logging
+from typing import Any
+
+import msgspec
+
+from caravel.protocol import client_messages as messages
+from caravel.protocol import errors, limits
+from caravel.protocol.identifiers import WorkerId, get_worker_address
+from caravel.protocol.worker_messages import DrainRequest
+from caravel.raft.node import RaftNode
+from caravel.store.commands import CancelActiveRun
+from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.permissions import require_admin, require_owner
+from caravel.store.leader.run_queries import RunQueries
+from caravel.store.leader.sessions import WorkerRegistry
+from caravel.store.leader.submissions import RunSubmissions
+from caravel.store.runs.reports import list_tasks
+from caravel.store.state import ShardState
+from caravel.transport.addresses import split_address
+from caravel.transport.connection import Connection
+from caravel.transport.credentials import Principal
+
+logger = logging.getLogger(__name__)
+
+MAX_REPLY_SIZE = limits.MAX_FRAME_SIZE - 2 * limits.MIB
+
+
+def send_reply(connection: Connection, request_id: int, value: Any) -> None:
+    data = msgspec.msgpack.encode(value)
+    if len(data) > MAX_REPLY_SIZE:
+        message = f"reply_size={len(data)} exceeds max_reply_size={MAX_REPLY_SIZE}"
+        send_error(connection, request_id, errors.CaravelError(message))
+    else:
+        connection.send(messages.Reply(request_id, msgspec.Raw(data)))
+
+
+def send_error(connection: Connection, request_id: int, error: errors.CaravelError) -> None:
+    delay_s = error.retry_after_s if isinstance(error, errors.ClusterOverloadedError) else None
+    connection.send(messages.ErrorReply(request_id, type(error).__name__, str(error), delay_s))
+
+
+class ClientGateway:
+    def __init__(
+        self,
+        state: ShardState,
+        raft: RaftNode,
+        batcher: CommandBatcher,
+        registry: WorkerRegistry,
+        submissions: RunSubmissions,
+    ) -> None:
+        self.queries = RunQueries(state, raft, registry)
+        self._state = state
+        self._raft = raft
+        self._batcher = batcher
+        self._registry = registry
+        self._submissions = submissions
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._watch_tasks: dict[Connection, set[asyncio.Task[None]]] = {}
+
+    def handle_request(self, connection: Connection, request: messages.Request) -> None:
+        if isinstance(request.body, messages.PingLeader):
+            send_reply(connection, request.request_id, None)
+            return
+        # Only watches end with their connection: a repeated submission waits for the first one.
+        is_watch = isinstance(request.body, messages.WatchRun)
+        tasks = self._watch_tasks.setdefault(connection, set()) if is_watch else self._tasks
+        if len(tasks) >= limits.MAX_PENDING_REQUEST_COUNT:
+            logger.warning("closing a connection at pending_request_count=%d", len(tasks))
+            connection.close()
+            return
+        task = asyncio.create_task(self._answer_request(connection, request))
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
+
+    def cancel_watches(self, connection: Connection) -> None:
+        for task in self._watch_tasks.pop(connection, ()):
+            task.cancel()
+
+    def close(self) -> None:
+        for task in self._tasks.union(*self._watch_tasks.values()):
+            task.cancel()
+
+    async def _answer_request(self, connection: Connection, request: messages.Request) -> None:
+        try:
+            value = await self._execute_request(connection.principal, request.body)
+        except errors.NotLeaderError:
+            connection.close()  # The client repeats the request on a new connection.
+        except errors.CaravelError as error:
+            send_error(connection, request.request_id, error)
+        except Exception as error:
+            logger.exception("%s failed", type(request.body).__name__)
+            message = f"the store failed with {error!r}; see the log of the shard leader"
+            send_error(connection, request.request_id, errors.CaravelError(message))
+        else:
+            send_reply(connection, request.request_id, value)
+
+    async def _execute_request(self, principal: Principal, body: messages.RequestBody) -> Any:
+        match body:
+            case messages.SubmitRun():
+                return await self._submissions.submit_run(principal, body)
+            case messages.WatchRun():
+                return await self.queries.watch_run(body)
+            case messages.ListRuns():
+                return await self.queries.list_runs(body)
+            case messages.ListTasks(run_id, start, stop):
+                return list_tasks(await self.queries.read_record(run_id), start, stop)
+            case messages.GetLogs(run_id):
+                return (await self.queries.read_record(run_id)).logs
+            case messages.RetryRun(run_id, new_run_id):
+                record = await self.queries.read_record(run_id)
+                return await self._submissions.retry_run(principal, record, new_run_id)
+            case messages.CancelRun(run_id):
+                await self._check_owner(principal, run_id, "cancel")
+                await self._batcher.execute_operation(CancelActiveRun(run_id, principal.name))
+            case messages.DeleteRun():
+                await self._delete_run(principal, body)
+            case messages.ListWorkers():
+                return [session.build_info() for session in self._registry.sessions.values()]
+            case messages.DrainWorker(worker):
+                require_admin(principal, "drain a worker")
+                return self._drain_worker(worker)
+            case messages.TransferLeadership(replica_index):
+                require_admin(principal, "transfer leadership")
+                if replica_index not in range(len(self._raft.addresses)):
+                    raise errors.InvalidArgumentError(f"the shard has no {replica_index=}")
+                self._raft.transfer_leadership(replica_index)
+            case messages.SetShardAddresses():
+                require_admin(principal, "change the shard map")
+                _check_shard_addresses(body)
+                await self._batcher.execute_operation(body)
+            case messages.PutUser():
+                require_admin(principal, "manage users")
+                await self._batcher.execute_operation(body)
+            case messages.ListUsers():
+                require_admin(principal, "list users")
+                await self._raft.confirm_read()
+                return list(self._state.users.values())
+        return None
+
+    async def _check_owner(self, principal: Principal, run_id: str, verb: str) -> None:
+        require_owner(principal, (await self.queries.read_result(run_id)).info.user, verb)
+
+    async def _delete_run(self, principal: Principal, request: messages.DeleteRun) -> None:
+        try:
+            await self._check_owner(principal, request.run_id, "delete")
+        except errors.RunNotFoundError:
+            if self._state.get_history_state(request.run_id) != "deleted":
+                raise
+        else:
+            await self._batcher.execute_operation(request)
+
+    def _drain_worker(self, worker: str) -> WorkerId:
+        worker_ids = [
+            worker_id
+            for worker_id, session in self._registry.sessions.items()
+            if worker in (worker_id, get_worker_address(worker_id), session.registration.name)
+        ]
+        if len(worker_ids) != 1:
+            raise errors.InvalidArgumentError(
+                f"{worker=!r:.80} matches {len(worker_ids)} connected workers; "
+                "pass one name or address from `caravel nodes`"
+            )
+        self._registry.mark_unavailable(worker_ids[0])
+        self._registry.sessions[worker_ids[0]].connection.send(DrainRequest())
+        return worker_ids[0]
+
+
+def _check_shard_addresses(request: messages.SetShardAddresses) -> None:
+    if not (0 <= request.shard_index < limits.MAX_SHARD_COUNT and request.addresses):
+        raise errors.InvalidArgumentError(
+            f"shard_index={request.shard_index} must be below "
+            f"max_shard_count={limits.MAX_SHARD_COUNT} and have at least one address"
+        )
+    for address in request.addresses:
+        split_address(address)

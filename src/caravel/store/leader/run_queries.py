@@ -1,0 +1,86 @@
+"""Linearizable reads of runs, and watches."""
+
+import asyncio
+import contextlib
+import heapq
+
+import msgspec
+
+from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, WatchRun
+from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.identifiers import RunId
+from caravel.protocol.limits import MAX_LISTED_RUN_COUNT
+from caravel.raft.node import RaftNode
+from caravel.store.history.run_history import matches_query
+from caravel.store.leader.sessions import WorkerRegistry
+from caravel.store.leader.stalls import describe_stall
+from caravel.store.runs.record import RunRecord, decode_record
+from caravel.store.runs.reports import build_run_info
+from caravel.store.state import ShardState
+
+MAX_WATCH_S = 600.0
+
+
+class RunQueries:
+    def __init__(self, state: ShardState, raft: RaftNode, registry: WorkerRegistry) -> None:
+        self._state = state
+        self._raft = raft
+        self._registry = registry
+        self._watches: dict[RunId, set[asyncio.Future[RunResult]]] = {}
+
+    def complete_watches(self, result: RunResult) -> None:
+        for future in self._watches.pop(result.info.id, ()):
+            if not future.cancelled():
+                future.set_result(result)
+
+    async def watch_run(self, request: WatchRun) -> RunResult:
+        result = None
+        if request.timeout_s > 0 and request.run_id in self._state.table.runs:
+            result = await self._wait_until_final(request.run_id, request.timeout_s)
+        if result is None:
+            result = await self.read_result(request.run_id)
+        return result if request.include_outputs else RunResult(result.info, [], b"")
+
+    async def _wait_until_final(self, run_id: RunId, timeout_s: float) -> RunResult | None:
+        future: asyncio.Future[RunResult] = asyncio.Future()
+        futures = self._watches.setdefault(run_id, set())
+        futures.add(future)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(min(timeout_s, MAX_WATCH_S)):
+                    return await future
+        finally:
+            futures.discard(future)
+        return None
+
+    async def read_result(self, run_id: RunId) -> RunResult:
+        await self._raft.confirm_read()
+        if run := self._state.table.runs.get(run_id):
+            return RunResult(self._add_stall_reason(build_run_info(run.record)), [], b"")
+        if (data := await self._state.history.read_detail(run_id, "result")) is None:
+            raise self._state.build_missing_run_error(run_id)
+        return msgspec.msgpack.decode(data, type=RunResult)
+
+    async def read_record(self, run_id: RunId) -> RunRecord:
+        await self._raft.confirm_read()
+        if run := self._state.table.runs.get(run_id):
+            return run.record
+        if (archive := await self._state.history.read_detail(run_id, "archive")) is None:
+            raise self._state.build_missing_run_error(run_id)
+        return decode_record(archive)
+
+    async def list_runs(self, query: ListRuns) -> list[RunInfo]:
+        if not 0 <= query.limit <= MAX_LISTED_RUN_COUNT:
+            raise InvalidArgumentError(f"limit={query.limit} is not in 0..{MAX_LISTED_RUN_COUNT}")
+        await self._raft.confirm_read()
+        active_infos = (build_run_info(run.record) for run in self._state.table.runs.values())
+        infos = {info.id: info for info in active_infos if matches_query(info, query)}
+        # A run that finishes meanwhile may be in both, and its final status wins.
+        infos.update((info.id, info) for info in await self._state.history.list_runs(query))
+        newest = heapq.nlargest(query.limit, infos.values(), key=lambda info: info.submitted_at)
+        return [self._add_stall_reason(info) for info in newest]
+
+    def _add_stall_reason(self, info: RunInfo) -> RunInfo:
+        if run := self._state.table.runs.get(info.id):
+            info.stall_reason = describe_stall(run.record, self._registry)
+        return info

@@ -1,0 +1,61 @@
+"""One period of leadership: builds the leader's parts and routes effects to them."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+from caravel.raft.node import RaftNode
+from caravel.store.leader.admission import AdmissionControl
+from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.client_gateway import ClientGateway
+from caravel.store.leader.submissions import RunSubmissions
+from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
+from caravel.store.state import BatchEffects, ShardState
+
+
+class LeaderService:
+    def __init__(
+        self,
+        shard_index: int,
+        directory: Path,
+        state: ShardState,
+        raft: RaftNode,
+        get_shards: Callable[[], list[list[str]]],
+    ) -> None:
+        self.batcher = CommandBatcher(raft)
+        self.workers = WorkerGateway(state, self.batcher, get_shards)
+        self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
+        for run_id, run in state.table.runs.items():
+            self.admission.add_saved_run(run_id, run.record.header.user, run.record.plan)
+        registry = self.workers.registry
+        submissions = RunSubmissions(
+            shard_index, state, raft, self.batcher, registry, self.admission
+        )
+        self.clients = ClientGateway(state, raft, self.batcher, registry, submissions)
+        self._schedule_tick()
+
+    def handle_effects(self, effects: BatchEffects) -> None:
+        self.batcher.propose_batches()
+        self.workers.send_messages(effects.outbox)
+        for run_id in effects.added_run_ids:
+            self.workers.offers.offer_run(run_id)
+        if effects.released_worker_ids:
+            self.workers.handle_releases(effects.released_worker_ids)
+        for request_id, outcome in effects.outcomes:
+            self.batcher.set_outcome(request_id, outcome)
+        for result in effects.final_results:
+            self.admission.release_run(result.info.id)
+            self.clients.queries.complete_watches(result)
+
+    def close(self) -> None:
+        self._timer.cancel()
+        self.batcher.close()
+        self.clients.close()
+
+    def _schedule_tick(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._handle_tick)
+
+    def _handle_tick(self) -> None:
+        self._schedule_tick()
+        self.workers.handle_tick()
+        self.batcher.propose_batches()

@@ -1,0 +1,74 @@
+"""The workers that are connected to the leader."""
+
+import dataclasses
+import random
+from collections import Counter
+
+from caravel.protocol.client_messages import WorkerInfo
+from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.worker_messages import Heartbeat, Register
+from caravel.transport.connection import Connection
+
+PEER_SAMPLE_SIZE = 32
+
+
+def get_minor_version(python_version: str) -> str:
+    return ".".join(python_version.split(".")[:2])
+
+
+@dataclasses.dataclass(slots=True)
+class WorkerSession:
+    connection: Connection
+    registration: Register
+    heartbeat: Heartbeat = dataclasses.field(
+        default_factory=lambda: Heartbeat([], 0, 0, 0, needs_peers=False, is_draining=False)
+    )
+    silent_tick_count: int = 0
+
+    def build_info(self) -> WorkerInfo:
+        registration, heartbeat = self.registration, self.heartbeat
+        return WorkerInfo(
+            id=registration.worker_id,
+            name=registration.name,
+            slot_count=registration.slot_count,
+            busy_slot_count=heartbeat.busy_slot_count,
+            queued_task_count=heartbeat.queued_task_count,
+            memory_size=heartbeat.memory_size,
+            is_draining=heartbeat.is_draining,
+        )
+
+
+class WorkerRegistry:
+    def __init__(self) -> None:
+        self.sessions: dict[WorkerId, WorkerSession] = {}
+        self.available_ids: list[WorkerId] = []  # Workers that are not draining.
+        self.slot_count = 0
+        self.python_versions: Counter[str] = Counter()
+
+    def add_session(self, session: WorkerSession) -> None:
+        registration = session.registration
+        self.sessions[registration.worker_id] = session
+        self.available_ids.append(registration.worker_id)
+        self.slot_count += registration.slot_count
+        self.python_versions[get_minor_version(registration.python_version)] += 1
+
+    def remove_session(self, worker_id: WorkerId) -> WorkerSession:
+        session = self.sessions.pop(worker_id)
+        self.mark_unavailable(worker_id)
+        self.slot_count -= session.registration.slot_count
+        self.python_versions -= Counter([get_minor_version(session.registration.python_version)])
+        return session
+
+    def mark_unavailable(self, worker_id: WorkerId) -> None:
+        if worker_id in self.available_ids:
+            self.available_ids.remove(worker_id)
+
+    def sample_peers(self, worker_id: WorkerId) -> list[WorkerId]:
+        sample_size = min(PEER_SAMPLE_SIZE + 1, len(self.available_ids))
+        sample = random.sample(self.available_ids, sample_size)
+        return [peer_id for peer_id in sample if peer_id != worker_id][:PEER_SAMPLE_SIZE]
+
+    def choose_session(self) -> WorkerSession:
+        """Return the more recently heard of two random available workers."""
+        sessions = map(self.sessions.__getitem__, random.choices(self.available_ids, k=2))
+        return min(sessions, key=lambda session: session.silent_tick_count)

@@ -1,0 +1,148 @@
+"""Checks, admits and logs new runs."""
+
+import asyncio
+import sys
+import zlib
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from caravel.protocol import limits
+from caravel.protocol.client_messages import RunStatus, SubmitRun
+from caravel.protocol.errors import (
+    CaravelError,
+    GraphTooLargeError,
+    IncompatibleVersionError,
+    InvalidArgumentError,
+    RunStateError,
+)
+from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
+from caravel.protocol.plan import Plan
+from caravel.raft.node import RaftNode
+from caravel.store.commands import AddRetry, AddRun
+from caravel.store.leader.admission import AdmissionControl
+from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.permissions import require_owner
+from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
+from caravel.store.runs.record import RunHeader, RunRecord, encode_record
+from caravel.store.runs.validation import validate_plan
+from caravel.store.state import ShardState
+from caravel.transport.credentials import Principal
+
+# Validating a larger plan on the event loop would delay commits and heartbeats.
+MAX_INLINE_VALIDATION_SIZE = 1 * limits.MIB
+MAX_OPERATION_SIZE = limits.MAX_RAFT_PAYLOAD_SIZE - limits.KIB
+
+
+class RunSubmissions:
+    def __init__(
+        self,
+        shard_index: int,
+        state: ShardState,
+        raft: RaftNode,
+        batcher: CommandBatcher,
+        registry: WorkerRegistry,
+        admission: AdmissionControl,
+    ) -> None:
+        self._shard_index = shard_index
+        self._state = state
+        self._raft = raft
+        self._batcher = batcher
+        self._registry = registry
+        self._admission = admission
+        # By run ID, or by user and idempotency key. Set when the submission has an outcome.
+        self._in_flight: dict[RunId | tuple[str, str], asyncio.Event] = {}
+
+    async def submit_run(self, principal: Principal, request: SubmitRun) -> RunId:
+        user = request.user or principal.name
+        require_owner(principal, user, "submit")
+        plan, key = request.plan, request.idempotency_key
+        header = RunHeader(
+            request.run_id, request.name, user, request.priority, request.finish_branches
+        )
+
+        async def prepare_operation() -> AddRun:
+            self._check_python_version(request.python_version)
+            operation = AddRun(header, plan, self._registry.slot_count, request.receipts, key)
+            if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
+                await asyncio.to_thread(validate_plan, plan)
+            else:
+                validate_plan(plan)
+            return operation
+
+        return await self._save_run(header, plan, key, prepare_operation)
+
+    async def retry_run(self, principal: Principal, record: RunRecord, new_run_id: RunId) -> RunId:
+        run_id = record.header.run_id
+        require_owner(principal, record.header.user, "retry")
+        if record.status is not RunStatus.FAILED:
+            raise RunStateError(f"{run_id=} is {record.status}; only a failed run can be retried")
+        if build_output_blob_id(new_run_id, b"") != build_output_blob_id(run_id, b""):
+            raise InvalidArgumentError(f"{new_run_id=} was not derived from {run_id=}")
+        header = msgspec.structs.replace(record.header, run_id=new_run_id)
+
+        async def prepare_operation() -> AddRetry:
+            archive = await asyncio.to_thread(zlib.compress, encode_record(record), 1)
+            operation = AddRetry(header, archive, self._registry.slot_count)
+            _check_operation_size(operation)
+            return operation
+
+        return await self._save_run(header, record.plan, None, prepare_operation)
+
+    async def _save_run(
+        self,
+        header: RunHeader,
+        plan: Plan,
+        key: str | None,
+        prepare_operation: Callable[[], Awaitable[AddRun | AddRetry]],
+    ) -> RunId:
+        self._check_header(header, key)
+        identity = header.run_id if key is None else (header.user, key)
+        while (earlier_submission := self._in_flight.get(identity)) is not None:
+            await earlier_submission.wait()
+        if saved_run_id := self._state.find_saved_run(header, key):
+            return saved_run_id
+        self._in_flight[identity] = asyncio.Event()
+        try:
+            self._admission.admit_run(header.run_id, header.user, plan)
+            return await self._batcher.execute_operation(await prepare_operation()) or header.run_id
+        except CaravelError:
+            # A refusal says that the run is not saved, which a deposed leader cannot know.
+            await self._raft.confirm_read()
+            raise
+        finally:
+            self._in_flight.pop(identity).set()
+            if header.run_id not in self._state.table.runs:
+                self._admission.release_run(header.run_id)
+
+    def _check_header(self, header: RunHeader, key: str | None) -> None:
+        run_id = header.run_id
+        if parse_run_id(run_id) != run_id or get_shard_index(run_id) != self._shard_index:
+            raise InvalidArgumentError(f"{run_id=} is not an ID of shard_index={self._shard_index}")
+        if abs(header.priority) > limits.MAX_PRIORITY:
+            raise InvalidArgumentError(
+                f"priority={header.priority} is not in -{limits.MAX_PRIORITY}..{limits.MAX_PRIORITY}"
+            )
+        for field, text in (("name", header.name), ("user", header.user), ("idempotency_key", key)):
+            if text is not None and len(text) > limits.MAX_NAME_LENGTH:
+                raise InvalidArgumentError(
+                    f"{field} has length={len(text)}, over max_name_length={limits.MAX_NAME_LENGTH}"
+                )
+
+    def _check_python_version(self, client_version: str) -> None:
+        # Until a worker connects, the store's own version is the best evidence.
+        versions = sorted(self._registry.python_versions) or ["{}.{}".format(*sys.version_info)]
+        if get_minor_version(client_version) not in versions:
+            raise IncompatibleVersionError(
+                f"the client runs Python {client_version:.20} and the cluster runs Python "
+                f"{', '.join(versions)}; pickled code needs the same minor version"
+            )
+
+
+def _check_operation_size(operation: AddRun | AddRetry) -> int:
+    run_size = len(msgspec.msgpack.encode(operation))
+    if run_size > MAX_OPERATION_SIZE:
+        raise GraphTooLargeError(
+            f"{run_size=} exceeds max_run_size={MAX_OPERATION_SIZE}; split it into several runs"
+        )
+    return run_size

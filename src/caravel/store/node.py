@@ -1,0 +1,55 @@
+"""The entry points of a store replica's process."""
+
+import asyncio
+import contextlib
+import gc
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import uvloop
+
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.raft.directory import initialize_raft_directory
+from caravel.store.endpoints import ReplicaEndpoints
+from caravel.store.replica import Replica, build_shard_identity
+from caravel.transport.listener import Listener
+
+# Run state has no reference cycles, and each collection traverses its per-task lists.
+GC_THRESHOLD = 50_000
+
+
+def initialize_replica(
+    config: ClusterConfig, shard_index: int, replica_index: int, directory: Path
+) -> None:
+    """Create the directory of one replica of a new shard."""
+    initialize_raft_directory(directory, build_shard_identity(config, shard_index))
+
+
+def run_store_node(
+    config: ClusterConfig,
+    shard_index: int,
+    replica_index: int,
+    directory: Path,
+    on_ready: Callable[[str], None],
+    listen_address: str | None = None,
+) -> None:
+    """Serve until SIGTERM. A `listen_address` replaces the replica's address in the shard map."""
+
+    async def run_node() -> Replica:
+        stop_request = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_request.set)
+        with contextlib.closing(Listener(config.credentials)) as listener:
+            await listener.start(listen_address or config.shards[shard_index][replica_index])
+            replica = Replica(config, shard_index, replica_index, directory, listener)
+            await replica.start()
+            ReplicaEndpoints(replica).add_channels(listener)
+            on_ready(listener.address)
+            await stop_request.wait()
+            await replica.stop()
+        return replica
+
+    gc.set_threshold(GC_THRESHOLD)
+    stopped_replica = uvloop.run(run_node())
+    # Open connections can read the history for as long as the event loop runs.
+    stopped_replica.state.history.close()

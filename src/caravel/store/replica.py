@@ -1,0 +1,150 @@
+"""One replica: joins the shard state to Raft and to the blob service."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.identifiers import BlobId, RunId
+from caravel.raft.background import BackgroundTasks
+from caravel.raft.node import RaftNode
+from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
+from caravel.store.blobs.service import BlobService
+from caravel.store.commands import decode_batch
+from caravel.store.history.run_history import RunHistory
+from caravel.store.leader.service import LeaderService
+from caravel.store.snapshot_files import HISTORY_FILE_NAME, read_snapshot, write_snapshot
+from caravel.store.state import ShardState
+from caravel.transport.listener import Listener
+
+
+def build_shard_identity(config: ClusterConfig, shard_index: int) -> str:
+    return f"{config.cluster_id}-{shard_index}"
+
+
+class Replica:
+    """Implements Raft's `StateMachine`. `leader` is set while this replica leads."""
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        shard_index: int,
+        replica_index: int,
+        directory: Path,
+        listener: Listener,
+    ) -> None:
+        self.shard_index = shard_index
+        self.replica_index = replica_index
+        self.leader: LeaderService | None = None
+        self.on_leadership_loss: Callable[[], None] = lambda: None
+        self._config = config
+        self._directory = directory
+        self._listener = listener
+        self._tasks = BackgroundTasks()
+        addresses = list(config.shards[shard_index])
+        addresses[replica_index] = listener.address
+        ledger = BlobLedger(len(addresses))
+        self.state = ShardState(RunHistory(directory / HISTORY_FILE_NAME), ledger)
+        self._empty_snapshot = self.state.create_snapshot()
+        identity = build_shard_identity(config, shard_index)
+        self.raft: RaftNode = RaftNode(
+            identity, directory, replica_index, addresses, config.credentials, listener, self
+        )
+        self._blobs = BlobService(
+            config, shard_index, replica_index, directory / "blobs", ledger, _BlobHost(self)
+        )
+
+    async def start(self) -> None:
+        await self.raft.start()
+        self._blobs.start(self._listener)
+        self._tasks.start(self.state.history.write_periodically())
+
+    async def stop(self) -> None:
+        await self.raft.stop()
+        self._blobs.close()
+        await self._tasks.cancel_all()
+
+    def get_shards(self) -> list[list[str]]:
+        """Return the shard map. The log overrides the cluster file, and live peers the log."""
+        addresses_by_shard = {
+            **dict(enumerate(self._config.shards)),
+            **self.state.shard_addresses,
+            self.shard_index: list(self.raft.addresses),
+        }
+        shards: list[list[str]] = []
+        while len(shards) in addresses_by_shard:
+            shards.append(addresses_by_shard[len(shards)])
+        return shards
+
+    def apply_entry(self, index: int, payload: bytes) -> None:
+        if self.leader is None:
+            effects = self.state.apply_batch(index, decode_batch(payload), is_leader=False)
+        else:
+            # A serving leader applies only its own proposals, so it need not decode them.
+            batch = self.leader.batcher.proposed_batches.popleft()
+            effects = self.state.apply_batch(index, batch, is_leader=True)
+            self.leader.handle_effects(effects)
+        for collection in effects.collections:
+            self._blobs.handle_collection(collection)
+        if effects.referenced_blob_ids:
+            self._blobs.handle_referenced(effects.referenced_blob_ids)
+        if effects.released_blob_ids:
+            self._blobs.handle_released(effects.released_blob_ids)
+
+    def apply_nonce(self, index: int, replica_index: int, nonce: int) -> None:
+        self.state.ledger.apply_nonce(replica_index, nonce)
+
+    async def wait_until_complete(self) -> None:
+        await self._blobs.wait_until_complete()
+
+    def save_snapshot(self, directory: Path) -> Awaitable[None]:
+        return write_snapshot(directory, self.state.create_snapshot(), self.state.history)
+
+    async def export_files(self, directory: Path) -> None:
+        await self.state.history.export_file(directory / HISTORY_FILE_NAME)
+
+    def load_snapshot(self, directory: Path) -> None:
+        self.state.restore_snapshot(read_snapshot(directory, self.state.history))
+        self._blobs.handle_snapshot()
+
+    def reset(self) -> None:
+        self.state.history.replace_file(None)
+        self.state.history.open(min_index=0)
+        self.state.restore_snapshot(self._empty_snapshot)
+
+    def handle_leadership(self, is_leader: bool) -> None:
+        if is_leader:
+            self.leader = LeaderService(
+                self.shard_index, self._directory, self.state, self.raft, self.get_shards
+            )
+        elif self.leader is not None:
+            self.leader.close()
+            self.leader = None
+            self.on_leadership_loss()
+
+
+class _BlobHost:
+    """Implements `BlobHost`."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+
+    def find_referenced_blobs(self, blob_ids: Sequence[BlobId]) -> set[BlobId]:
+        return self._replica.state.find_referenced_blobs(blob_ids)
+
+    def list_referenced_blobs(self, after_id: BlobId, limit: int) -> list[BlobId]:
+        return self._replica.state.list_referenced_blobs(after_id, limit)
+
+    def get_inline_blob(self, run_id: RunId, blob_id: BlobId) -> bytes | None:
+        run = self._replica.state.table.runs.get(run_id)
+        return run.record.plan.inline_blobs.get(blob_id) if run else None
+
+    def propose_collection(self, command: CollectBlobs) -> bool:
+        if (leader := self._replica.leader) is not None:
+            leader.batcher.add_command(command)
+        return leader is not None
+
+    def get_nonce(self) -> int:
+        return self._replica.raft.nonce
+
+    def get_replica_addresses(self) -> list[str]:
+        return self._replica.raft.addresses

@@ -1,0 +1,229 @@
+"""The replicated state of a shard, and the deterministic effect of each log entry on it."""
+
+import dataclasses
+import heapq
+import logging
+import zlib
+from collections import Counter, OrderedDict
+from collections.abc import Sequence
+
+import msgspec
+
+from caravel.protocol.client_messages import (
+    DeleteRun,
+    PutUser,
+    RunResult,
+    SetShardAddresses,
+    UserInfo,
+)
+from caravel.protocol.errors import RunNotFoundError, RunStateError, StaleReceiptsError
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.structs import Record
+from caravel.protocol.worker_messages import CommandResult, StoreToWorker, TaskCommand
+from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
+from caravel.store.commands import (
+    AddRetry,
+    AddRun,
+    Batch,
+    CancelActiveRun,
+    ClientCommand,
+    ClientOperation,
+    Outcome,
+    ReleaseWorker,
+)
+from caravel.store.history.run_history import HistoryState, RunHistory
+from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.record import RunHeader, decode_record, encode_record
+from caravel.store.runs.reports import build_run_result, list_blob_ids
+from caravel.store.runs.table import RunTable, RunTableSnapshot
+
+logger = logging.getLogger(__name__)
+
+MAX_RECENTLY_FINISHED_COUNT = 20_000
+
+
+class ShardSnapshot(Record):
+    """All state except the history file, which must reach `change_index`."""
+
+    ledger: bytes
+    table: RunTableSnapshot | None = None
+    change_index: int = 0
+    users: list[UserInfo] = msgspec.field(default_factory=list)
+    shard_addresses: dict[int, list[str]] = msgspec.field(default_factory=dict)
+
+
+@dataclasses.dataclass(slots=True)
+class BatchEffects:
+    outbox: list[tuple[WorkerId, StoreToWorker]] = dataclasses.field(default_factory=list)
+    outcomes: list[tuple[int, Outcome]] = dataclasses.field(default_factory=list)
+    added_run_ids: list[RunId] = dataclasses.field(default_factory=list)
+    released_worker_ids: list[WorkerId] = dataclasses.field(default_factory=list)
+    final_results: list[RunResult] = dataclasses.field(default_factory=list)
+    referenced_blob_ids: list[BlobId] = dataclasses.field(default_factory=list)
+    released_blob_ids: list[BlobId] = dataclasses.field(default_factory=list)
+    collections: list[CollectBlobs] = dataclasses.field(default_factory=list)
+
+
+class ShardState:
+    def __init__(self, history: RunHistory, ledger: BlobLedger) -> None:
+        self.history = history
+        self.ledger = ledger
+        self._context = ApplyContext(ledger.are_receipts_current)
+        self._effects = BatchEffects()
+        self._recently_finished: OrderedDict[RunId, None] = OrderedDict()  # A cache.
+        self.restore_snapshot(ShardSnapshot(ledger.encode_snapshot()))
+
+    def restore_snapshot(self, snapshot: ShardSnapshot) -> None:
+        self.ledger.restore_snapshot(snapshot.ledger)
+        self.table = RunTable(self._context, snapshot.table)
+        self.users = {user.credential_id: user for user in snapshot.users}
+        self.shard_addresses = dict(snapshot.shard_addresses)
+        self._change_index = snapshot.change_index
+        self._active_blob_counts = Counter(
+            blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
+        )
+
+    def create_snapshot(self) -> ShardSnapshot:
+        return ShardSnapshot(
+            self.ledger.encode_snapshot(),
+            self.table.create_snapshot(),
+            self._change_index,
+            list(self.users.values()),
+            dict(self.shard_addresses),
+        )
+
+    def apply_batch(self, log_index: int, batch: Batch, is_leader: bool) -> BatchEffects:
+        context = self._context
+        effects = self._effects = BatchEffects()
+        context.log_index, context.now = log_index, batch.proposed_at
+        context.sends_results, context.outbox = is_leader, effects.outbox
+        apply_task_command = self.table.apply_command
+        for command in batch.commands:
+            if isinstance(command, TaskCommand):
+                try:
+                    apply_task_command(command)
+                except IndexError:
+                    # Every replica gets the same error, on every replay: it must not stop them.
+                    logger.exception("ignored a command of worker_id=%s", command.worker_id)
+                    result = CommandResult(command.request_id, [], [])
+                    effects.outbox.append((command.worker_id, result))
+            else:
+                self._record_run_changes()
+                self._apply_shard_command(command)
+        self._record_run_changes()
+        return effects
+
+    def _record_run_changes(self) -> None:
+        """Count new blob references, and move finished runs to the history."""
+        context, blob_counts = self._context, self._active_blob_counts
+        if context.new_blob_ids:
+            blob_counts.update(context.new_blob_ids)
+            self._effects.referenced_blob_ids += context.new_blob_ids
+            context.new_blob_ids.clear()
+        for record in context.finished_records:
+            result, blob_ids = build_run_result(record), list_blob_ids(record)
+            archive = encode_record(record)
+            self.history.add_run(self._advance_change_index(), result, archive, set(blob_ids))
+            for blob_id in blob_ids:
+                blob_counts[blob_id] -= 1
+                if not blob_counts[blob_id]:
+                    del blob_counts[blob_id]
+            self._effects.final_results.append(result)
+            self._recently_finished[result.info.id] = None
+            if len(self._recently_finished) > MAX_RECENTLY_FINISHED_COUNT:
+                self._recently_finished.popitem(last=False)
+        context.finished_records.clear()
+
+    def _advance_change_index(self) -> int:
+        self._change_index += 1
+        return self._change_index
+
+    def _apply_shard_command(self, command: ClientCommand | ReleaseWorker | CollectBlobs) -> None:
+        if isinstance(command, ClientCommand):
+            outcome = self._apply_operation(command.operation)
+            self._effects.outcomes.append((command.request_id, outcome))
+        elif isinstance(command, ReleaseWorker):
+            self.table.release_worker(command.worker_id)
+            self._effects.released_worker_ids.append(command.worker_id)
+        else:
+            self.ledger.apply_collection(command, self.find_referenced_blobs(command.blob_ids))
+            self._effects.collections.append(command)
+
+    def _apply_operation(self, operation: ClientOperation) -> Outcome:
+        match operation:
+            case AddRun(header=header, idempotency_key=key):
+                return self.find_saved_run(header, key) or self._add_run(operation)
+            case AddRetry(header):
+                return self.find_saved_run(header, None) or self._add_retry(operation)
+            case CancelActiveRun(run_id, user_name):
+                self.table.cancel_run(run_id, user_name)
+            case DeleteRun(run_id):
+                return self._delete_run(run_id)
+            case SetShardAddresses(shard_index, addresses):
+                self.shard_addresses[shard_index] = addresses
+            # A revocation is permanent, so a delayed repeat of the grant cannot undo it.
+            case PutUser(user) if not self.is_revoked(user.credential_id):
+                self.users[user.credential_id] = user
+        return None
+
+    def _add_run(self, operation: AddRun) -> Outcome:
+        header, plan, key = operation.header, operation.plan, operation.idempotency_key
+        if not self.ledger.are_receipts_current(operation.receipts, plan.stored_blob_ids):
+            return StaleReceiptsError(
+                f"run_id={header.run_id} was not saved: its blob receipts are outdated; "
+                "upload the blobs again"
+            )
+        if key is not None:
+            self.history.add_key(self._advance_change_index(), header.user, key, header.run_id)
+        self.table.add_run(header, plan, operation.slot_count)
+        self._effects.added_run_ids.append(header.run_id)
+        return header.run_id
+
+    def _add_retry(self, operation: AddRetry) -> Outcome:
+        failed_record = decode_record(zlib.decompress(operation.archive))
+        # The failed run's references keep the blobs alive, so a retry needs no receipts.
+        if self.get_history_state(failed_record.header.run_id) != "finished":
+            return self.build_missing_run_error(failed_record.header.run_id)
+        self.table.add_run(
+            operation.header, failed_record.plan, operation.slot_count, failed_record
+        )
+        self._effects.added_run_ids.append(operation.header.run_id)
+        return operation.header.run_id
+
+    def _delete_run(self, run_id: RunId) -> Outcome:
+        if run_id in self.table.runs:
+            return RunStateError(f"run_id={run_id} is not finished; cancel it before deleting it")
+        if self.get_history_state(run_id) == "finished":
+            self._effects.released_blob_ids += self.history.get_run_blob_ids(run_id)
+            self.history.delete_run(self._advance_change_index(), run_id)
+        return None
+
+    def find_saved_run(self, header: RunHeader, key: str | None) -> RunId | None:
+        """Return the run that an earlier submission with this run ID or idempotency key saved."""
+        if header.run_id in self.table.runs or self.get_history_state(header.run_id) != "absent":
+            return header.run_id
+        if key is None:
+            return None
+        return self.history.get_keyed_run_id(self._change_index, header.user, key)
+
+    def get_history_state(self, run_id: RunId) -> HistoryState:
+        return self.history.get_run_state(self._change_index, run_id)
+
+    def is_finished(self, run_id: RunId) -> bool:
+        return run_id in self._recently_finished or self.get_history_state(run_id) != "absent"
+
+    def is_revoked(self, credential_id: str) -> bool:
+        return credential_id in self.users and self.users[credential_id].is_revoked
+
+    def build_missing_run_error(self, run_id: RunId) -> RunNotFoundError:
+        reason = "was deleted" if self.get_history_state(run_id) == "deleted" else "does not exist"
+        return RunNotFoundError(f"run_id={run_id:.80} {reason}; `caravel runs` lists the runs")
+
+    def find_referenced_blobs(self, blob_ids: Sequence[BlobId]) -> set[BlobId]:
+        active_ids = self._active_blob_counts.keys() & blob_ids
+        return active_ids | self.history.find_referenced_blobs(self._change_index, blob_ids)
+
+    def list_referenced_blobs(self, after_id: BlobId, limit: int) -> list[BlobId]:
+        blob_ids = self.history.list_referenced_blobs(after_id, limit)
+        blob_ids.update(self._active_blob_counts)
+        return heapq.nsmallest(limit, (blob_id for blob_id in blob_ids if blob_id > after_id))
