@@ -16,7 +16,6 @@ from caravel.cli.node_options import (
     ReplicaOption,
     ShardOption,
     SlotsOption,
-    parse_address,
     split_addresses,
 )
 from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
@@ -85,14 +84,6 @@ def run_store(
     replica_index: ReplicaOption,
     shard_index: ShardOption = 0,
     directory: DirectoryOption = None,
-    listen: Annotated[
-        str | None,
-        typer.Option(
-            parser=parse_address,
-            metavar="HOST:PORT",
-            help="Address to bind. Default: the replica's address in the cluster file.",
-        ),
-    ] = None,
     metrics_address: MetricsAddressOption = None,
     cluster: ClusterOption = None,
 ) -> None:
@@ -101,7 +92,7 @@ def run_store(
     load_cluster_config(cluster_file).validate_replica(shard_index, replica_index)
     directory = (directory or cluster_file.parent).absolute()
     name = get_replica_name(shard_index, replica_index)
-    spec = StoreSpec(name, str(directory / name), shard_index, replica_index, listen)
+    spec = StoreSpec(name, str(directory / name), shard_index, replica_index)
     _run_nodes([spec], cluster_file, directory, metrics_address)
 
 

@@ -34,6 +34,7 @@ def register_commands(app: typer.Typer) -> None:
     shard_app.command("init")(initialize_shard)
     shard_app.command("add")(add_shard)
     shard_app.command("replace")(replace_replica)
+    shard_app.command("balance")(balance_leaders)
     shard_app.command("force-verify")(force_verification)
     app.add_typer(shard_app, name="shard")
 
@@ -96,6 +97,12 @@ def replace_replica(
         f"Copy {cluster_file} to {address}, and run: "
         f"caravel store --shard {shard_index} --replica {replica_index}"
     )
+
+
+def balance_leaders(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+    """Spread the shard leaders over the store machines."""
+    administration.balance_leaders(load_cluster_config(cluster))
+    print_status(cluster, as_json)
 
 
 def force_verification(

@@ -1,11 +1,20 @@
 """Changes to the shard map and the user list, of which every shard keeps its own copy."""
 
+from collections import Counter
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from caravel.cluster.inspection import call_shard, merge_shard_map, probe_replicas
+from caravel.cluster.inspection import (
+    ReplicaReport,
+    call_shard,
+    find_leaders,
+    merge_shard_map,
+    probe_cluster,
+    probe_replicas,
+)
+from caravel.cluster.polling import poll_until
 from caravel.configuration.cluster_file import (
     ClusterConfig,
     load_cluster_config,
@@ -19,10 +28,13 @@ from caravel.protocol.client_messages import (
     ReplicaStatus,
     RequestBody,
     SetShardAddresses,
+    TransferLeadership,
     UserInfo,
 )
 from caravel.protocol.errors import ClusterUnavailableError, ConfigurationError
 from caravel.transport.credentials import issue_credentials, require_node_role
+
+_TRANSFER_TIMEOUT_S = 10.0
 
 
 def call_every_shard(config: ClusterConfig, *bodies: RequestBody) -> None:
@@ -59,11 +71,11 @@ def publish_shard(config: ClusterConfig, shard_index: int) -> None:
 
 def replace_replica(cluster_file: Path, shard_index: int, replica_index: int, address: str) -> None:
     """Give a replica a new `address`, in the cluster file and on every shard."""
-    config = refresh_shard_map(load_cluster_config(cluster_file))
+    config, reports = probe_cluster(load_cluster_config(cluster_file))
     require_node_role(config.credentials, "replace a replica")
     config.validate_replica(shard_index, replica_index)
     previous_address = config.shards[shard_index][replica_index]
-    live_addresses = {report.address for report in probe_replicas(config) if report.status}
+    live_addresses = {report.address for report in reports if report.status}
     if previous_address != address and previous_address in live_addresses:
         raise ConfigurationError(
             f"the replica at address={previous_address} is still running; stop it first"
@@ -109,3 +121,49 @@ def issue_user_file(
     call_shard(config, 0, PutUser(user))
     save_cluster_config(ClusterConfig(config.cluster_id, config.shards, credentials), output_file)
     return user
+
+
+def choose_leaders(reports: list[ReplicaReport]) -> list[ReplicaReport]:
+    """Return for each shard a verified replica on the host with the fewest leaders so far."""
+    current_leaders = find_leaders(reports)
+    leader_counts: Counter[str] = Counter()
+    chosen = []
+    for shard_index in sorted(
+        report.shard_index for report in reports if report.name in current_leaders
+    ):
+        candidates = [report for report in reports if report.shard_index == shard_index]
+        leader = min(
+            candidates,
+            key=lambda report: (
+                not report.is_verified,
+                leader_counts[report.host],
+                report.name not in current_leaders,
+            ),
+        )
+        leader_counts[leader.host] += 1
+        chosen.append(leader)
+    return chosen
+
+
+def balance_leaders(config: ClusterConfig) -> None:
+    """Spread the leaders of the shards that have one over the hosts."""
+    config, reports = probe_cluster(config)
+    targets = [
+        leader for leader in choose_leaders(reports) if leader.name not in find_leaders(reports)
+    ]
+    for target in targets:
+        call_shard(config, target.shard_index, TransferLeadership(target.replica_index))
+    names = {target.name for target in targets}
+    if not poll_until(lambda: names <= find_leaders(probe_replicas(config)), _TRANSFER_TIMEOUT_S):
+        raise ClusterUnavailableError(
+            f"not all of {sorted(names)} lead after timeout_s={_TRANSFER_TIMEOUT_S}; "
+            "check them with `caravel shard status`"
+        )
+
+
+def correct_shard_map(config: ClusterConfig) -> None:
+    """Publish the addresses in `config` of each shard for which a replica has other addresses."""
+    shard_maps = [report.status.shards for report in probe_replicas(config) if report.status]
+    for shard_index, addresses in enumerate(config.shards):
+        if any(shard_map[shard_index] != addresses for shard_map in shard_maps):
+            call_every_shard(config, SetShardAddresses(shard_index, addresses))

@@ -14,6 +14,7 @@ from caravel.protocol.client_messages import ReplicaStatus, RequestBody
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError
 from caravel.store.connection import ShardConnection
 from caravel.store.probe import probe_replica
+from caravel.transport.addresses import split_address
 from caravel.transport.connection import CONNECT_ERRORS
 from caravel.transport.credentials import Credentials
 from caravel.transport.metrics import NodeMetrics, fetch_metrics
@@ -34,6 +35,14 @@ class ReplicaReport(NamedTuple):
     @property
     def name(self) -> str:
         return get_replica_name(self.shard_index, self.replica_index)
+
+    @property
+    def host(self) -> str:
+        return split_address(self.address)[0]
+
+    @property
+    def is_verified(self) -> bool:
+        return self.status is not None and self.status.is_verified
 
     def describe_state(self) -> str:
         if self.status is None:

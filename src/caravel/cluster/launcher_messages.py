@@ -16,7 +16,6 @@ class StoreSpec(_Message):
     directory: str
     shard_index: int
     replica_index: int
-    listen_address: str | None = None
 
 
 class WorkerSpec(_Message):

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Literal, Self
 
 from caravel.client.client import Client
+from caravel.cluster.administration import correct_shard_map
 from caravel.cluster.directory_lock import DirectoryLock
 from caravel.cluster.inspection import find_leaders, probe_replicas
 from caravel.cluster.launcher import Launcher, NodeProcess
@@ -157,6 +158,7 @@ class LocalCluster:
             raise NodeStartError(
                 f"the store is not ready after timeout_s={_START_TIMEOUT_S}: {problems}"
             )
+        correct_shard_map(config)  # A reopened cluster can have new ports.
 
     def _is_store_ready(self, config: ClusterConfig) -> bool:
         for node in self.launcher.list_nodes():
@@ -164,7 +166,7 @@ class LocalCluster:
                 raise NodeStartError(self.launcher.describe_exit(node))
         # Until every replica is verified, the shard does not tolerate the loss of one.
         reports = probe_replicas(config)
-        is_verified = all(report.status and report.status.is_verified for report in reports)
+        is_verified = all(report.is_verified for report in reports)
         return is_verified and len(find_leaders(reports)) == len(config.shards)
 
     def _wait_until_ready(self, nodes: list[NodeProcess]) -> None:

@@ -41,14 +41,7 @@ def run_node(
         set_process_name(spec.name)
         configure_logging(spec.name, get_log_file(cluster_directory, spec.name))
         if isinstance(spec, StoreSpec):
-            run_store_node(
-                config,
-                spec.shard_index,
-                spec.replica_index,
-                directory,
-                report_ready,
-                spec.listen_address,
-            )
+            run_store_node(config, spec.shard_index, spec.replica_index, directory, report_ready)
         else:
             shutil.rmtree(directory, ignore_errors=True)  # Spill files of an earlier incarnation.
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)

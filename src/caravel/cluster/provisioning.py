@@ -17,6 +17,7 @@ from caravel.configuration.cluster_file import (
 from caravel.protocol.errors import ConfigurationError
 from caravel.raft.directory import force_verify_replica, remove_continuity_marker
 from caravel.store.node import initialize_replica
+from caravel.store.replica import build_shard_identity
 from caravel.transport.credentials import create_node_credentials, require_node_role
 
 DEFAULT_REPLICA_COUNT = 3
@@ -75,7 +76,7 @@ def remove_cluster_directory(directory: Path) -> None:
         config = load_cluster_config(directory / CLUSTER_FILE_NAME)
         for shard_index, addresses in enumerate(config.shards):
             for replica_index in range(len(addresses)):
-                remove_continuity_marker(f"{config.cluster_id}-{shard_index}", replica_index)
+                remove_continuity_marker(build_shard_identity(config, shard_index), replica_index)
     shutil.rmtree(directory, ignore_errors=True)
 
 
@@ -96,4 +97,6 @@ def force_verify(
     config: ClusterConfig, shard_index: int, replica_index: int, replica_directory: Path
 ) -> None:
     config.validate_replica(shard_index, replica_index)
-    force_verify_replica(replica_directory, f"{config.cluster_id}-{shard_index}", replica_index)
+    force_verify_replica(
+        replica_directory, build_shard_identity(config, shard_index), replica_index
+    )
