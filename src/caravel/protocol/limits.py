@@ -114,6 +114,8 @@ MAX_BLOB_QUEUE_LENGTH = 200_000  # Repair and GC queues; an overflow starts a fu
 MAX_BLOB_TOMBSTONE_COUNT = 32_768
 # Uploads leave this much free for the WAL and the history, so that runs can still be deleted.
 MIN_FREE_BLOB_DISK_SIZE = 256 * MIB
+MAX_CACHED_OBJECT_KEY_COUNT = 4096
+MAX_MULTIPART_UPLOAD_COUNT = 32  # Per replica; each buffers up to five parts.
 
 # Graph compilation. A literal travels in its task's arguments up to the first size, shares a blob
 # of `LITERAL_PACK_SIZE` with other literals up to the second, and has its own blob above that.

@@ -66,7 +66,9 @@ class BlobLink:
         """Return the replica's answer, or raise `BlobTransferError`."""
         await self.connect(silence_timeout_s)
         request_id = next(self._ids)
-        reply = self._replies[request_id] = self._loop.create_future()
+        reply: asyncio.Future[BlobResult] = self._loop.create_future()
+        self._replies[request_id] = reply
+        timer: asyncio.TimerHandle
 
         def check_silence() -> None:
             nonlocal timer

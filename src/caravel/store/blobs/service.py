@@ -19,6 +19,7 @@ from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, Collect
 from caravel.store.blobs.link import BlobLink, LinkPool
 from caravel.store.blobs.queues import split_ids
 from caravel.store.blobs.reader import BlobReader
+from caravel.store.blobs.repair import BlobRepairer
 from caravel.store.blobs.server import BlobServer
 from caravel.store.blobs.storage import PARTITION_COUNT, BlobStorage
 from caravel.store.blobs.sweeper import BlobSweeper
@@ -62,11 +63,11 @@ class BlobService:
                 disk_storage, host, self._get_peer_links, self._collector.add_released, request_scan
             )
         else:
-            from caravel.store.blobs.object_storage import open_object_storage  # Optional extra.
+            # Imported here because obstore is an optional dependency.
+            from caravel.store.blobs.object_storage import ObjectStorage, open_bucket
 
-            self._storage = open_object_storage(
-                config.object_storage, f"{config.cluster_id}/{shard_index}", ledger, host
-            )
+            bucket = open_bucket(config.object_storage, f"{config.cluster_id}/{shard_index}")
+            self._storage = ObjectStorage(bucket, ledger, host)
         self._reader = BlobReader(self._storage, host, self._handle_corruption)
         self._sweeper = BlobSweeper(
             files.swept_epoch_path, self._storage, ledger, host, self._handle_deleted

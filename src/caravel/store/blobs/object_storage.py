@@ -1,0 +1,237 @@
+"""Keeps a shard's blobs in an S3-compatible bucket that all its replicas share.
+
+An object's key ends in the GC epoch at which it was written, and epoch `e` deletes only keys
+below `e`. A delayed deletion therefore never removes an upload whose receipt is current.
+"""
+
+import asyncio
+import contextlib
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from caravel.configuration.cluster_file import ObjectStorageConfig
+from caravel.protocol.blob_messages import Chunk
+from caravel.protocol.errors import BlobTransferError, ConfigurationError
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.limits import (
+    BLOB_CHUNK_SIZE,
+    MAX_CACHED_OBJECT_KEY_COUNT,
+    MAX_MULTIPART_UPLOAD_COUNT,
+    MIB,
+)
+from caravel.store.blobs.concurrency import run_pipelined
+from caravel.store.blobs.host import BlobHost
+from caravel.store.blobs.ledger import BlobLedger
+from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name
+from caravel.store.blobs.verification import BlobVerifier
+
+try:
+    from obstore.exceptions import BaseError
+    from obstore.store import ObjectStore, S3Store
+except ImportError as error:
+    raise ConfigurationError(
+        "[object_storage] needs obstore; run `pip install 'caravel-engine[s3]'`"
+    ) from error
+
+_CONCURRENT_REQUEST_COUNT = 16
+_MIN_PART_SIZE = 5 * MIB  # S3's limits on a multipart upload.
+_MAX_PART_COUNT = 10_000
+_CONCURRENT_PART_COUNT = 4
+
+
+class _AccessKey(msgspec.Struct, forbid_unknown_fields=True):
+    access_key_id: str
+    secret_access_key: str
+
+
+class _StoredObject(NamedTuple):
+    gc_epoch: int
+    key: str
+    size: int
+
+
+def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> ObjectStore:
+    try:
+        key = msgspec.toml.decode(Path(config.credentials_file).read_bytes(), type=_AccessKey)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise ConfigurationError(
+            f"cannot read credentials_file={config.credentials_file}: {error}; it must be a TOML "
+            "file with access_key_id and secret_access_key"
+        ) from None
+    endpoint = config.endpoint or f"https://s3.{config.region}.amazonaws.com"
+    return S3Store(
+        config.bucket,
+        prefix=f"{config.prefix.strip('/')}/{shard_prefix}/{FORMAT_VERSION}".lstrip("/"),
+        endpoint=endpoint,
+        region=config.region,
+        access_key_id=key.access_key_id,
+        secret_access_key=key.secret_access_key,
+        client_options={"allow_http": endpoint.startswith("http://")},
+        # Clients retry until their own timeout, and can report only errors that reach them.
+        retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)},
+    )
+
+
+@contextlib.contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except (BaseError, OSError) as error:
+        summary = str(error).partition("\n\nDebug source")[0]
+        raise BlobTransferError(f"object storage failed: {summary:.1000}") from error
+
+
+class ObjectWriter:
+    """Streams one multipart upload. obstore aborts the upload when its input raises."""
+
+    def __init__(self, bucket: ObjectStore, key: str, blob_id: BlobId, blob_size: int) -> None:
+        self._verifier = BlobVerifier(blob_id)
+        self._chunks: asyncio.Queue[memoryview | None] = asyncio.Queue()  # None ends the input.
+        self._is_verified = False
+        self.task = asyncio.create_task(self._upload_object(bucket, key, blob_size))
+
+    async def write_chunk(self, data: memoryview) -> None:
+        self._verifier.add_chunk(data)
+        self._chunks.put_nowait(data)
+        consumed = asyncio.create_task(self._chunks.join())
+        try:
+            await asyncio.wait([consumed, self.task], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            consumed.cancel()
+        if self.task.done():
+            await self._wait_for_upload()
+
+    async def commit_blob(self) -> None:
+        self._verifier.check_digest()
+        self._is_verified = True
+        self._chunks.put_nowait(None)
+        await self._wait_for_upload()
+
+    async def abort_blob(self) -> None:
+        self._chunks.put_nowait(None)
+
+    async def _wait_for_upload(self) -> None:
+        if (error := await asyncio.shield(self.task)) is not None:
+            raise error
+
+    async def _upload_object(
+        self, bucket: ObjectStore, key: str, blob_size: int
+    ) -> BlobTransferError | None:
+        try:
+            with _translate_errors():
+                await bucket.put_async(
+                    key,
+                    self._iterate_chunks(),
+                    use_multipart=True,
+                    chunk_size=max(_MIN_PART_SIZE, blob_size // _MAX_PART_COUNT + 1),
+                    max_concurrency=_CONCURRENT_PART_COUNT,
+                )
+        except BlobTransferError as error:
+            return error
+        return None
+
+    async def _iterate_chunks(self) -> AsyncIterator[memoryview]:
+        while (data := await self._chunks.get()) is not None:
+            self._chunks.task_done()
+            yield data
+        if not self._is_verified:
+            raise BlobTransferError("the upload was aborted")
+
+
+class ObjectStorage:
+    """A `BlobStorage`. It needs listings that include every completed write, as S3's do."""
+
+    def __init__(self, bucket: ObjectStore, ledger: BlobLedger, host: BlobHost) -> None:
+        self._bucket = bucket
+        self._ledger = ledger
+        self._host = host
+        self._recent_objects: OrderedDict[BlobId, _StoredObject] = OrderedDict()
+        self._uploads: set[asyncio.Task[BlobTransferError | None]] = set()
+
+    async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
+        # An unreferenced blob's object may be awaiting the deletion of an applied epoch.
+        return list(self._host.find_referenced_blobs(blob_ids))
+
+    async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
+        async def write_blob(blob_id: BlobId) -> None:
+            verifier = BlobVerifier(blob_id)
+            verifier.add_chunk(blobs[blob_id])
+            verifier.check_digest()
+            await self._bucket.put_async(self._build_key(blob_id), blobs[blob_id])
+
+        with _translate_errors():
+            await run_pipelined(write_blob, list(blobs), _CONCURRENT_REQUEST_COUNT)
+
+    def open_writer(self, blob_id: BlobId, blob_size: int) -> ObjectWriter:
+        if len(self._uploads) >= MAX_MULTIPART_UPLOAD_COUNT:
+            raise BlobTransferError(
+                f"object storage is busy with max_upload_count={MAX_MULTIPART_UPLOAD_COUNT} "
+                "uploads; try again"
+            )
+        writer = ObjectWriter(self._bucket, self._build_key(blob_id), blob_id, blob_size)
+        self._uploads.add(writer.task)
+        writer.task.add_done_callback(self._uploads.discard)
+        return writer
+
+    async def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None:
+        with _translate_errors():
+            # Each read looks its object up once, so a key that was deleted is not used again.
+            stored_object = self._recent_objects.get(blob_id) if offset else None
+            stored_object = stored_object or await self._find_newest_object(blob_id)
+            if stored_object is None:
+                return None
+            _, key, size = stored_object
+            if offset >= size:
+                return Chunk(size, memoryview(b""))
+            end = min(size, offset + BLOB_CHUNK_SIZE)
+            data = await self._bucket.get_range_async(key, start=offset, end=end)
+            return Chunk(size, memoryview(data))
+
+    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
+        async def delete_blob(blob_id: BlobId) -> None:
+            for stored_object in await self._list_objects(blob_id):
+                if stored_object.gc_epoch < tombstones[blob_id]:
+                    await self._bucket.delete_async(stored_object.key)
+
+        with _translate_errors():
+            await run_pipelined(delete_blob, list(tombstones), _CONCURRENT_REQUEST_COUNT)
+
+    async def list_partition(self, partition_index: int) -> list[BlobId]:
+        blob_ids = set()
+        with _translate_errors():
+            async for page in self._bucket.list(f"{partition_index:02x}"):
+                for metadata in page:
+                    with contextlib.suppress(ValueError):
+                        blob_ids.add(bytes.fromhex(metadata["path"].split("/")[1]))
+        return list(blob_ids)
+
+    def close(self) -> None:
+        for upload in self._uploads:
+            upload.cancel()
+
+    def _build_key(self, blob_id: BlobId) -> str:
+        return f"{_build_key_prefix(blob_id)}/{self._ledger.gc_epoch}"
+
+    async def _find_newest_object(self, blob_id: BlobId) -> _StoredObject | None:
+        stored_object = max(await self._list_objects(blob_id), default=None)
+        if stored_object is not None:
+            self._recent_objects[blob_id] = stored_object
+            if len(self._recent_objects) > MAX_CACHED_OBJECT_KEY_COUNT:
+                self._recent_objects.popitem(last=False)
+        return stored_object
+
+    async def _list_objects(self, blob_id: BlobId) -> list[_StoredObject]:
+        return [
+            _StoredObject(int(epoch_text), metadata["path"], metadata["size"])
+            for metadata in await self._bucket.list(_build_key_prefix(blob_id)).collect_async()
+            if (epoch_text := metadata["path"].rpartition("/")[2]).isdecimal()
+        ]
+
+
+def _build_key_prefix(blob_id: BlobId) -> str:
+    return f"{get_partition_name(blob_id)}/{blob_id.hex()}"
