@@ -70,7 +70,7 @@ class _Executor:
         self._channel = _WorkerChannel(connection)
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
-        self._functions = FunctionCache(settings.environment_directory, self._reader.copy_data)
+        self._functions = FunctionCache(self._reader.copy_data)
         self._leak_detector = LeakDetector(settings.memory_share)
 
     def serve_tasks(self) -> None:

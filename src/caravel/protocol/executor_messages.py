@@ -29,7 +29,6 @@ class ExecutorSettings(Record):
     """The reply to the greeting. It carries the arena, log and liveness descriptors."""
 
     memory_share: int  # The worker's memory limit divided by its slots.
-    environment_directory: str
 
 
 class FunctionCode(Record):

@@ -87,10 +87,7 @@ class ExecutorPool(Generic[ExecutionT]):
     ) -> None:
         self._slot_count = settings.slots
         self._fork_server_path = settings.fork_server_path
-        self._executor_settings = ExecutorSettings(
-            settings.memory_limit // settings.slots,
-            str(settings.directory.absolute() / "environments"),
-        )
+        self._executor_settings = ExecutorSettings(settings.memory_limit // settings.slots)
         self._arena_descriptor = arena_descriptor
         self._listener = listener
         self._own_fork_server: ForkServer | None = None
