@@ -42,8 +42,6 @@ MAX_CACHED_FUNCTION_COUNT = 256
 MAX_CODE_CACHE_SIZE = 64 * MIB
 MAX_CACHED_CODE_BLOB_SIZE = 4 * MIB
 MAX_CONCURRENT_BLOB_READS = 4
-# An executor is replaced when it has loaded this many environments.
-MAX_EXECUTOR_ENVIRONMENT_COUNT = 32
 # An executor is replaced when its memory has grown by its slot's share of the worker's memory
 # limit, but no sooner than at this size.
 MIN_EXECUTOR_GROWTH_LIMIT = 256 * MIB

@@ -1,0 +1,1 @@
+"""Builds graphs of tasks and compiles them to plans."""

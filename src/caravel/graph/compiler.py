@@ -1,0 +1,190 @@
+"""Compiles a graph to a `Plan` and its blobs."""
+
+import dataclasses
+import itertools
+from collections.abc import Mapping, Sequence, Sized
+from typing import Any
+
+import msgspec
+
+from caravel.graph.keyed import convert_keyed_graph, return_value
+from caravel.graph.metadata import (
+    RunMetadata,
+    compress_task_keys,
+    encode_metadata,
+    list_leaves,
+    map_leaves,
+)
+from caravel.graph.nodes import Node, Task, task
+from caravel.graph.options import validate_environment_variables
+from caravel.graph.traversal import OrderedGraph, build_serialization_error, check_limit
+from caravel.protocol import limits
+from caravel.protocol.errors import GraphError
+from caravel.protocol.identifiers import BlobId, compute_content_blob_id
+from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
+from caravel.serialization.environment import EnvironmentSpec, serialize_environment
+from caravel.serialization.local_modules import collect_local_modules
+from caravel.serialization.pickler import CodeReferences, serialize_classes
+from caravel.serialization.values import serialize_value
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class CompiledGraph:
+    plan: Plan
+    stored_blobs: dict[BlobId, bytes]
+
+
+def compile_outputs(
+    outputs: Any, environment_variables: Mapping[str, str] | None = None
+) -> CompiledGraph:
+    """Compile the ancestors of `outputs`: a node, or nested lists, tuples and dicts of nodes."""
+    variables = validate_environment_variables(environment_variables)
+    if not (output_nodes := list_output_nodes(outputs)):
+        # A run has at least one task, so that task returns the empty result.
+        outputs = task(return_value).bind(outputs)
+        output_nodes = [outputs]
+    references = CodeReferences()
+    graph = OrderedGraph(output_nodes, references)
+    shape = map_leaves(graph.task_indices.__getitem__, outputs)
+    result_shape = serialize_to_bytes(shape, references, "a dict key in outputs")
+
+    blobs = _BlobTable()
+    node_tasks = [node.task for node in graph.nodes]
+    function_blob_ids = _add_functions(node_tasks, references, blobs)
+    class_definitions = _serialize_classes(references)
+    spec = EnvironmentSpec(collect_local_modules(references), class_definitions, variables)
+    is_empty = not (spec.modules or class_definitions or variables)
+    environment_blob_id = None if is_empty else blobs.add_blob(serialize_environment(spec))
+    templates, template_indices = _build_templates(function_blob_ids, environment_blob_id)
+    literal_blob_ids = [blobs.add_blob(bytes(blob)) for blob in graph.literal_blobs]
+
+    class_tokens = list(references.class_tokens.values())
+    metadata = RunMetadata(result_shape, class_tokens, class_definitions, _encode_keys(graph))
+    successor_indices = _list_successors(graph.input_indices)
+    plan = Plan(
+        task_count=len(graph.nodes),
+        templates=templates,
+        template_indices=pack_indices(list(map(template_indices.__getitem__, node_tasks))),
+        input_offsets=_pack_offsets(graph.input_indices),
+        input_indices=_pack_rows(graph.input_indices),
+        successor_offsets=_pack_offsets(successor_indices),
+        successor_indices=_pack_rows(successor_indices),
+        argument_offsets=_pack_offsets(graph.arguments),
+        arguments=b"".join(graph.arguments),
+        literal_offsets=_pack_offsets(graph.literal_indices),
+        literal_indices=_pack_rows(graph.literal_indices),
+        literal_blob_ids=literal_blob_ids,
+        output_indices=pack_indices(sorted({graph.task_indices[node] for node in output_nodes})),
+        inline_blobs=blobs.inline_blobs,
+        stored_blob_ids=list(blobs.stored_blobs),
+        metadata=encode_metadata(metadata),
+    )
+    check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
+    return CompiledGraph(plan, blobs.stored_blobs)
+
+
+def compile_keyed_graph(
+    graph: Mapping[Any, Any],
+    keys: Any,
+    environment_variables: Mapping[str, str] | None = None,
+    **task_options: Any,
+) -> CompiledGraph:
+    return compile_outputs(convert_keyed_graph(graph, keys, task_options), environment_variables)
+
+
+def list_output_nodes(outputs: Any) -> list[Node[Any]]:
+    nodes = list_leaves(outputs)
+    for node in nodes:
+        if not isinstance(node, Node):
+            raise GraphError(
+                f"outputs must be a node, or a list, tuple or dict of nodes, but it has the "
+                f"{type(node).__name__} {node!r:.80}; create nodes with function.bind(...)"
+            )
+    return nodes
+
+
+def serialize_to_bytes(value: object, references: CodeReferences, subject: str) -> bytes:
+    """Serialize `value`, or raise an error that names it as `subject`."""
+    try:
+        return b"".join(serialize_value(value, references))
+    except Exception as error:
+        raise build_serialization_error(subject, error) from error
+
+
+class _BlobTable:
+    """Small blobs travel in the plan, which saves the round trip of an upload."""
+
+    def __init__(self) -> None:
+        self.inline_blobs: dict[BlobId, bytes] = {}
+        self.stored_blobs: dict[BlobId, bytes] = {}
+        self._free_inline_size = limits.MAX_TOTAL_INLINE_BLOB_SIZE
+
+    def add_blob(self, data: bytes) -> BlobId:
+        blob_id = compute_content_blob_id(data)
+        if blob_id not in self.inline_blobs:
+            if len(data) <= min(limits.MAX_INLINE_BLOB_SIZE, self._free_inline_size):
+                self.inline_blobs[blob_id] = data
+                self._free_inline_size -= len(data)
+            else:
+                self.stored_blobs[blob_id] = data
+        return blob_id
+
+
+def _add_functions(
+    node_tasks: list[Task[..., Any]], references: CodeReferences, blobs: _BlobTable
+) -> dict[Task[..., Any], BlobId]:
+    distinct_tasks = dict.fromkeys(node_tasks)
+    blob_ids: dict[int, BlobId] = {}
+    for item in distinct_tasks:
+        if id(item.function) not in blob_ids:
+            subject = f"the function of {item!r}, or a variable that it uses"
+            data = serialize_to_bytes(item.get_portable_function(), references, subject)
+            blob_ids[id(item.function)] = blobs.add_blob(data)
+    return {item: blob_ids[id(item.function)] for item in distinct_tasks}
+
+
+def _serialize_classes(references: CodeReferences) -> bytes:
+    try:
+        return serialize_classes(references)
+    except Exception as error:
+        names = [cls.__qualname__ for cls in references.class_tokens]
+        raise build_serialization_error(f"one of the classes {names}", error) from error
+
+
+def _build_templates(
+    function_blob_ids: dict[Task[..., Any], BlobId], environment_blob_id: BlobId | None
+) -> tuple[list[TaskTemplate], dict[Task[..., Any], int]]:
+    """Return the distinct templates, and the index of each task's template."""
+    templates: dict[TaskTemplate, int] = {}
+    template_indices = {}
+    for item, blob_id in function_blob_ids.items():
+        options = item.task_options
+        timeout_s = None if options.timeout is None else float(options.timeout)
+        template = TaskTemplate(
+            item.name, blob_id, environment_blob_id, options.retries, timeout_s, options.checkpoint
+        )
+        template_indices[item] = templates.setdefault(template, len(templates))
+    return list(templates), template_indices
+
+
+def _encode_keys(graph: OrderedGraph) -> bytes | None:
+    if graph.nodes[-1].key is None:
+        return None
+    keys = (str(node.key)[: limits.MAX_NAME_LENGTH] for node in graph.nodes)
+    return compress_task_keys([key if key.isprintable() else ascii(key) for key in keys])
+
+
+def _list_successors(input_indices: Sequence[Sequence[int]]) -> list[list[int]]:
+    successor_indices: list[list[int]] = [[] for _ in input_indices]
+    for task_index, row in enumerate(input_indices):
+        for input_index in row:
+            successor_indices[input_index].append(task_index)
+    return successor_indices
+
+
+def _pack_offsets(rows: Sequence[Sized]) -> bytes:
+    return pack_indices(list(itertools.accumulate(map(len, rows), initial=0)))
+
+
+def _pack_rows(rows: Sequence[Sequence[int]]) -> bytes:
+    return pack_indices(list(itertools.chain.from_iterable(rows)))

@@ -1,0 +1,82 @@
+"""Converts a graph of the form `{key: (function, *args)}` to nodes."""
+
+import operator
+from collections.abc import Callable, Hashable, Mapping
+from typing import Any, TypeVar
+
+from caravel.graph.nodes import Node, Task, task
+from caravel.protocol.errors import GraphError
+
+T = TypeVar("T")
+
+
+def return_value(value: T) -> T:
+    return value
+
+
+def convert_keyed_graph(graph: Mapping[Any, Any], keys: Any, task_options: dict[str, Any]) -> Any:
+    """Return the nodes of `keys`: one key, or nested lists of keys."""
+    if not isinstance(graph, Mapping):
+        raise GraphError(f"graph must be {{key: (function, *args)}}, not {type(graph).__name__}")
+    converter = _KeyedGraphConverter(graph, task_options)
+    outputs = map_keys(converter.get_node, keys, graph)
+    converter.fill_arguments()
+    return outputs
+
+
+def map_keys(function: Callable[[Any], Any], keys: Any, graph: Mapping[Any, Any]) -> Any:
+    """Apply `function` to each key. Only lists nest: a tuple is a key."""
+    if isinstance(keys, list):
+        return [map_keys(function, item, graph) for item in keys]
+    if not _is_key(keys, graph):
+        raise GraphError(f"key={keys!r:.200} is not in the graph; pass a key or a list of keys")
+    return function(keys)
+
+
+class _KeyedGraphConverter:
+    """Creates each node before its arguments, so that it never recurses along dependencies."""
+
+    def __init__(self, graph: Mapping[Any, Any], task_options: dict[str, Any]) -> None:
+        self._graph = graph
+        self._task_options = task_options
+        self._nodes: dict[Hashable, Node[Any]] = {}
+        self._unfilled_nodes: list[Node[Any]] = []
+        # Each entry holds the original object, so that its `id` is not reused.
+        self._tasks: dict[int, tuple[Task[..., Any], object]] = {}
+        self._lists: dict[int, tuple[list[Any], object]] = {}
+
+    def get_node(self, key: Hashable) -> Node[Any]:
+        node = self._nodes.get(key)
+        if node is None:
+            call = self._graph[key]
+            if not (type(call) is tuple and call and callable(call[0])):
+                call = return_value, call
+            entry = self._tasks.get(id(call[0]))
+            if entry is None:
+                entry = self._tasks[id(call[0])] = task(call[0], **self._task_options), call[0]
+            node = self._nodes[key] = Node(entry[0], call[1:], (), key)
+            self._unfilled_nodes.append(node)
+        return node
+
+    def fill_arguments(self) -> None:
+        while self._unfilled_nodes:
+            node = self._unfilled_nodes.pop()
+            node.arguments = tuple(map(self._convert_argument, node.arguments))
+
+    def _convert_argument(self, value: Any) -> Any:
+        if type(value) is not list:
+            return self.get_node(value) if _is_key(value, self._graph) else value
+        if id(value) not in self._lists:
+            # A list without keys stays the same object, also while it contains itself.
+            self._lists[id(value)] = value, value
+            items = list(map(self._convert_argument, value))
+            if any(map(operator.is_not, items, value)):
+                self._lists[id(value)] = items, value
+        return self._lists[id(value)][0]
+
+
+def _is_key(value: object, graph: Mapping[Any, Any]) -> bool:
+    try:
+        return value in graph
+    except (TypeError, ValueError):  # Unhashable.
+        return False

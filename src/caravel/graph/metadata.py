@@ -1,0 +1,83 @@
+"""`Plan.metadata`: what any client needs to turn a run's outputs into its result."""
+
+import copy
+import zlib
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.structs import Record
+from caravel.serialization.classes import import_classes
+from caravel.serialization.values import deserialize_value
+
+_FORMAT_VERSION = b"\x01"
+
+
+class RunMetadata(Record):
+    result_shape: bytes  # The submitted outputs, with a task index in place of each node.
+    class_tokens: list[str]
+    class_definitions: bytes
+    compressed_task_keys: bytes | None
+
+
+def encode_metadata(metadata: RunMetadata) -> bytes:
+    return _FORMAT_VERSION + msgspec.msgpack.encode(metadata)
+
+
+def compress_task_keys(task_keys: list[str]) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(task_keys), level=1)
+
+
+def get_task_keys(metadata: bytes) -> list[str] | None:
+    """Return the key of each task, or None if the graph had no keys."""
+    data = _decode_metadata(metadata).compressed_task_keys
+    return None if data is None else msgspec.msgpack.decode(zlib.decompress(data), type=list[str])
+
+
+def import_run_classes(metadata: bytes) -> None:
+    """Define the classes that the run's outputs may refer to. Call this before loading those."""
+    decoded = _decode_metadata(metadata)
+    import_classes(decoded.class_tokens, decoded.class_definitions)
+
+
+def build_result(metadata: bytes, values: Sequence[Any]) -> Any:
+    """Arrange `values`, which are in the order of `Plan.output_indices`, in the submitted shape."""
+    shape = deserialize_value(_decode_metadata(metadata).result_shape)
+    output_indices = sorted(set(list_leaves(shape)))
+    return map_leaves(dict(zip(output_indices, values, strict=True)).__getitem__, shape)
+
+
+def build_partial_result(
+    metadata: bytes, values_by_task_index: Mapping[int, Any], default: object
+) -> Any:
+    shape = deserialize_value(_decode_metadata(metadata).result_shape)
+    return map_leaves(lambda task_index: values_by_task_index.get(task_index, default), shape)
+
+
+def map_leaves(function: Callable[[Any], Any], structure: Any) -> Any:
+    """Copy nested lists, tuples and dicts, with `function` applied to each other value."""
+    if isinstance(structure, dict):
+        mapping = copy.copy(structure)
+        for key, value in structure.items():
+            mapping[key] = map_leaves(function, value)
+        return mapping
+    if not isinstance(structure, (list, tuple)):
+        return function(structure)
+    items = [map_leaves(function, item) for item in structure]
+    return items if isinstance(structure, list) else getattr(structure, "_make", tuple)(items)
+
+
+def list_leaves(structure: Any) -> list[Any]:
+    leaves: list[Any] = []
+    map_leaves(leaves.append, structure)
+    return leaves
+
+
+def _decode_metadata(metadata: bytes) -> RunMetadata:
+    if not metadata.startswith(_FORMAT_VERSION):
+        raise IncompatibleVersionError(
+            f"metadata_format={metadata[:1]!r} is unknown; use the submitter's Caravel version"
+        )
+    return msgspec.msgpack.decode(metadata[1:], type=RunMetadata)

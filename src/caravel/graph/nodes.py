@@ -1,0 +1,145 @@
+"""The `task` decorator and the nodes that form a graph."""
+
+import functools
+import inspect
+import sys
+from collections.abc import Callable, Hashable, Iterable
+from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
+
+from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
+from caravel.protocol.errors import GraphError
+from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.serialization.pickler import Dependency
+
+P = ParamSpec("P")
+R = TypeVar("R")
+R_co = TypeVar("R_co", covariant=True)
+
+
+class Node(Dependency, Generic[R_co]):
+    """One call of a task. As an argument of another call, it stands for this call's output."""
+
+    __slots__ = ("arguments", "key", "keyword_names", "task")
+
+    def __init__(
+        self,
+        task: "Task[..., R_co]",
+        arguments: tuple[Any, ...],
+        keyword_names: tuple[str, ...] = (),
+        key: Hashable = None,
+    ) -> None:
+        self.task = task
+        self.arguments = arguments  # The values of `keyword_names` come last.
+        self.keyword_names = keyword_names
+        self.key = key
+
+    def __repr__(self) -> str:
+        key_text = "" if self.key is None else f" key={self.key!r:.{MAX_NAME_LENGTH}}"
+        return f"<Node {self.task.name}{key_text}>"
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+    def __reduce__(self) -> NoReturn:
+        # Separately pickled nodes would each run their own copy of a shared ancestor.
+        raise GraphError(f"{self!r} cannot be pickled; build the graph where it is submitted")
+
+
+class Task(Generic[P, R_co]):
+    """A function and its options. Calling a task calls the function in this process."""
+
+    def __init__(self, function: Callable[P, R_co], task_options: TaskOptions) -> None:
+        functools.update_wrapper(self, function, updated=())
+        self.function = function
+        self.task_options = task_options
+        self.name = task_options.name or _get_function_name(function)
+
+    def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> R_co:
+        return self.function(*args, **kwargs)
+
+    def bind(self, /, *args: Any, **kwargs: Any) -> Node[R_co]:
+        """Return a node that calls the function. Arguments may be, or contain, other nodes.
+
+        Arguments are serialized at submission, so do not modify them before then.
+        """
+        if kwargs:
+            args += tuple(kwargs.values())
+        if list in map(type, args):
+            args = tuple(map(_copy_node_list, args))
+        return Node(self, args, tuple(kwargs))
+
+    def options(self, **overrides: Unpack[TaskOptionOverrides]) -> "Task[P, R_co]":
+        """Return a task with the same function and with `overrides` applied to its options."""
+        return Task(self.function, self.task_options.apply_overrides(overrides))
+
+    def get_portable_function(self) -> Callable[..., Any]:
+        """Return the callable to serialize. A decorated function is importable only as a task."""
+        module = None if self.__module__ == "__main__" else sys.modules.get(self.__module__)
+        attribute = getattr(module, getattr(self, "__qualname__", ""), None)
+        if isinstance(attribute, Task) and attribute.function is self.function:
+            return attribute
+        return self.function
+
+    def __reduce__(self) -> str | tuple[Any, ...]:
+        if self.get_portable_function() is self:
+            return str(vars(self)["__qualname__"])
+        return Task, (self.function, self.task_options)
+
+    def __repr__(self) -> str:
+        return f"<Task {self.name}>"
+
+
+class _TaskDecorator(Protocol):
+    def __call__(self, function: Callable[P, R], /) -> Task[P, R]: ...
+
+
+@overload
+def task(function: Callable[P, R], /, **options: Unpack[TaskOptionOverrides]) -> Task[P, R]: ...
+@overload
+def task(**options: Unpack[TaskOptionOverrides]) -> _TaskDecorator: ...
+def task(function: Any = None, /, **options: Unpack[TaskOptionOverrides]) -> Any:
+    """Make `function` usable in graphs. Write `@task` or `@task(retries=0)`.
+
+    retries: further attempts after an exception or a timeout (default 2).
+    timeout: seconds for each attempt (default None, unlimited).
+    checkpoint: make the output durable, so that it is never recomputed (default False).
+    name: the name in status and errors (default: the function's).
+    """
+    task_options = DEFAULT_OPTIONS.apply_overrides(options)
+    if function is None:
+        return functools.partial(task, **options)
+    if isinstance(function, Task):
+        return function.options(**options) if options else function
+    if not callable(function):
+        raise GraphError(f"{function=!r:.80} is not callable; pass options by keyword")
+    if inspect.iscoroutinefunction(function):
+        raise GraphError(f"{function=} is async; use a function that calls it with asyncio.run()")
+    return Task(function, task_options)
+
+
+def reduce(function: Callable[[list[Any]], R], nodes: Iterable[Any], arity: int = 8) -> Node[R]:
+    """Combine `nodes` in a tree that keeps their order.
+
+    `function` takes a list of at most `arity` values, which may include its own outputs.
+    """
+    if type(arity) is not int or arity < 2:
+        raise GraphError(f"{arity=} must be an int of at least 2")
+    combine = task(function)
+    level = list(nodes)
+    if not level:
+        raise GraphError(f"reduce({combine.name}, nodes) requires at least one node")
+    while len(level) > arity:
+        groups = (level[start : start + arity] for start in range(0, len(level), arity))
+        level = [combine.bind(group) if len(group) > 1 else group[0] for group in groups]
+    return combine.bind(level)
+
+
+def _copy_node_list(value: Any) -> Any:
+    """Fix a node's edges at `bind`, because loops often reuse the list of a batch."""
+    return value.copy() if type(value) is list and value and type(value[0]) is Node else value
+
+
+def _get_function_name(function: Any) -> str:
+    while isinstance(function, functools.partial):
+        function = function.func
+    return str(getattr(function, "__name__", type(function).__name__))[:MAX_NAME_LENGTH]

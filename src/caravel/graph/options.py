@@ -1,0 +1,73 @@
+"""Validated options of tasks and runs."""
+
+import dataclasses
+import math
+from collections.abc import Mapping
+from typing import Any, Self, TypedDict
+
+from caravel.protocol.errors import GraphError
+from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_RETRY_COUNT
+
+
+class TaskOptionOverrides(TypedDict, total=False):
+    retries: int
+    timeout: float | None
+    checkpoint: bool
+    name: str | None
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class TaskOptions:
+    retries: int = 2
+    timeout: float | None = None  # Seconds for each attempt.
+    checkpoint: bool = False
+    name: str | None = None  # None selects the function's name.
+
+    def __post_init__(self) -> None:
+        retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
+        if type(retries) is not int or not 0 <= retries <= MAX_RETRY_COUNT:
+            raise GraphError(f"{retries=} must be an int from 0 to {MAX_RETRY_COUNT}")
+        is_number = isinstance(timeout, int | float) and not isinstance(timeout, bool)
+        if timeout is not None and not (is_number and 0 < timeout < math.inf):
+            raise GraphError(f"{timeout=} must be a positive, finite number of seconds, or None")
+        if type(checkpoint) is not bool:
+            raise GraphError(f"{checkpoint=} must be True or False")
+        if name is not None and not (
+            isinstance(name, str) and 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
+        ):
+            raise GraphError(f"{name=!r:.80} must be 1 to {MAX_NAME_LENGTH} printable characters")
+
+    def apply_overrides(self, overrides: Mapping[str, Any]) -> Self:
+        if unknown_names := overrides.keys() - OPTION_NAMES:
+            raise GraphError(
+                f"unknown task options {sorted(unknown_names)}; the options are {OPTION_NAMES}"
+            )
+        return dataclasses.replace(self, **overrides) if overrides else self
+
+
+OPTION_NAMES = [field.name for field in dataclasses.fields(TaskOptions)]
+DEFAULT_OPTIONS = TaskOptions()
+
+
+def validate_environment_variables(variables: Mapping[str, str] | None) -> dict[str, str]:
+    """Return `variables` sorted by name. Errors omit the values, which may be secrets."""
+    if variables is None:
+        return {}
+    if not isinstance(variables, Mapping):
+        raise GraphError(f"environment_variables must be a dict, not {type(variables).__name__}")
+    for name, value in variables.items():
+        if not _is_environment_text(name) or not name or "=" in name:
+            raise GraphError(
+                f"the environment variable name that starts with {str(name).partition('=')[0]!r} "
+                "must be a non-empty str without '=' or NUL"
+            )
+        if not _is_environment_text(value):
+            raise GraphError(f"environment variable {name!r} must be a str without NUL")
+    return dict(sorted(variables.items()))
+
+
+def _is_environment_text(text: object) -> bool:
+    try:
+        return isinstance(text, str) and b"\0" not in text.encode()
+    except UnicodeEncodeError:
+        return False

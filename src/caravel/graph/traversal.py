@@ -1,0 +1,82 @@
+"""Finds a graph's tasks, in depth-first topological order, and encodes their arguments."""
+
+from collections.abc import Collection, Iterable, Iterator
+from typing import Any
+
+from caravel.graph.nodes import Node
+from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
+from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
+from caravel.serialization.argument_encoder import ArgumentEncoder
+from caravel.serialization.pickler import CodeReferences
+
+_IN_PROGRESS = -1
+_MAX_REPORTED_CYCLE_LENGTH = 10
+
+_EncodedCall = tuple[bytes, Collection[Node[Any]], Collection[int]]
+
+
+class OrderedGraph:
+    """The ancestors of `output_nodes`. Each list but `literal_blobs` has one item for each task."""
+
+    def __init__(self, output_nodes: Iterable[Node[Any]], references: CodeReferences) -> None:
+        self._encoder = ArgumentEncoder(references)
+        self.task_indices: dict[Node[Any], int] = {}
+        self.nodes: list[Node[Any]] = []
+        self.arguments: list[bytes] = []
+        self.input_indices: list[tuple[int, ...]] = []
+        self.literal_indices: list[tuple[int, ...]] = []
+        self.literal_blobs = self._encoder.literal_table.blobs
+        for node in output_nodes:
+            if node not in self.task_indices:
+                self._add_ancestors(node)
+        check_limit("task_count", len(self.nodes), MAX_TASK_COUNT)
+        check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
+
+    def _add_ancestors(self, output_node: Node[Any]) -> None:
+        task_indices = self.task_indices
+        stack = [self._enter_node(output_node)]
+        while stack:
+            for input_node in stack[-1][2]:
+                input_index = task_indices.get(input_node)
+                if input_index is None:
+                    stack.append(self._enter_node(input_node))
+                    break
+                if input_index == _IN_PROGRESS:
+                    raise _build_cycle_error([frame[0] for frame in stack], input_node)
+            else:
+                node, (arguments, input_nodes, literal_indices), _ = stack.pop()
+                task_indices[node] = len(self.nodes)
+                self.nodes.append(node)
+                self.arguments.append(arguments)
+                self.input_indices.append(tuple(map(task_indices.__getitem__, input_nodes)))
+                self.literal_indices.append(tuple(literal_indices))
+
+    def _enter_node(self, node: Node[Any]) -> tuple[Node[Any], _EncodedCall, Iterator[Node[Any]]]:
+        self.task_indices[node] = _IN_PROGRESS
+        try:
+            call = self._encoder.encode_arguments(node.arguments, node.keyword_names)
+        except Exception as error:
+            raise build_serialization_error(f"an argument of {node!r}", error) from error
+        return node, call, iter(call[1])
+
+
+def check_limit(name: str, value: int, limit: int) -> None:
+    if value > limit:
+        raise GraphTooLargeError(
+            f"{name}={value} exceeds max_{name}={limit}; split the graph into several runs"
+        )
+
+
+def build_serialization_error(subject: str, cause: Exception) -> Exception:
+    if isinstance(cause, GraphError):
+        return GraphError(f"in {subject}: {cause}")
+    return SerializationError(
+        f"cannot serialize {subject}: {type(cause).__name__}: {cause}; create files, datasets, "
+        "connections and locks inside the task that uses them"
+    )
+
+
+def _build_cycle_error(path: list[Node[Any]], repeated_node: Node[Any]) -> GraphError:
+    cycle = path[path.index(repeated_node) :]
+    text = " -> ".join(map(repr, [*cycle, repeated_node][:_MAX_REPORTED_CYCLE_LENGTH]))
+    return GraphError(f"the graph has a cycle of length {len(cycle)}: {text}")

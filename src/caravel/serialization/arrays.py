@@ -1,0 +1,80 @@
+"""Byte-stable reductions of NumPy objects. Imported only by processes that have loaded NumPy."""
+
+import functools
+import operator
+from collections.abc import Callable
+from typing import Any, Literal
+
+import numpy as np
+
+Array = np.ndarray[Any, np.dtype[Any]]
+
+_X87_MANTISSA_BITS = 63
+_X87_VALUE_SIZE = 10
+
+
+def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any:
+    """Return a reduction that omits writability, strides and padding, or `NotImplemented`."""
+    value_type = type(value)
+    if value.dtype.hasobject or not value.dtype.itemsize:
+        return NotImplemented
+    if value_type is np.ndarray or value_type is np.memmap:
+        order: Literal["C", "F"] = "F" if value.flags.fnc else "C"
+        data = _clear_padding(np.asarray(value).ravel(order).view(np.uint8), value.dtype)
+        dtype = get_dtype_code(value.dtype) or value.dtype
+        return build_array, (wrap_buffer(data.data), dtype, order, *value.shape)
+    if isinstance(value, np.generic):
+        return operator.getitem, (np.asarray(value), ())
+    if value_type is np.recarray or value_type is np.matrix:
+        return np.ndarray.view, (np.asarray(value), value_type)
+    if value_type is np.ma.MaskedArray:
+        # The public `fill_value` is a default that may not fit the dtype, such as 999999 in uint8.
+        return build_masked_array, (value.data, value.mask, value._fill_value, value.hardmask)
+    return NotImplemented
+
+
+def build_array(buffer: Any, dtype: Any, order: Literal["C", "F"], *shape: int) -> Array:
+    return np.ndarray(shape, dtype, buffer, 0, None, order)
+
+
+def build_masked_array(data: Array, mask: Array, fill_value: Any, is_hard_mask: bool) -> Any:
+    masked_array: Any = np.ma.MaskedArray(
+        data, mask if mask.ndim or not data.ndim else np.ma.nomask, hard_mask=is_hard_mask
+    )
+    masked_array._fill_value = fill_value
+    return masked_array
+
+
+def get_dtype_code(dtype: np.dtype[Any]) -> str | None:
+    """Return the string that describes `dtype` completely, if there is one."""
+    is_user_defined = dtype.isbuiltin == 2
+    if dtype.kind in "biufcmMSUO" and dtype.metadata is None and not is_user_defined:
+        return dtype.str
+    return None
+
+
+def may_have_padding(dtype: np.dtype[Any]) -> bool:
+    return dtype.names is not None or dtype.char in "gG"
+
+
+def _clear_padding(data: Array, dtype: np.dtype[Any]) -> Array:
+    """Zero the bytes of `data` that belong to no field: NumPy leaves them uninitialized."""
+    if not may_have_padding(dtype):
+        return data
+    mask = _build_value_mask(dtype)
+    return data if mask.all() else (data.reshape(-1, dtype.itemsize) * mask).ravel()
+
+
+@functools.lru_cache
+def _build_value_mask(dtype: np.dtype[Any]) -> Array:
+    """Return, for each byte of an item of `dtype`, whether it is part of the value."""
+    if dtype.subdtype is not None:
+        return np.resize(_build_value_mask(dtype.subdtype[0]), dtype.itemsize)
+    if dtype.fields is not None:
+        mask = np.zeros(dtype.itemsize, bool)
+        for field_dtype, offset, *_ in dtype.fields.values():
+            mask[offset : offset + field_dtype.itemsize] |= _build_value_mask(field_dtype)
+        return mask
+    if dtype.char in "gG" and dtype.isnative and np.finfo(dtype).nmant == _X87_MANTISSA_BITS:
+        return np.arange(dtype.itemsize) % np.dtype("g").itemsize < _X87_VALUE_SIZE
+    return np.ones(dtype.itemsize, bool)

@@ -1,0 +1,123 @@
+"""Loads a task's function and arguments. `argument_encoder` writes the format.
+
+Arguments are the pickle of `(DIRECT_FORMAT, expressions, keyword_names)`, in which the keyword
+arguments come last, or of `(INDIRECT_FORMAT, location, ())`, which locates such a pickle.
+
+    expression: a scalar | [input position, ...] | (reference,) | (location, [reference, ...])
+    reference:  an input position | the location of a serialized value
+    location:   the bytes themselves | (literal position, offset, size)
+
+The last kind of expression is a pickle whose persistent IDs are indices into its references.
+"""
+
+import io
+import pickle
+import reprlib
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from caravel.protocol.errors import IncompatibleVersionError
+from caravel.serialization.values import deserialize_value
+
+DIRECT_FORMAT = 1
+INDIRECT_FORMAT = 2
+
+Location = bytes | tuple[int, int, int]
+
+_MAX_ARGUMENT_TEXT_LENGTH = 400
+_MAX_DESCRIBED_ARGUMENT_COUNT = 20
+
+
+def load_function(data: bytes | memoryview) -> Callable[..., Any]:
+    function: Callable[..., Any] = deserialize_value(data)
+    return function
+
+
+def load_arguments(
+    arguments: bytes, inputs: list[Any], literals: list[memoryview]
+) -> tuple[Sequence[Any], dict[str, Any]]:
+    """Return positional and keyword arguments. They may alias `literals`, which must be private."""
+    argument_format, values, keyword_names = pickle.loads(arguments)
+    if argument_format == INDIRECT_FORMAT:
+        arguments = bytes(_ReferenceLoader(inputs, literals).read_location(values))
+        return load_arguments(arguments, inputs, literals)
+    if argument_format != DIRECT_FORMAT:
+        raise IncompatibleVersionError(
+            f"{argument_format=} is unknown; use the cluster's Caravel version"
+        )
+    loader = None
+    for index, expression in enumerate(values):
+        if type(expression) is list:
+            values[index] = [inputs[position] for position in expression]
+        elif type(expression) is tuple:
+            if type(expression[0]) is int:
+                values[index] = inputs[expression[0]]
+            else:
+                loader = loader or _ReferenceLoader(inputs, literals)
+                values[index] = loader.load_expression(*expression)
+    if not keyword_names:
+        return values, {}
+    count = len(values) - len(keyword_names)
+    return values[:count], dict(zip(keyword_names, values[count:], strict=True))
+
+
+def describe_arguments(arguments: bytes, input_count: int, literals: list[memoryview]) -> str:
+    """Return bounded text that shows the literal arguments. Never raises."""
+    formatter = reprlib.Repr()
+    formatter.maxstring = formatter.maxother = _MAX_ARGUMENT_TEXT_LENGTH
+    formatter.maxlevel = 3
+    formatter.maxdict = 10
+    try:
+        inputs = [_InputPlaceholder()] * input_count
+        positional, keywords = load_arguments(arguments, inputs, literals)
+        items = [("", value) for value in positional]
+        items += [(f"{name}=", value) for name, value in keywords.items()]
+        texts = [
+            prefix + formatter.repr(value)[:_MAX_ARGUMENT_TEXT_LENGTH]
+            for prefix, value in items[:_MAX_DESCRIBED_ARGUMENT_COUNT]
+        ]
+    except BaseException as error:
+        return f"<arguments unavailable: {type(error).__name__}>"
+    return ", ".join(texts if len(texts) == len(items) else [*texts, "..."])
+
+
+class _InputPlaceholder:
+    def __repr__(self) -> str:
+        return "<input>"
+
+
+class _ArgumentUnpickler(pickle.Unpickler):
+    referenced_values: list[Any]
+
+    def persistent_load(self, index: int) -> Any:
+        return self.referenced_values[index]
+
+
+class _ReferenceLoader:
+    def __init__(self, inputs: list[Any], literals: list[memoryview]) -> None:
+        self._inputs = inputs
+        self._literals = literals
+        self._aliased_locations: set[Location] = set()
+
+    def load_expression(
+        self, location: Location, references: list[int | Location] | None = None
+    ) -> Any:
+        if references is None:
+            return deserialize_value(self.read_location(location))
+        unpickler = _ArgumentUnpickler(io.BytesIO(self.read_location(location)))
+        unpickler.referenced_values = [
+            self._inputs[item] if isinstance(item, int) else self.load_expression(item)
+            for item in references
+        ]
+        return unpickler.load()
+
+    def read_location(self, location: Location) -> bytes | memoryview:
+        if isinstance(location, bytes):
+            return location
+        position, offset, size = location
+        view = self._literals[position][offset : offset + size]
+        # Equal arrays are stored once but must not share memory: a read-only view forces a copy.
+        if location in self._aliased_locations:
+            return view.toreadonly()
+        self._aliased_locations.add(location)
+        return view

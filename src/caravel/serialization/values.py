@@ -1,0 +1,83 @@
+"""The stored form of a value. Its first byte names the format:
+
+1. a plain pickle of a number or a short string;
+2. a canonical pickle;
+3. the buffer count, the sizes of a canonical pickle and of each buffer, then the pickle, then the
+   buffers, each aligned to `BUFFER_ALIGNMENT`.
+"""
+
+import io
+import pickle
+import struct
+from typing import Any
+
+from caravel.protocol.errors import IncompatibleVersionError
+from caravel.serialization.canonical import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, CanonicalPickler
+from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
+
+BUFFER_ALIGNMENT = 64
+
+_SCALAR_FORMAT = b"\x01"
+_PICKLE_FORMAT = b"\x02"
+_BUFFERS_FORMAT = b"\x03"
+_BUFFERS_HEADER = struct.Struct("<cIQ")
+
+
+class _CanonicalUnpickler(pickle.Unpickler):
+    def persistent_load(self, representative: Any) -> Any:
+        return representative
+
+
+def serialize_value(
+    value: Any, references: CodeReferences | None = None
+) -> list[bytes | memoryview]:
+    """Return byte segments whose concatenation is the stored form. Large buffers are not copied.
+
+    A client passes `references` to collect the code that must travel with the value.
+    """
+    value_type = type(value)
+    if value_type in NUMBER_TYPES or (
+        (value_type is str or value_type is bytes) and len(value) < MIN_OUT_OF_BAND_SIZE
+    ):
+        return [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
+    pickler = CanonicalPickler(references)
+    pickler.dump(value)
+    chunks, buffers = pickler.chunks, pickler.buffers
+    if not buffers:
+        return [_PICKLE_FORMAT + chunks[0], *chunks[1:]]
+    pickle_size = sum(map(len, chunks))
+    header = _BUFFERS_HEADER.pack(_BUFFERS_FORMAT, len(buffers), pickle_size)
+    header += struct.pack(f"<{len(buffers)}Q", *map(len, buffers))
+    segments: list[bytes | memoryview] = [header + chunks[0], *chunks[1:]]
+    offset = len(header) + pickle_size
+    for buffer in buffers:
+        if padding_size := -offset % BUFFER_ALIGNMENT:
+            segments.append(bytes(padding_size))
+        segments.append(buffer)
+        offset += padding_size + len(buffer)
+    return segments
+
+
+def deserialize_value(data: memoryview | bytes) -> Any:
+    """Load a value. Its arrays are writable: they alias `data` if that is, and are copies if not."""
+    value_format = data[:1]
+    if value_format == _SCALAR_FORMAT:
+        return pickle.loads(data[1:])
+    if value_format == _PICKLE_FORMAT:
+        return _CanonicalUnpickler(io.BytesIO(data[1:])).load()
+    if value_format != _BUFFERS_FORMAT:
+        raise IncompatibleVersionError(
+            f"value_format={bytes(value_format)!r} is unknown; use the cluster's Caravel version"
+        )
+    view = memoryview(data)
+    _, buffer_count, pickle_size = _BUFFERS_HEADER.unpack_from(view)
+    sizes_format = f"<{buffer_count}Q"
+    offset = _BUFFERS_HEADER.size + struct.calcsize(sizes_format) + pickle_size
+    stream = io.BytesIO(view[offset - pickle_size : offset])
+    buffers = []
+    for size in struct.unpack_from(sizes_format, view, _BUFFERS_HEADER.size):
+        offset += -offset % BUFFER_ALIGNMENT
+        buffer = view[offset : offset + size]
+        buffers.append(bytearray(buffer) if view.readonly else buffer)
+        offset += size
+    return _CanonicalUnpickler(stream, buffers=buffers).load()
