@@ -115,6 +115,16 @@ class ObjectStore:
             self._requeue_object(stored)
         return True
 
+    def mark_primary(self, key: ObjectKey) -> bool:
+        """Return whether `key` is stored, and if so prevent its eviction until it is consumed."""
+        stored = self.get_object(key)
+        if stored is None:
+            return False
+        stored.is_primary = True
+        self._runs[key[0]].primaries[key[1]] = key
+        self._requeue_object(stored)
+        return True
+
     def pin_objects(self, keys: Iterable[ObjectKey]) -> list[StoredObject] | None:
         """Pin the objects of all `keys`, or pin none and return None if one is absent."""
         objects = []

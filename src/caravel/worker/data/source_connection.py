@@ -17,7 +17,6 @@ from caravel.protocol.limits import KIB, MIB
 from caravel.transport.framing import FrameEncoder
 from caravel.worker.data import wire
 from caravel.worker.data.download import Download, Outcome
-from caravel.worker.data.pages import populate_pages
 from caravel.worker.data.wire import FRAME_HEADER
 
 # The event loop reads at most about this much from one connection per iteration.
@@ -34,7 +33,6 @@ def _read_chunk(descriptor: int, target: memoryview, hasher: xxhash.xxh3_128) ->
     """Read into `target` until it is full or the source pauses, and close `descriptor`."""
     offset = 0
     try:
-        populate_pages(target)
         poller = select.poll()
         poller.register(descriptor, select.POLLIN)
         while offset < len(target) and poller.poll(_THREAD_POLL_TIMEOUT_MS):

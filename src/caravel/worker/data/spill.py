@@ -39,7 +39,7 @@ class SpillDirectory:
 
     def __init__(self, directory: Path, counters: DataCounters) -> None:
         self.size = 0
-        self._directory = directory
+        self._directory = directory.absolute()
         self._counters = counters
         self._file_numbers = itertools.count()
         self._threads = ThreadPoolExecutor(DISK_THREAD_COUNT, "caravel-disk")
