@@ -68,7 +68,12 @@ class ShardState:
     def __init__(self, history: RunHistory, ledger: BlobLedger) -> None:
         self.history = history
         self.ledger = ledger
-        self._context = ApplyContext(ledger.are_receipts_current)
+        self._context = ApplyContext(
+            # Without blob IDs, the receipts must be newer than every deletion.
+            lambda receipts, blob_ids=(): ledger.are_receipts_current(
+                receipts, blob_ids or [b"", *ledger.list_tombstones(0)]
+            )
+        )
         self._effects = BatchEffects()
         self._recently_finished: OrderedDict[RunId, None] = OrderedDict()  # A cache.
         self.restore_snapshot(ShardSnapshot(ledger.encode_snapshot()))

@@ -52,7 +52,8 @@ CREATE TABLE tombstones (
     run_id TEXT PRIMARY KEY, finished_index INTEGER NOT NULL, deleted_index INTEGER NOT NULL
 ) WITHOUT ROWID;
 CREATE TABLE idempotency_keys (
-    user TEXT, key TEXT, run_id TEXT NOT NULL, change_index INTEGER NOT NULL, PRIMARY KEY (user, key)
+    user TEXT, key TEXT, run_id TEXT NOT NULL, change_index INTEGER NOT NULL,
+    PRIMARY KEY (user, key)
 ) WITHOUT ROWID;
 PRAGMA user_version = {SCHEMA_VERSION};
 COMMIT;

@@ -50,7 +50,7 @@ class CommandBatcher:
         request_id = next(self._request_ids)
         future = self._outcomes[request_id] = self._loop.create_future()
         self.add_command(ClientCommand(request_id, operation))
-        outcome = await future
+        outcome: Outcome = await future
         if isinstance(outcome, CaravelError):
             raise outcome
         return outcome

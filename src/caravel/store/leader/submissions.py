@@ -121,7 +121,7 @@ class RunSubmissions:
             raise InvalidArgumentError(f"{run_id=} is not an ID of shard_index={self._shard_index}")
         if abs(header.priority) > limits.MAX_PRIORITY:
             raise InvalidArgumentError(
-                f"priority={header.priority} is not in -{limits.MAX_PRIORITY}..{limits.MAX_PRIORITY}"
+                f"abs(priority={header.priority}) exceeds max_priority={limits.MAX_PRIORITY}"
             )
         for field, text in (("name", header.name), ("user", header.user), ("idempotency_key", key)):
             if text is not None and len(text) > limits.MAX_NAME_LENGTH:

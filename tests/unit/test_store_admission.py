@@ -1,0 +1,48 @@
+import contextlib
+import shutil
+
+import pytest
+
+from caravel.protocol.errors import ClusterOverloadedError
+from caravel.protocol.limits import MAX_UNWRITTEN_HISTORY_SIZE
+from caravel.store.leader.admission import AdmissionControl
+from tests.store_support import build_plan
+
+PLAN = build_plan(task_count=10)
+
+
+def count_admitted_runs(admission, user):
+    run_count = 0
+    with contextlib.suppress(ClusterOverloadedError):
+        while True:
+            admission.admit_run(f"{user}-{run_count}", user, PLAN)
+            run_count += 1
+    return run_count
+
+
+def test_heavy_users_leave_capacity_for_others(tmp_path):
+    admission = AdmissionControl(tmp_path, lambda: 0, {"task_count": 160})
+    assert [count_admitted_runs(admission, user) for user in ("ada", "bob", "eve")] == [8, 4, 2]
+
+
+def test_finished_run_frees_its_capacity(tmp_path):
+    admission = AdmissionControl(tmp_path, lambda: 0, {"task_count": 20})
+    admission.admit_run("first", "ada", PLAN)
+    with pytest.raises(ClusterOverloadedError, match="max_active_task_count=20") as refusal:
+        admission.admit_run("second", "ada", PLAN)
+    assert refusal.value.retry_after_s > 0
+    admission.release_run("first")
+    assert count_admitted_runs(admission, "ada") == 1
+
+
+def test_nearly_full_disk_refuses_runs(tmp_path, monkeypatch):
+    usage = shutil.disk_usage(tmp_path)._replace(free=1000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    with pytest.raises(ClusterOverloadedError, match="free_size=1000"):
+        AdmissionControl(tmp_path, lambda: 0).admit_run("run", "ada", PLAN)
+
+
+def test_history_backlog_refuses_runs(tmp_path):
+    admission = AdmissionControl(tmp_path, lambda: MAX_UNWRITTEN_HISTORY_SIZE + 1)
+    with pytest.raises(ClusterOverloadedError, match="unwritten_size"):
+        admission.admit_run("run", "ada", PLAN)
