@@ -1,5 +1,3 @@
-
-
 import caravel
 from tests.integration.client_tasks import add, record_execution, sum_values
 

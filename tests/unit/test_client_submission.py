@@ -1,11 +1,11 @@
 import asyncio
 
 import pytest
-from caravel.graph.compiler import compile_outputs
 
 import caravel
 from caravel.client.options import SubmitOptions
 from caravel.client.submission import submit_compiled_graph
+from caravel.graph.compiler import compile_outputs
 from caravel.protocol.errors import StaleReceiptsError
 from caravel.protocol.tasks import BlobReceipt
 

@@ -2,11 +2,15 @@
 
 import contextlib
 import dataclasses
-import pickle
 from typing import Any
 
 from caravel.client.formatting import escape_control_characters
-from caravel.graph.metadata import build_partial_result, build_result, get_task_keys
+from caravel.graph.metadata import (
+    build_partial_result,
+    build_result,
+    get_task_keys,
+    import_run_classes,
+)
 from caravel.protocol.client_messages import RunFailure, RunResult
 from caravel.protocol.errors import RunFailedError, SerializationError
 from caravel.protocol.identifiers import RunId
@@ -28,18 +32,17 @@ class DownloadedResult:
         return build_partial_result(self.result.metadata, self._deserialize_outputs(), default)
 
     def _deserialize_outputs(self) -> dict[int, Any]:
-        values = {}
-        for output in self.result.outputs:
-            task_index = output.task_index
-            try:
-                values[task_index] = deserialize_value(self.serialized_outputs[task_index])
-            except Exception as error:
-                raise SerializationError(
-                    f"cannot deserialize the output of task_index={task_index} of "
-                    f"run_id={self.result.info.id}: {error!r}; the output is still stored, so "
-                    "read it in a process that can import its classes"
-                ) from error
-        return values
+        try:
+            import_run_classes(self.result.metadata)
+            return {
+                output.task_index: deserialize_value(self.serialized_outputs[output.task_index])
+                for output in self.result.outputs
+            }
+        except Exception as error:
+            raise SerializationError(
+                f"cannot deserialize the outputs of run {self.result.info.id}: {error!r}; they "
+                "are still stored, so read them in a process that can import their classes"
+            ) from error
 
 
 def build_run_failed_error(run_id: RunId, failure: RunFailure, metadata: bytes) -> RunFailedError:
@@ -50,7 +53,8 @@ def build_run_failed_error(run_id: RunId, failure: RunFailure, metadata: bytes) 
     if failure.failure.pickled_exception is not None:
         # The message is complete without the cause, whose class may be missing in this process.
         with contextlib.suppress(Exception):
-            error.__cause__ = pickle.loads(failure.failure.pickled_exception)
+            import_run_classes(metadata)
+            error.__cause__ = deserialize_value(failure.failure.pickled_exception)
     return error
 
 
