@@ -58,11 +58,11 @@ class WorkerNode:
         serve_metrics(listener, self._collect_metrics)
 
     async def run_until_drained(self, on_ready: Callable[[], None]) -> None:
-        self._loop.add_signal_handler(signal.SIGTERM, self._drain_request.set)
         try:
             await self._runner.start()
             self._network.update_shards(self._config.shards)
             await self._registration
+            self._loop.add_signal_handler(signal.SIGTERM, self._drain_request.set)
             on_ready()
             self._loop.call_later(random.uniform(0, HEARTBEAT_INTERVAL_S), self._handle_tick)
             await self._drain_request.wait()
@@ -128,6 +128,7 @@ class WorkerNode:
             "worker_tasks_executed_total": dispatcher.executed_task_count,
             "worker_delegations_total": self._scheduler.placer.delegation_count,
             "worker_peer_messages_total": self._overlay.sent_message_count,
+            **self._runner.data_plane.get_metrics(),
         }
         unhealthy_reason = None if self._network.is_connected() else "no shard is reachable"
         return NodeMetrics(values=values, unhealthy_reason=unhealthy_reason)

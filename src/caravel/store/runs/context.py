@@ -13,7 +13,7 @@ from caravel.store.runs.record import RunRecord
 class ApplyContext:
     """The caller sets `log_index` and `now` from each entry, and drains the lists after it."""
 
-    are_receipts_current: Callable[[list[BlobReceipt]], bool]
+    are_receipts_current: Callable[[list[BlobReceipt], list[BlobId]], bool]
     log_index: int = 0
     now: float = 0.0
     sends_results: bool = True  # A follower discards the outbox, so it builds no specs.

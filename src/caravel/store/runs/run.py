@@ -114,9 +114,10 @@ class ActiveRun:
             is_run_output or record.plan.templates[template_index].is_checkpoint
         )
         if is_stored:
-            if not context.are_receipts_current(output.receipts or []):
+            blob_id = build_output_blob_id(self.run_id, output.digest)
+            if not context.are_receipts_current(output.receipts or [], [blob_id]):
                 return CommandResult(command.request_id, [], [], are_receipts_stale=True)
-            context.new_blob_ids.append(build_output_blob_id(self.run_id, output.digest))
+            context.new_blob_ids.append(blob_id)
 
         holder = None if is_inline else worker_id
         successors = self.get_successors(task_index)
