@@ -27,6 +27,7 @@ from caravel.cluster.process_control import become_subreaper, set_parent_death_s
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.resources import raise_open_file_limit
 from caravel.executor.fork_server import start_fork_server
+from caravel.protocol.peer_messages import PeerMessage
 from caravel.protocol.worker_messages import StoreToWorker
 from caravel.transport.framing import get_decoder
 
@@ -159,7 +160,8 @@ def main() -> None:
     configure_logging("launcher", get_log_file(directory, "launcher"))
     raise_open_file_limit()
     forker = _NodeForker(parent_socket, settings)
-    get_decoder(StoreToWorker)
+    for message_type in (StoreToWorker, PeerMessage):
+        get_decoder(message_type)
     # A collection in a node would write to every inherited object and so copy its page.
     gc.freeze()
     try:

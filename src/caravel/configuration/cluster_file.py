@@ -102,8 +102,10 @@ def validate_shards(shards: list[list[str]]) -> None:
 def _decode_cluster_config(text: str) -> ClusterConfig:
     document = tomllib.loads(text)
     format_version = document.pop("format_version", None)
-    if format_version is None:
-        raise ConfigurationError(f"the line `format_version = {FORMAT_VERSION}` is missing")
+    if type(format_version) is not int:
+        raise ConfigurationError(
+            f"the unquoted integer in `format_version = {FORMAT_VERSION}` is missing"
+        )
     if format_version != FORMAT_VERSION:
         raise IncompatibleVersionError(
             f"the cluster file has format_version={format_version!r} and this release reads "
