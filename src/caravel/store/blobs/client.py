@@ -45,21 +45,14 @@ class BlobClient:
         """Make `blobs` durable. The caller may reuse its buffers once this returns or raises."""
         if not blobs:
             return []
-        batches = split_into_batches(blobs)
         operation = f"uploading blob_count={len(blobs)} to {shard_index=}"
-        async with _limit_duration(operation, timeout_s) as failures:
-            if not self._uses_object_storage:
-                try:
-                    return await self._upload_to_majority(shard_index, batches, failures)
-                except SharedBlobStorageError:
+        with split_into_batches(blobs) as batches:
+            async with _limit_duration(operation, timeout_s) as failures:
+                if not self._uses_object_storage:
+                    with contextlib.suppress(SharedBlobStorageError):
+                        return await self._upload_to_majority(shard_index, batches, failures)
                     self._uses_object_storage = True
-
-            def upload_batches(link: BlobLink, silence_timeout_s: float) -> Awaitable[BlobReceipt]:
-                upload = ReplicaUpload(link, silence_timeout_s, is_sole_recipient=True)
-                return upload.send_batches(batches)
-
-            indices = self._order_replicas(shard_index)
-            return [await self._retry_transfer(shard_index, indices, upload_batches, failures)]
+                return [await self._upload_to_any(shard_index, batches, failures)]
 
     async def read_blob(
         self,
@@ -84,6 +77,16 @@ class BlobClient:
 
     def close(self) -> None:
         self._links.close()
+
+    async def _upload_to_any(
+        self, shard_index: int, batches: list[Batch], failures: _Failures
+    ) -> BlobReceipt:
+        def upload_batches(link: BlobLink, silence_timeout_s: float) -> Awaitable[BlobReceipt]:
+            upload = ReplicaUpload(link, silence_timeout_s, is_sole_recipient=True)
+            return upload.send_batches(batches)
+
+        indices = self._order_replicas(shard_index)
+        return await self._retry_transfer(shard_index, indices, upload_batches, failures)
 
     async def _upload_to_majority(
         self, shard_index: int, batches: list[Batch], failures: _Failures

@@ -1,12 +1,11 @@
 """Chooses the blobs of the next GC epoch. Its delays affect only when space is freed."""
 
 import contextlib
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Coroutine
 
 from caravel.protocol.blob_messages import ReportOrphans
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId
-from caravel.store.blobs.concurrency import run_concurrently
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.blobs.link import BlobLink
@@ -53,13 +52,13 @@ class BlobCollector:
         referenced_ids = self._host.find_referenced_blobs(blob_ids)
         return [blob_id for blob_id in blob_ids if blob_id not in referenced_ids]
 
-    async def collect_continuously(self) -> None:
-        await run_concurrently(
+    def create_coroutines(self) -> list[Coroutine[None, None, None]]:
+        return [
             # The leader applies the same release, so a follower first waits for its epoch.
             self._propose_batches(self._released, is_known_to_leader=True),
             self._propose_batches(self._unclaimed, is_known_to_leader=False),
             self._propose_batches(self._unconfirmed, is_known_to_leader=False),
-        )
+        ]
 
     async def _propose_batches(self, queue: DelayQueue, is_known_to_leader: bool) -> None:
         while True:

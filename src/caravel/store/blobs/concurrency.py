@@ -40,9 +40,3 @@ async def run_pipelined(
             await on_result(await tasks.popleft())
     finally:
         await cancel_tasks(tasks)
-
-
-async def run_concurrently(*coroutines: Coroutine[Any, Any, None]) -> None:
-    async with asyncio.TaskGroup() as task_group:
-        for coroutine in coroutines:
-            task_group.create_task(coroutine)

@@ -36,8 +36,7 @@ class DiskWriter:
         await _run_in_pool(self._pool, self._file.commit_blob)
 
     async def abort_blob(self) -> None:
-        # Not in the pool, which is already shut down when a closing replica aborts its uploads.
-        await asyncio.to_thread(self._file.close)
+        await _run_in_pool(self._pool, self._file.close)
 
 
 class DiskStorage:
@@ -74,7 +73,3 @@ class DiskStorage:
 
     async def list_partition(self, partition_index: int) -> list[BlobId]:
         return await _run_in_pool(self._read_pool, self._files.list_partition, partition_index)
-
-    def close(self) -> None:
-        self._read_pool.shutdown(wait=False, cancel_futures=True)
-        self._write_pool.shutdown(wait=False, cancel_futures=True)

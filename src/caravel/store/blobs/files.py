@@ -55,7 +55,7 @@ class BlobFiles:
             )
 
     def find_missing_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
-        return [blob_id for blob_id in blob_ids if not self.get_path(blob_id).exists()]
+        return [blob_id for blob_id in blob_ids if not os.path.exists(self.get_path(blob_id))]
 
     def find_durable_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
         intact_ids = [blob_id for blob_id in blob_ids if self.verify_blob(blob_id) is not None]

@@ -210,10 +210,6 @@ class ObjectStorage:
                         blob_ids.add(bytes.fromhex(metadata["path"].split("/")[1]))
         return list(blob_ids)
 
-    def close(self) -> None:
-        for upload in self._uploads:
-            upload.cancel()
-
     def _build_key(self, blob_id: BlobId) -> str:
         return f"{_build_key_prefix(blob_id)}/{self._ledger.gc_epoch}"
 

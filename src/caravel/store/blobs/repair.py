@@ -4,12 +4,12 @@ import asyncio
 import itertools
 import logging
 import random
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterator
 
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT, MIB
-from caravel.store.blobs.concurrency import run_concurrently, run_pipelined
+from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.link import BlobLink
@@ -55,10 +55,8 @@ class BlobRepairer:
         """Verify the file of `blob_id`, and replace it if it is corrupt."""
         self._suspected.add_ids([blob_id])
 
-    async def repair_continuously(self) -> None:
-        await run_concurrently(
-            self._repair_unchecked(), self._repair_suspected(), self._scrub_continuously()
-        )
+    def create_coroutines(self) -> list[Coroutine[None, None, None]]:
+        return [self._repair_unchecked(), self._repair_suspected(), self._scrub_continuously()]
 
     async def scan_references(self) -> None:
         for blob_ids in self._iterate_reference_pages():

@@ -78,15 +78,15 @@ class BlobService:
         server = BlobServer(
             listener, self._storage, self._reader, self._collector, self._issue_receipt
         )
-        for close in (self._storage.close, self._links.close, server.close):
-            self._cleanup.callback(close)
+        self._cleanup.callback(self._links.close)
+        self._cleanup.callback(server.close)
         coroutines = [
-            self._collector.collect_continuously(),
+            *self._collector.create_coroutines(),
             self._sweeper.sweep_continuously(),
             self._scan_periodically(),
         ]
         if self._repairer is not None:
-            coroutines.append(self._repairer.repair_continuously())
+            coroutines += self._repairer.create_coroutines()
         background_tasks = BackgroundTasks()
         for coroutine in coroutines:
             self._cleanup.callback(background_tasks.start(coroutine).cancel)

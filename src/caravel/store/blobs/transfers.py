@@ -1,7 +1,8 @@
 """The upload to one replica and the download from one replica."""
 
+import contextlib
 import mmap
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 
 from caravel.protocol.blob_messages import (
     AbortUpload,
@@ -36,7 +37,8 @@ _MAX_UNCONDITIONAL_BATCH_SIZE = 256 * KIB
 _WINDOW_BATCH_COUNT = 4
 
 
-def split_into_batches(blobs: Mapping[BlobId, bytes | memoryview]) -> list[Batch]:
+@contextlib.contextmanager
+def split_into_batches(blobs: Mapping[BlobId, bytes | memoryview]) -> Iterator[list[Batch]]:
     batches: list[Batch] = []
     batch_size = 0
     for blob_id, data in blobs.items():
@@ -46,7 +48,13 @@ def split_into_batches(blobs: Mapping[BlobId, bytes | memoryview]) -> list[Batch
             batches.append({})
             batch_size = len(view)
         batches[-1][blob_id] = view
-    return batches
+    try:
+        yield batches
+    finally:
+        # A traceback may outlive the upload, and a view in it would keep the caller's map open.
+        for batch in batches:
+            for view in batch.values():
+                view.release()
 
 
 class ReplicaUpload:
@@ -80,8 +88,8 @@ class ReplicaUpload:
         upload_id = self._link.generate_upload_id()
 
         async def send_chunk(offset: int) -> None:
-            chunk = data[offset : offset + BLOB_CHUNK_SIZE]
-            await self._send_request(WriteChunk(upload_id, blob_id, len(data), offset, chunk))
+            with data[offset : offset + BLOB_CHUNK_SIZE] as chunk:
+                await self._send_request(WriteChunk(upload_id, blob_id, len(data), offset, chunk))
 
         async with self._link.upload_slots:
             try:

@@ -1,0 +1,122 @@
+"""Times durable blob transfers on a local shard, beside the disk's own speed."""
+
+import argparse
+import asyncio
+import contextlib
+import os
+import statistics
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import uvloop
+
+import caravel
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol import identifiers
+from caravel.protocol.client_messages import PutUser, UserInfo
+from caravel.store.blobs.client import BlobClient
+from caravel.store.blobs.concurrency import run_pipelined
+from caravel.store.connection import ShardConnection
+
+REPLICA_COUNT = 3
+RUN_ID = identifiers.generate_run_id(0)
+# (blob_count, blob_size, concurrent transfers)
+CASES = {
+    "serial": (200, 16_000, 1),
+    "small": (1000, 16_000, 64),
+    "map": (1, 60_000_000, 1),
+    "maps": (8, 60_000_000, 8),
+    "huge": (1, 2_000_000_000, 1),
+}
+
+
+def time_plain_writes(directory, blobs):
+    """Time one sequential file per replica with the same bytes and a single sync."""
+
+    def write_file(file):
+        file.writelines(blobs.values())
+        file.flush()
+        os.fsync(file)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(REPLICA_COUNT) as pool:
+        files = [
+            stack.enter_context(tempfile.TemporaryFile(dir=directory)) for _ in range(REPLICA_COUNT)
+        ]
+        started_at = time.perf_counter()
+        list(pool.map(write_file, files))
+        return time.perf_counter() - started_at
+
+
+async def time_call(awaitable):
+    started_at = time.perf_counter()
+    await awaitable
+    return time.perf_counter() - started_at
+
+
+async def sample_commit_latency(connection, latencies_s):
+    command = PutUser(UserInfo("benchmark", "user", "0" * 16, is_revoked=False))
+    while True:
+        latencies_s.append(await time_call(connection.call(command, type(None), 60)))
+        await asyncio.sleep(0.005)
+
+
+async def measure_case(cluster, client, connection, case_name):
+    blob_count, blob_size, window_size = CASES[case_name]
+    contents = [os.urandom(16_000) * (blob_size // 16_000) for _ in range(blob_count)]
+    blobs = {
+        identifiers.build_output_blob_id(RUN_ID, identifiers.compute_digest(data)): data
+        for data in contents
+    }
+
+    def upload_blob(blob_id):
+        return client.upload_blobs(0, {blob_id: blobs[blob_id]}, None)
+
+    def read_blob(blob_id):
+        return client.read_blob(RUN_ID, blob_id, None)
+
+    plain_s = time_plain_writes(cluster.directory, blobs)
+    latencies_s = []
+    sampler = asyncio.create_task(sample_commit_latency(connection, latencies_s))
+    upload_s = await time_call(run_pipelined(upload_blob, list(blobs), window_size))
+    sampler.cancel()
+    read_s = await time_call(run_pipelined(read_blob, list(blobs), window_size))
+    replicas = [psutil.Process(node.pid) for node in cluster.list_nodes() if node.role == "store"]
+    replica_rss_mb = max(replica.memory_info().rss for replica in replicas) / 1e6
+    print(
+        f"{case_name:6} {plain_s=:.3f} {upload_s=:.3f} {read_s=:.3f} {replica_rss_mb=:.0f} "
+        f"commit_p50_ms={1e3 * statistics.median(latencies_s):.1f} "
+        f"commit_max_ms={1e3 * max(latencies_s):.1f}"
+    )
+
+
+async def measure_code_reads(client, read_count=20_000):
+    data = os.urandom(2000)
+    blob_id = identifiers.compute_content_blob_id(data)
+    await client.upload_blobs(0, {blob_id: data}, None)
+    reads = run_pipelined(lambda _: client.read_blob(RUN_ID, blob_id, 60), range(read_count), 16)
+    print(f"code   reads_per_s={read_count / await time_call(reads):.0f}")
+
+
+async def measure_cases(cluster, case_names):
+    config = load_cluster_config(cluster.cluster_file)
+    client = BlobClient(config.shards, config.credentials)
+    connection = ShardConnection(config.shards[0], config.credentials)
+    await measure_code_reads(client)
+    for case_name in case_names:
+        await measure_case(cluster, client, connection, case_name)
+    client.close()
+    connection.close()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    arguments = parser.parse_args()
+    with caravel.LocalCluster(workers=1, slots=1, replicas=REPLICA_COUNT) as cluster:
+        uvloop.run(measure_cases(cluster, arguments.cases))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,303 @@
+import asyncio
+import mmap
+import os
+import shutil
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from caravel.protocol import limits
+from caravel.protocol.errors import (
+    AuthenticationError,
+    ClusterUnavailableError,
+    IncompatibleVersionError,
+)
+from caravel.protocol.identifiers import compute_content_blob_id
+from caravel.protocol.limits import BLOB_CHUNK_SIZE
+from caravel.store.blobs import collector, queues, repair, service
+from caravel.store.blobs.client import BlobClient
+from caravel.store.blobs.files import BlobFiles, PartialFile
+from caravel.store.blobs.ledger import CollectBlobs
+from caravel.transport.credentials import create_node_credentials
+from tests.blob_shard import RUN_ID, TIMEOUT_S, generate_blob, open_blob_shard, run_in_event_loop
+from tests.support import wait_until_async
+
+LARGE_SIZE = 20 * BLOB_CHUNK_SIZE + 7
+
+
+def block_method(monkeypatch, owner, method_name):
+    """Make calls of a method that runs on a thread wait until `gate.opened` is set."""
+    gate = SimpleNamespace(opened=threading.Event(), callers=[])
+    method = getattr(owner, method_name)
+
+    def call_when_open(instance, *arguments):
+        gate.callers.append(instance)
+        gate.opened.wait(TIMEOUT_S)
+        return method(instance, *arguments)
+
+    monkeypatch.setattr(owner, method_name, call_when_open)
+    return gate
+
+
+async def save_on_all_replicas(shard, size=100):
+    blob_id, data = generate_blob(size)
+    await shard.save_blobs({blob_id: data})
+    await wait_until_async(lambda: shard.count_copies(blob_id) == 3)
+    return blob_id, data
+
+
+async def wipe_replica(replica):
+    replica.stop()
+    replica.directory = replica.directory.with_name(os.urandom(4).hex())
+    await replica.start(has_new_nonce=True)
+    replica.shard.apply_log()
+
+
+@run_in_event_loop
+async def test_blobs_of_all_sizes_round_trip_under_backpressure(tmp_path, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_PENDING_BLOB_REQUEST_SIZE", 2 * BLOB_CHUNK_SIZE)
+    sizes = [0, 1, BLOB_CHUNK_SIZE, BLOB_CHUNK_SIZE + 1, LARGE_SIZE, *[50] * 600]
+    blobs = dict(map(generate_blob, sizes))
+    literal = os.urandom(2 * BLOB_CHUNK_SIZE)
+    blobs[compute_content_blob_id(literal)] = literal
+    async with open_blob_shard(tmp_path) as shard:
+        await shard.save_blobs(blobs)
+        assert await asyncio.gather(*map(shard.read_blob, blobs)) == list(blobs.values())
+
+
+@run_in_event_loop
+async def test_inline_blob_is_readable_and_unknown_blob_is_reported(tmp_path):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id = compute_content_blob_id(b"code")
+        with pytest.raises(ClusterUnavailableError, match=blob_id.hex()):
+            await shard.read_blob(blob_id, timeout_s=0.2)
+        shard.inline_blobs[blob_id] = b"code"
+        assert await shard.read_blob(blob_id) == b"code"
+
+
+@run_in_event_loop
+async def test_upload_skips_a_blob_that_the_replicas_have(tmp_path, monkeypatch):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, data = await save_on_all_replicas(shard, 2 * BLOB_CHUNK_SIZE)
+        gate = block_method(monkeypatch, PartialFile, "write_chunk")
+        receipts = await shard.upload_blobs({blob_id: data}, TIMEOUT_S / 2)
+        gate.opened.set()
+        assert shard.commit_blobs([blob_id], receipts)
+
+
+@pytest.mark.parametrize("paused_index", range(3))
+@run_in_event_loop
+async def test_paused_replica_blocks_no_transfer_and_keeps_no_buffer(tmp_path, paused_index):
+    async with open_blob_shard(tmp_path) as shard:
+        await save_on_all_replicas(shard)
+        link = shard.client._get_link(0, paused_index)
+        await link.connect(TIMEOUT_S)
+        link._connection.pause_reading()
+        blob_id, data = generate_blob(LARGE_SIZE)
+        # Closing the map raises `BufferError` if the upload still refers to it.
+        with mmap.mmap(-1, len(data)) as buffer:
+            buffer[:] = data
+            receipts = await shard.upload_blobs({blob_id: buffer})
+        assert paused_index not in {receipt.replica_index for receipt in receipts}
+        assert shard.commit_blobs([blob_id], receipts)
+        assert await shard.read_blob(blob_id) == data
+        await wait_until_async(lambda: shard.count_copies(blob_id) == 3)
+        await wait_until_async(lambda: not list(tmp_path.glob("*/v1/partial/*")))
+
+
+@run_in_event_loop
+async def test_upload_fails_without_a_majority(tmp_path):
+    async with open_blob_shard(tmp_path) as shard:
+        for replica in shard.replicas[1:]:
+            replica.nonce += 1  # Restarted, and the log does not have the new nonce yet.
+        with pytest.raises(ClusterUnavailableError, match="still catching up"):
+            await shard.upload_blobs(dict([generate_blob(10)]), timeout_s=2)
+
+
+@run_in_event_loop
+async def test_credentials_of_another_cluster_are_rejected(tmp_path):
+    async with open_blob_shard(tmp_path) as shard:
+        client = BlobClient([shard.addresses], create_node_credentials())
+        blob_id, data = generate_blob(10)
+        with pytest.raises(AuthenticationError):
+            await client.upload_blobs(0, {blob_id: data}, TIMEOUT_S)
+        with pytest.raises(AuthenticationError):
+            await client.read_blob(RUN_ID, blob_id, TIMEOUT_S)
+
+
+@pytest.mark.parametrize("size", [10, 2 * BLOB_CHUNK_SIZE])
+@run_in_event_loop
+async def test_data_that_differs_from_its_id_is_refused(tmp_path, size):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, _ = generate_blob(size)
+        with pytest.raises(ClusterUnavailableError, match="its blob ID has digest="):
+            await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=2)
+        assert shard.count_copies(blob_id) == 0
+
+
+@run_in_event_loop
+async def test_full_disk_refuses_uploads_but_reads_and_deletes(tmp_path, monkeypatch):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, data = await save_on_all_replicas(shard)
+        usage = shutil.disk_usage(tmp_path)._replace(free=1000)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+        with pytest.raises(ClusterUnavailableError, match=r"disk is full.*caravel delete"):
+            await shard.upload_blobs(dict([generate_blob(LARGE_SIZE)]), timeout_s=2)
+        assert await shard.read_blob(blob_id) == data
+        shard.release_blobs([blob_id])
+        await wait_until_async(lambda: shard.count_copies(blob_id) == 0)
+
+
+@run_in_event_loop
+async def test_wipe_between_upload_and_commit_rejects_the_commit(tmp_path):
+    async with open_blob_shard(tmp_path) as shard:
+        shard.replicas[2].stop()
+        blob_id, data = generate_blob(10)
+        receipts = await shard.upload_blobs({blob_id: data})
+        await wipe_replica(shard.replicas[1])
+        assert not shard.commit_blobs([blob_id], receipts)
+        await shard.save_blobs({blob_id: data})
+        assert shard.count_copies(blob_id) == 2
+
+
+@run_in_event_loop
+async def test_upload_during_an_unfinished_sweep_is_stale(tmp_path, monkeypatch):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, data = await save_on_all_replicas(shard)
+        gate = block_method(monkeypatch, BlobFiles, "delete_blobs")
+        shard.release_blobs([blob_id])
+        await wait_until_async(lambda: len(gate.callers) == 3)
+        receipts = await shard.upload_blobs({blob_id: data})
+        gate.opened.set()
+        assert not shard.commit_blobs([blob_id], receipts)
+        await shard.save_blobs({blob_id: data})
+        assert await shard.read_blob(blob_id) == data
+
+
+@run_in_event_loop
+async def test_log_replay_does_not_repeat_a_deletion(tmp_path):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, data = generate_blob(10)
+        shard.replicas[0].propose_collection(CollectBlobs([blob_id]))
+        entry_count = len(shard.log)
+        await shard.save_blobs({blob_id: data})
+        for replica in shard.replicas:
+            replica.stop()
+        for replica in shard.replicas:
+            await replica.start()
+            replica.apply_log(entry_count)
+            await replica.service.wait_until_complete()
+        assert shard.count_copies(blob_id) >= 2
+
+
+@run_in_event_loop
+async def test_lagging_replica_restores_a_copy_that_its_late_sweep_deleted(tmp_path):
+    async with open_blob_shard(tmp_path) as shard:
+        replica = shard.replicas[1]
+        blob_id, data = await save_on_all_replicas(shard)
+        replica.is_lagging = True
+        shard.release_blobs([blob_id])
+        await wait_until_async(lambda: shard.count_copies(blob_id) == 1)
+        entry_count = len(shard.log)
+        await shard.save_blobs({blob_id: data})
+        await wait_until_async(lambda: not list(tmp_path.glob("*/v1/partial/*")))
+        replica.apply_log(entry_count)
+        await replica.service.wait_until_complete()
+        assert shard.count_copies(blob_id) >= 2
+        replica.apply_log()
+        await wait_until_async(lambda: shard.count_copies(blob_id) == 3)
+
+
+@run_in_event_loop
+async def test_wiped_replica_is_complete_only_with_every_blob(tmp_path):
+    blobs = dict(map(generate_blob, [LARGE_SIZE, *[20] * 600]))
+    async with open_blob_shard(tmp_path) as shard:
+        await shard.save_blobs(blobs)
+        for replica in shard.replicas:
+            await wipe_replica(replica)
+            await replica.service.wait_until_complete()
+            assert {blob_id: replica.get_path(blob_id).read_bytes() for blob_id in blobs} == blobs
+
+
+@pytest.mark.parametrize("resolution", ["released", "lost"])
+@run_in_event_loop
+async def test_unreachable_blob_delays_completion_until_resolved(tmp_path, resolution):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, _ = await save_on_all_replicas(shard)
+        for replica in shard.replicas[1:]:
+            replica.stop()
+        await wipe_replica(shard.replicas[0])
+        await wipe_replica(shard.replicas[1])
+        completion = asyncio.create_task(shard.replicas[1].service.wait_until_complete())
+        await asyncio.wait([completion], timeout=0.7)
+        assert not completion.done()
+        if resolution == "released":
+            shard.release_blobs([blob_id])
+        else:
+            await wipe_replica(shard.replicas[2])
+        await asyncio.wait_for(completion, TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    ("size", "corrupt_size"), [(100, 100), (100, 0), (LARGE_SIZE, LARGE_SIZE), (100, LARGE_SIZE)]
+)
+@run_in_event_loop
+async def test_read_skips_and_repairs_corrupt_copies(tmp_path, size, corrupt_size):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, data = await save_on_all_replicas(shard, size)
+        indices = shard.client._order_replicas(0)[:2]
+        paths = [shard.replicas[index].get_path(blob_id) for index in indices]
+        for path in paths:
+            path.write_bytes(bytes(corrupt_size))
+        buffer = bytearray(size)
+        await shard.client.read_blob(RUN_ID, blob_id, TIMEOUT_S, lambda _: memoryview(buffer))
+        assert buffer == data
+        await wait_until_async(lambda: all(path.read_bytes() == data for path in paths))
+
+
+@run_in_event_loop
+async def test_scrub_repairs_a_copy_that_nobody_reads(tmp_path, monkeypatch):
+    monkeypatch.setattr(repair, "SCRUB_PARTITION_INTERVAL_S", 0.001)
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, data = await save_on_all_replicas(shard)
+        path = shard.replicas[2].get_path(blob_id)
+        path.write_bytes(b"corrupt")
+        await wait_until_async(lambda: path.read_bytes() == data)
+
+
+@run_in_event_loop
+async def test_orphans_are_deleted_also_if_only_a_follower_has_them(tmp_path, monkeypatch):
+    monkeypatch.setattr(collector, "ORPHAN_DELAY_S", 1.0)
+    monkeypatch.setattr(service, "SCAN_DELAY_S", 0)
+    async with open_blob_shard(tmp_path) as shard:
+        kept_id, _ = await save_on_all_replicas(shard)
+        follower = shard.replicas[2]
+        follower.stop()
+        follower_blob_id, data = generate_blob(10)
+        follower.get_path(follower_blob_id).write_bytes(data)
+        await follower.start()
+        follower.apply_log()
+        uploaded_id, data = generate_blob(10)
+        await shard.upload_blobs({uploaded_id: data})
+        await wait_until_async(lambda: shard.count_copies(uploaded_id) == 0)
+        await wait_until_async(lambda: shard.count_copies(follower_blob_id) == 0)
+        assert shard.count_copies(kept_id) == 3
+
+
+@run_in_event_loop
+async def test_scan_deletes_the_blobs_that_overflowed_the_queue(tmp_path, monkeypatch):
+    monkeypatch.setattr(collector, "ORPHAN_DELAY_S", 1.0)
+    monkeypatch.setattr(queues, "MAX_BLOB_QUEUE_LENGTH", 6)
+    monkeypatch.setattr(service, "_MIN_SCAN_INTERVAL_S", 0.1)
+    blobs = dict(map(generate_blob, [10] * 10))
+    async with open_blob_shard(tmp_path) as shard:
+        await shard.save_blobs(blobs)
+        shard.release_blobs(list(blobs))
+        await wait_until_async(lambda: not any(map(shard.count_copies, blobs)))
+
+
+def test_directory_of_another_format_version_is_refused(tmp_path):
+    (tmp_path / "v2").mkdir()
+    with pytest.raises(IncompatibleVersionError, match="blob format v2"):
+        BlobFiles(tmp_path)

@@ -1,0 +1,62 @@
+import pytest
+
+from caravel.protocol.tasks import BlobReceipt
+from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, CollectBlobs
+
+
+@pytest.fixture
+def ledger():
+    ledger = BlobLedger(replica_count=3, max_tombstone_count=2)
+    for index in range(3):
+        ledger.apply_nonce(index, 100 + index)
+    return ledger
+
+
+def build_receipts(*gc_epochs):
+    return [BlobReceipt(index, 100 + index, epoch) for index, epoch in enumerate(gc_epochs)]
+
+
+def test_receipts_need_a_majority_of_distinct_replicas(ledger):
+    assert ledger.are_receipts_current(build_receipts(0, 0), [b"a"])
+    assert not ledger.are_receipts_current(build_receipts(0) * 3, [b"a"])
+    assert not ledger.are_receipts_current([*build_receipts(0), BlobReceipt(7, 0, 0)], [b"a"])
+    assert ledger.are_receipts_current([], [])
+
+
+def test_new_nonce_invalidates_the_receipt_of_that_replica(ledger):
+    ledger.apply_nonce(1, 999)
+    assert not ledger.are_receipts_current(build_receipts(0, 0), [b"a"])
+    assert ledger.are_receipts_current(build_receipts(0, 0, 0), [b"a"])
+
+
+def test_epoch_invalidates_receipts_only_for_the_blobs_that_it_deletes(ledger):
+    ledger.apply_collection(CollectBlobs([b"deleted", b"referenced"]), {b"referenced"})
+    assert ledger.are_receipts_current(build_receipts(0, 0), [b"other", b"referenced"])
+    assert not ledger.are_receipts_current(build_receipts(0, 1), [b"other", b"deleted"])
+    assert ledger.are_receipts_current(build_receipts(1, 1), [b"deleted"])
+
+
+def test_receipt_older_than_a_discarded_tombstone_is_stale(ledger):
+    for blob_id in (b"a", b"b", b"a", b"c"):
+        ledger.apply_collection(CollectBlobs([blob_id]), ())
+    assert ledger.list_tombstones(0) == {b"a": 3, b"c": 4}
+    assert ledger.list_tombstones(3) == {b"c": 4}
+    assert not ledger.are_receipts_current(build_receipts(1, 1), [b"b"])
+    assert ledger.are_receipts_current(build_receipts(2, 2), [b"b"])
+
+
+def test_one_object_storage_receipt_suffices_until_its_blob_is_deleted(ledger):
+    receipts = [BlobReceipt(OBJECT_STORAGE_INDEX, 0, 0)]
+    assert ledger.are_receipts_current(receipts, [b"a"])
+    ledger.apply_collection(CollectBlobs([b"a"]), ())
+    assert not ledger.are_receipts_current(receipts, [b"a"])
+
+
+def test_restored_ledger_evolves_like_the_original(ledger):
+    for blob_id in (b"z", b"a"):
+        ledger.apply_collection(CollectBlobs([blob_id]), ())
+    restored_ledger = BlobLedger(replica_count=3, max_tombstone_count=2)
+    restored_ledger.restore_snapshot(ledger.encode_snapshot())
+    for instance in (ledger, restored_ledger):
+        instance.apply_collection(CollectBlobs([b"m"]), ())
+    assert restored_ledger.encode_snapshot() == ledger.encode_snapshot()
