@@ -1,0 +1,175 @@
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from caravel.graph.compiler import compile_keyed_graph
+from caravel.protocol import limits
+from caravel.protocol.client_messages import RunStatus
+from caravel.protocol.errors import GraphError
+from caravel.protocol.identifiers import generate_retry_run_id, generate_run_id
+from caravel.protocol.plan import pack_indices
+from caravel.protocol.tasks import BlobReceipt, TaskFailure, TaskOutput
+from caravel.protocol.worker_messages import (
+    ClaimTasks,
+    CommitTask,
+    FailAttempt,
+    OutputsMoved,
+    RestoreOutputs,
+)
+from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.record import RunHeader
+from caravel.store.runs.table import RunTable
+from caravel.store.runs.validation import validate_plan
+
+ROOT, LEFT, RIGHT, JOIN = range(4)
+RECEIPTS = [BlobReceipt(0, 0, 0)]
+
+
+def compile_diamond(**options):
+    graph = {"a": (max,), "b": (max, "a"), "c": (max, "a"), "d": (max, "b", "c")}
+    return compile_keyed_graph(graph, "d", **options).plan
+
+
+class DiamondRun:
+    def __init__(self, finish_branches=False, **options):
+        self.context = ApplyContext(lambda receipts, blob_ids: bool(receipts))
+        self.table = RunTable(self.context)
+        self.header = RunHeader(generate_run_id(0), None, "user", 0, finish_branches)
+        self.table.add_run(self.header, compile_diamond(**options), slot_count=8)
+        self.record = self.table.runs[self.header.run_id].record
+        self.request_ids = itertools.count()
+
+    def apply_command(self, command_type, worker_id, *fields, request_id=None):
+        request_id = next(self.request_ids) if request_id is None else request_id
+        self.context.outbox.clear()
+        self.table.apply_command(command_type(worker_id, request_id, self.header.run_id, *fields))
+        return self.context.outbox[-1][1]
+
+    def commit_task(self, worker_id, task_index, digest=b"1", is_restore=False, receipts=RECEIPTS):
+        output = TaskOutput(digest, 10_000, None, 0.0, 0.0, receipts)
+        return self.apply_command(CommitTask, worker_id, task_index, output, is_restore, 8)
+
+    def list_unowned_tickets(self):
+        return self.table.list_unowned_tickets(self.header.run_id)
+
+
+def list_indices(result):
+    return [spec.task_index for spec in result.specs] + [ticket[1] for ticket in result.tickets]
+
+
+def test_repeated_commit_does_not_fire_a_join():
+    run = DiamondRun()
+    assert list_indices(run.commit_task("w1", ROOT)) == [LEFT, RIGHT]
+    for worker_id in ("w1", "w1", "w2"):
+        assert list_indices(run.commit_task(worker_id, LEFT)) == []
+    assert list_indices(run.commit_task("w2", RIGHT)) == [JOIN]
+    repeat = run.commit_task("w2", RIGHT)
+    assert (repeat.specs, list_indices(repeat)) == ([], [JOIN])
+
+
+def test_first_commit_fixes_the_digest():
+    run = DiamondRun()
+    run.commit_task("w1", ROOT, b"first")
+    assert run.commit_task("w2", ROOT, b"second").is_output_rejected
+    assert run.record.outputs[ROOT].digest == b"first"
+
+
+def test_only_one_claim_of_a_ticket_wins():
+    run = DiamondRun()
+    tickets = run.list_unowned_tickets()
+    assert run.apply_command(ClaimTasks, "w1", tickets, request_id=7).specs
+    assert not run.apply_command(ClaimTasks, "w2", tickets, request_id=7).specs
+    assert run.apply_command(ClaimTasks, "w1", tickets, request_id=7).specs
+    assert not run.apply_command(ClaimTasks, "w1", tickets, request_id=8).specs
+
+
+def test_repeated_failure_spends_one_retry():
+    run = DiamondRun(retries=1)
+    [spec] = run.apply_command(ClaimTasks, "w1", run.list_unowned_tickets()).specs
+    failure = TaskFailure("exception", "OSError", "")
+    [retry_spec] = run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure).specs
+    run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure)
+    assert run.record.status is RunStatus.RUNNING
+    run.apply_command(FailAttempt, "w1", ROOT, retry_spec.epoch, failure)
+    assert run.record.status is RunStatus.FAILED
+    assert list_indices(run.commit_task("w2", ROOT)) == []
+
+
+@pytest.mark.parametrize("digest", [b"1", b"2"])
+def test_restore_counts_only_with_the_committed_digest(digest):
+    run = DiamondRun()
+    run.commit_task("w1", ROOT)
+    assert list_indices(run.apply_command(RestoreOutputs, "w2", [(ROOT, 0)])) == [ROOT]
+    assert list_indices(run.apply_command(RestoreOutputs, "w3", [(ROOT, 0)])) == []
+    run.commit_task("w2", ROOT, digest, is_restore=True)
+    waiters = [worker for worker, message in run.context.outbox if type(message) is OutputsMoved]
+    if digest == b"1":
+        assert (waiters, run.record.outputs[ROOT].holder) == (["w2", "w3"], "w2")
+    else:
+        assert (waiters, run.record.status) == ([], RunStatus.FAILED)
+        assert "checkpoint=True" in run.record.failure.failure.message
+
+
+def test_wrong_suspicion_does_not_fail_a_nondeterministic_run():
+    run = DiamondRun()
+    run.commit_task("w1", ROOT)
+    run.commit_task("w2", LEFT)
+    run.table.release_worker("w2")
+    assert [ticket[1] for ticket in run.list_unowned_tickets()] == [LEFT]
+    run.commit_task("w1", LEFT, b"other", is_restore=True)
+    run.commit_task("w1", RIGHT)
+    run.commit_task("w1", JOIN)
+    assert run.record.status is RunStatus.COMPLETED
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_only_isolated_losses_fail_a_run(is_isolated):
+    run = DiamondRun(retries=0)
+    for _ in range(limits.ISOLATION_LOSS_COUNT + limits.MAX_ISOLATED_LOSS_COUNT):
+        run.apply_command(ClaimTasks, "w1", run.list_unowned_tickets(), is_isolated)
+        run.table.release_worker("w1")
+    assert (run.record.status is RunStatus.FAILED) == is_isolated
+
+
+def test_durable_output_needs_current_receipts():
+    run = DiamondRun(checkpoint=True)
+    assert run.commit_task("w1", ROOT, receipts=None).are_receipts_stale
+    assert run.record.outputs[ROOT] is None
+
+
+def test_retry_starts_after_the_checkpoints():
+    run = DiamondRun(checkpoint=True)
+    run.commit_task("w1", ROOT)
+    run.commit_task("w1", LEFT)
+    run.table.cancel_run(run.header.run_id, "user")
+    run.header = replace(run.header, run_id=generate_retry_run_id(run.header.run_id))
+    run.table.add_run(run.header, run.record.plan, 8, run.record)
+    assert [ticket[1] for ticket in run.list_unowned_tickets()] == [RIGHT]
+
+
+def test_snapshot_preserves_counters_and_owners():
+    run = DiamondRun()
+    run.commit_task("w1", ROOT)
+    run.commit_task("w2", LEFT)
+    run.table = RunTable(run.context, run.table.create_snapshot())
+    run.table.release_worker("w1")
+    assert [ticket[1] for ticket in run.list_unowned_tickets()] == [RIGHT]
+    assert list_indices(run.commit_task("w2", RIGHT)) == [JOIN]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"task_count": 5},
+        {"input_indices": pack_indices([0, 0, 1, 3])},
+        {"successor_indices": pack_indices([1, 1, 3, 3])},
+        {"output_indices": b""},
+        {"argument_offsets": b"abc"},
+        {"inline_blobs": {}},
+    ],
+)
+def test_inconsistent_plan_is_refused(fields):
+    validate_plan(compile_diamond())
+    with pytest.raises(GraphError):
+        validate_plan(replace(compile_diamond(), **fields))
