@@ -13,7 +13,8 @@ from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import generate_retry_run_id, generate_run_id
 from caravel.store.connection import ShardConnection
-from caravel.transport.credentials import issue_credentials
+from caravel.transport.credentials import create_node_credentials, issue_credentials
+from caravel.transport.listener import Listener
 from tests.store_support import build_plan, build_submission
 
 
@@ -110,6 +111,18 @@ def test_revocation_ends_an_open_connection(config):
                 await shard.call(build_submission(), str, 60)
 
     asyncio.run(check_revocation())
+
+
+def test_foreign_node_at_one_replica_address_fails_no_request(config):
+    async def submit_past_foreign_node():
+        with contextlib.closing(Listener(create_node_credentials())) as listener:
+            listener.add_channel(messages.CLIENT_CHANNEL, messages.Request, lambda connection: None)
+            await listener.start("127.0.0.1:0")
+            addresses = [listener.address, *config.shards[0][1:]]
+            with contextlib.closing(ShardConnection(addresses, config.credentials)) as shard:
+                return await shard.call(build_submission(), str, 60)
+
+    assert get_info(config, asyncio.run(submit_past_foreign_node())).status == "pending"
 
 
 def test_overload_refuses_only_new_runs_of_the_heavy_user(config):

@@ -10,7 +10,7 @@ from caravel.protocol.client_messages import DeleteRun, PutUser, UserInfo
 from caravel.protocol.errors import RunNotFoundError, RunStateError, StaleReceiptsError
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.tasks import BlobReceipt, TaskOutput
-from caravel.protocol.worker_messages import CommitTask
+from caravel.protocol.worker_messages import ClaimTasks, CommitTask
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
     AddRetry,
@@ -18,6 +18,7 @@ from caravel.store.commands import (
     Batch,
     CancelActiveRun,
     ClientCommand,
+    ReleaseWorker,
     decode_batch,
     encode_batch,
 )
@@ -134,14 +135,23 @@ def generate_command(generator):
     ]
     commands = [ClientCommand(0, operation) for operation in operations]
     collection = CollectBlobs(generator.sample(BLOB_IDS, 4))
-    return generator.choice([*commands, build_commit(run_id), collection])
+    claim = ClaimTasks("worker", 1, run_id, [(0.0, 0, 1)])
+    commands += [build_commit(run_id), collection, claim, ReleaseWorker("worker")]
+    return generator.choice(commands)
+
+
+def generate_log(generator):
+    return [
+        encode_batch(Batch(float(index), [generate_command(generator) for _ in range(5)]))
+        for index in range(100)
+    ]
 
 
 async def trace_log(state, payloads, generator, sync_probability):
     trace = []
     for log_index, payload in enumerate(payloads, start=1):
         effects = state.apply_batch(log_index, decode_batch(payload), True)
-        snapshot = msgspec.msgpack.encode(state.create_snapshot())
+        snapshot = msgspec.msgpack.encode(await state.capture_snapshot())
         trace.append((repr(effects.outcomes), snapshot, state.find_referenced_blobs(BLOB_IDS)))
         if generator.random() < sync_probability:
             await state.history.sync()
@@ -151,10 +161,7 @@ async def trace_log(state, payloads, generator, sync_probability):
 @pytest.mark.parametrize("seed", range(10))
 def test_replay_over_a_newer_history_file_is_deterministic(tmp_path, seed):
     generator = random.Random(seed)
-    payloads = [
-        encode_batch(Batch(float(index), [generate_command(generator) for _ in range(4)]))
-        for index in range(100)
-    ]
+    payloads = generate_log(generator)
     with open_state(tmp_path / "never-synced") as state:
         expected_trace = asyncio.run(trace_log(state, payloads, generator, 0))
     for entry_count in (40, 70, 100, 100):
@@ -162,3 +169,16 @@ def test_replay_over_a_newer_history_file_is_deterministic(tmp_path, seed):
             trace = asyncio.run(trace_log(state, payloads[:entry_count], generator, 0.2))
             assert trace == expected_trace[:entry_count]
             assert state.list_referenced_blobs(b"", 3) == sorted(trace[-1][2])[:3]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_snapshot_excludes_batches_applied_while_it_is_encoded(state, seed):
+    async def compare_snapshots():
+        expected_snapshots, captures = [], []
+        for log_index, payload in enumerate(generate_log(random.Random(seed)), start=1):
+            state.apply_batch(log_index, decode_batch(payload), True)
+            expected_snapshots.append(await state.capture_snapshot())
+            captures.append(state.capture_snapshot())
+        assert await asyncio.gather(*captures) == expected_snapshots
+
+    asyncio.run(compare_snapshots())

@@ -39,7 +39,7 @@ class LeaderLink:
         on_message: Callable[[Any], None],
     ) -> None:
         self.addresses = addresses
-        # Called when a replica rejects the credentials or the version. The link keeps trying.
+        # Called when most replicas reject the credentials or the version. The link keeps trying.
         self.on_fatal_error: Callable[[CaravelError], None] = lambda error: None
         self._credentials = credentials
         self._channel = channel
@@ -53,6 +53,7 @@ class LeaderLink:
         self._silent_since: float | None = None
         self._generation = 0  # Callbacks of earlier connections are ignored.
         self._attempt_count = 0  # Since a leader last answered.
+        self._rejecting_addresses: set[str] = set()
         self._is_closed = False
 
     @property
@@ -140,12 +141,20 @@ class LeaderLink:
                     timeout_s=timeout_s,
                 )
             except (OSError, CaravelError) as error:
-                self._address = self._get_next_address()
                 if isinstance(error, TimeoutError):
                     timeout_s = min(timeout_s * 1.3, MAX_CONNECT_TIMEOUT_S)
                 elif isinstance(error, CaravelError):
-                    self.on_fatal_error(error)
+                    self._record_rejection(error)
+                self._address = self._get_next_address()
+        self._rejecting_addresses.discard(self._address)
         self._on_connect()
+
+    def _record_rejection(self, error: CaravelError) -> None:
+        # One rejection proves nothing: another process may have taken a stopped replica's port.
+        self._rejecting_addresses &= set(self.addresses)
+        self._rejecting_addresses.add(self._address)
+        if 2 * len(self._rejecting_addresses) > len(self.addresses):
+            self.on_fatal_error(error)
 
     async def _wait_for_backoff(self) -> None:
         self._attempt_count += 1

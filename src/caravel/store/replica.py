@@ -13,7 +13,7 @@ from caravel.store.commands import decode_batch
 from caravel.store.history.run_history import RunHistory
 from caravel.store.leader.service import LeaderService
 from caravel.store.snapshot_files import HISTORY_FILE_NAME, read_snapshot, write_snapshot
-from caravel.store.state import ShardState
+from caravel.store.state import ShardSnapshot, ShardState
 from caravel.transport.listener import Listener
 
 
@@ -44,7 +44,7 @@ class Replica:
         addresses[replica_index] = listener.address
         ledger = BlobLedger(len(addresses))
         self.state = ShardState(RunHistory(directory / HISTORY_FILE_NAME), ledger)
-        self._empty_snapshot = self.state.create_snapshot()
+        self._empty_snapshot = ShardSnapshot(ledger.encode_snapshot())
         identity = build_shard_identity(config, shard_index)
         self.raft: RaftNode = RaftNode(
             identity, directory, replica_index, addresses, config.credentials, listener, self
@@ -97,7 +97,7 @@ class Replica:
         await self._blobs.wait_until_complete()
 
     def save_snapshot(self, directory: Path) -> Awaitable[None]:
-        return write_snapshot(directory, self.state.create_snapshot(), self.state.history)
+        return write_snapshot(directory, self.state.capture_snapshot(), self.state.history)
 
     async def export_files(self, directory: Path) -> None:
         await self.state.history.export_file(directory / HISTORY_FILE_NAME)

@@ -1,6 +1,7 @@
 """The files of a shard's snapshot."""
 
 import asyncio
+from collections.abc import Awaitable
 from pathlib import Path
 
 import msgspec
@@ -15,10 +16,12 @@ STATE_FILE_NAME = "state.msgpack"
 HISTORY_FILE_NAME = "history.sqlite"
 
 
-async def write_snapshot(directory: Path, snapshot: ShardSnapshot, history: RunHistory) -> None:
+async def write_snapshot(
+    directory: Path, snapshot: Awaitable[ShardSnapshot], history: RunHistory
+) -> None:
     """Write `snapshot` and sync the history, after which the log may be truncated."""
     data = bytearray([SNAPSHOT_FORMAT_VERSION])
-    msgspec.msgpack.Encoder().encode_into(snapshot, data, len(data))
+    msgspec.msgpack.Encoder().encode_into(await snapshot, data, len(data))
     await asyncio.to_thread((directory / STATE_FILE_NAME).write_bytes, data)
     await history.sync()
 

@@ -1,11 +1,12 @@
 """The replicated state of a shard, and the deterministic effect of each log entry on it."""
 
+import copy
 import dataclasses
 import heapq
 import logging
 import zlib
 from collections import Counter, OrderedDict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 
 import msgspec
 
@@ -32,6 +33,7 @@ from caravel.store.commands import (
     ReleaseWorker,
 )
 from caravel.store.history.run_history import HistoryState, RunHistory
+from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
 from caravel.store.runs.reports import build_run_result, list_blob_ids
@@ -75,6 +77,7 @@ class ShardState:
             )
         )
         self._effects = BatchEffects()
+        self._captures: list[RunCapture] = []
         self._recently_finished: OrderedDict[RunId, None] = OrderedDict()  # A cache.
         self.restore_snapshot(ShardSnapshot(ledger.encode_snapshot()))
 
@@ -88,16 +91,33 @@ class ShardState:
             blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
         )
 
-    def create_snapshot(self) -> ShardSnapshot:
-        return ShardSnapshot(
+    def capture_snapshot(self) -> Awaitable[ShardSnapshot]:
+        """Return the state as of this call. Batches may be applied while it is awaited."""
+        table_without_runs = copy.copy(self.table)
+        table_without_runs.runs = {}
+        table_snapshot = table_without_runs.create_snapshot()
+        snapshot = ShardSnapshot(
             self.ledger.encode_snapshot(),
-            self.table.create_snapshot(),
+            table_snapshot,
             self._change_index,
             list(self.users.values()),
             dict(self.shard_addresses),
         )
+        capture = RunCapture(self.table)
+        self._captures.append(capture)
+
+        async def add_runs() -> ShardSnapshot:
+            try:
+                table_snapshot.records = await capture.encode_all_runs()
+            finally:
+                self._captures.remove(capture)
+            return snapshot
+
+        return add_runs()
 
     def apply_batch(self, log_index: int, batch: Batch, is_leader: bool) -> BatchEffects:
+        for capture in self._captures:
+            capture.encode_affected_runs(batch)
         context = self._context
         effects = self._effects = BatchEffects()
         context.log_index, context.now = log_index, batch.proposed_at
@@ -205,7 +225,7 @@ class ShardState:
 
     def find_saved_run(self, header: RunHeader, key: str | None) -> RunId | None:
         """Return the run that an earlier submission with this run ID or idempotency key saved."""
-        if header.run_id in self.table.runs or self.get_history_state(header.run_id) != "absent":
+        if self.is_saved(header.run_id):
             return header.run_id
         if key is None:
             return None
@@ -213,6 +233,9 @@ class ShardState:
 
     def get_history_state(self, run_id: RunId) -> HistoryState:
         return self.history.get_run_state(self._change_index, run_id)
+
+    def is_saved(self, run_id: RunId) -> bool:
+        return run_id in self.table.runs or self.get_history_state(run_id) != "absent"
 
     def is_finished(self, run_id: RunId) -> bool:
         return run_id in self._recently_finished or self.get_history_state(run_id) != "absent"

@@ -110,6 +110,8 @@ class ClientGateway:
             case messages.GetLogs(run_id):
                 return (await self.queries.read_record(run_id)).logs
             case messages.RetryRun(run_id, new_run_id):
+                if self._state.is_saved(new_run_id):
+                    return new_run_id
                 record = await self.queries.read_record(run_id)
                 return await self._submissions.retry_run(principal, record, new_run_id)
             case messages.CancelRun(run_id):

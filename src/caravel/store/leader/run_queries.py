@@ -26,6 +26,8 @@ class RunQueries:
         self._state = state
         self._raft = raft
         self._registry = registry
+        # The last archived record that was read, since a client lists its tasks page by page.
+        self._record_cache: dict[RunId, RunRecord] = {}
         self._watches: dict[RunId, set[asyncio.Future[RunResult]]] = {}
 
     def complete_watches(self, result: RunResult) -> None:
@@ -65,9 +67,12 @@ class RunQueries:
         await self._raft.confirm_read()
         if run := self._state.table.runs.get(run_id):
             return run.record
+        if run_id in self._record_cache and self._state.get_history_state(run_id) == "finished":
+            return self._record_cache[run_id]
         if (archive := await self._state.history.read_detail(run_id, "archive")) is None:
             raise self._state.build_missing_run_error(run_id)
-        return decode_record(archive)
+        self._record_cache = {run_id: decode_record(archive)}
+        return self._record_cache[run_id]
 
     async def list_runs(self, query: ListRuns) -> list[RunInfo]:
         if not 0 <= query.limit <= MAX_LISTED_RUN_COUNT:

@@ -1,0 +1,163 @@
+"""Measure status, list, memory and restart on a shard with many finished runs on record.
+
+The records are copies of one real run, written to the stopped replicas by the store's own SQL.
+"""
+
+import argparse
+import contextlib
+import json
+import random
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import psutil
+
+import caravel
+from benchmarks.harness.statistics import summarize_samples
+from caravel.cluster.administration import call_shard
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol.client_messages import RunStatus, TransferLeadership
+from caravel.store.history import database
+from caravel.store.runs.record import decode_record, encode_record
+from caravel.store.runs.reports import build_run_result
+from caravel.store.snapshot_files import HISTORY_FILE_NAME
+
+USER_COUNT = 900
+RUNS_PER_TRANSACTION = 20_000
+FIRST_SUBMISSION_TIME = 1_700_000_000
+
+
+def build_run_id(run_index: int) -> str:
+    suffix = random.Random(run_index).randbytes(9).hex()
+    return f"00{FIRST_SUBMISSION_TIME + run_index:08x}{suffix}"
+
+
+def get_expected_status(run_index: int) -> RunStatus:
+    return RunStatus.COMPLETED if run_index % 100 else RunStatus.FAILED
+
+
+def create_shard(directory: Path) -> str:
+    """Complete runs until each replica has a snapshot, and return the ID of the first run."""
+    with (
+        caravel.LocalCluster(workers=1, slots=2, shards=1, directory=directory) as cluster,
+        cluster.connect() as client,
+    ):
+        first_run = client.submit_graph({"output": (abs, -1)}, "output")
+        first_run.wait()
+        print(json.dumps({"empty_rss_mb": measure_memory(cluster)}))
+        replicas = [node for node in cluster.list_nodes() if node.role == "store"]
+        # A replica without a snapshot would rebuild its history from the log.
+        while not all(list(node.directory.glob("snapshots/[0-9]*")) for node in replicas):
+            graph = {str(index): (len, random.randbytes(500)) for index in range(2000)}
+            client.submit_graph(graph, list(graph)).wait()
+        return first_run.id
+
+
+def populate_history(directory: Path, template_run_id: str, run_count: int) -> None:
+    # The newest file satisfies the snapshots of all replicas.
+    *other_paths, path = sorted(
+        directory.glob(f"*/{HISTORY_FILE_NAME}"), key=database.prepare_database
+    )
+    written_index = database.prepare_database(path)
+    with contextlib.closing(database.connect_database(path)) as connection:
+        record = decode_record(database.read_detail(connection, template_run_id, "archive"))
+        header, encode = record.header, msgspec.msgpack.encode
+        for start in range(0, run_count, RUNS_PER_TRANSACTION):
+            changes = database.ChangeSet(written_index)
+            for run_index in range(start, min(start + RUNS_PER_TRANSACTION, run_count)):
+                header.run_id = build_run_id(run_index)
+                header.user = f"analyst-{int(USER_COUNT ** random.random())}"  # Zipf-distributed.
+                header.name = f"{random.choice(['flood', 'crop'])}-{run_index % 5000}-{run_index}"
+                record.status = get_expected_status(run_index)
+                record.submitted_at = float(FIRST_SUBMISSION_TIME + run_index)
+                result = build_run_result(record)
+                changes.runs[header.run_id] = database.RunRow(
+                    0,
+                    result.info,
+                    set(),
+                    encode(result.info),
+                    encode(result),
+                    encode_record(record),
+                )
+            database.write_changes(connection, changes)
+    for other_path in other_paths:
+        database.remove_database(other_path)
+        shutil.copyfile(path, other_path)
+    print(json.dumps({"run_count": run_count, "file_size_mb": path.stat().st_size // 10**6}))
+
+
+def measure_memory(cluster: caravel.LocalCluster) -> list[int]:
+    pids = [node.pid for node in cluster.list_nodes() if node.role == "store"]
+    return [psutil.Process(pid).memory_info().rss // 10**6 for pid in pids]
+
+
+def report_latency(name: str, operation: Callable[[], object], sample_count: int) -> None:
+    samples_ms = []
+    for _ in range(sample_count):
+        start_time = time.perf_counter()
+        if not operation():
+            raise AssertionError(f"operation={name} returned a wrong result")
+        samples_ms.append(1000 * (time.perf_counter() - start_time))
+    print(json.dumps({f"{name}_ms": summarize_samples(samples_ms)}), flush=True)
+
+
+def measure_queries(client: caravel.Client, run_count: int) -> None:
+    def check_status() -> bool:
+        run_index = random.randrange(run_count)
+        return client.get_run(build_run_id(run_index)).get_status() == get_expected_status(
+            run_index
+        )
+
+    def choose_user() -> str:
+        return f"analyst-{random.randrange(1, 20)}"
+
+    report_latency("get_run_and_status", check_status, 2000)
+    for name, build_filters in {
+        "newest": lambda: {},
+        "user": lambda: {"user": choose_user()},
+        "status": lambda: {"status": "failed"},
+        "user_and_status": lambda: {"user": choose_user(), "status": "failed"},
+        "common_prefix": lambda: {"name_prefix": "flood"},
+        "rare_prefix": lambda: {"name_prefix": f"crop-{random.randrange(100, 500)}"},
+        "time": lambda: {"submitted_before": FIRST_SUBMISSION_TIME + random.randint(1, run_count)},
+    }.items():
+        report_latency(
+            f"list_by_{name}",
+            lambda build=build_filters: client.list_runs(limit=50, **build()),
+            200,
+        )
+
+
+def restart_replica(cluster: caravel.LocalCluster) -> bool:
+    """Kill and restart a follower, and return once it has caught up enough to lead."""
+    config = load_cluster_config(cluster.cluster_file)
+    index, node = next(item for item in enumerate(cluster.list_nodes()) if not item[1].is_leader)
+    cluster.restart_node(node.name)
+    while not cluster.list_nodes()[index].is_leader:
+        call_shard(config, 0, TransferLeadership(index))
+        time.sleep(0.02)
+    return True
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--runs", type=int, default=1_800_000, help="about 4 KB of disk each")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="caravel-history-") as directory_name:
+        directory = Path(directory_name)
+        populate_history(directory, create_shard(directory), options.runs)
+        with (
+            caravel.LocalCluster(workers=0, shards=1, directory=directory) as cluster,
+            cluster.connect() as client,
+        ):
+            measure_queries(client, options.runs)
+            print(json.dumps({"rss_mb": measure_memory(cluster)}))
+            report_latency("restart_until_leading", lambda: restart_replica(cluster), 3)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,134 @@
+"""Measure the commit rate of one shard, with simulated workers that commit without executing."""
+
+import argparse
+import asyncio
+import contextlib
+import itertools
+import json
+import multiprocessing
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+
+import psutil
+import uvloop
+
+import caravel
+from caravel.cluster.administration import call_shard
+from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
+from caravel.graph.compiler import compile_keyed_graph
+from caravel.protocol import client_messages as requests
+from caravel.protocol import worker_messages as messages
+from caravel.protocol.identifiers import compute_digest, generate_run_id, generate_worker_id
+from caravel.protocol.tasks import TaskOutput
+from caravel.store.connection import ShardConnection
+from caravel.store.leader_link import LeaderLink
+
+PYTHON_VERSION = "{}.{}".format(*sys.version_info)
+OUTPUT = TaskOutput(compute_digest(bytes(32)), 32, bytes(32), time.time(), 0.001)
+CHAIN_COUNT, CHAIN_LENGTH = 8, 80
+WARM_UP_S = 3.0
+
+
+class SimulatedWorker:
+    def __init__(self, config: ClusterConfig) -> None:
+        self._worker_id = generate_worker_id("127.0.0.1:0")
+        self._request_ids = itertools.count()
+        registration = messages.Register(self._worker_id, "simulated", CHAIN_COUNT, PYTHON_VERSION)
+        self.link = LeaderLink(
+            config.shards[0],
+            config.credentials,
+            messages.WORKER_CHANNEL,
+            messages.StoreToWorker,
+            lambda: self.link.send(registration),
+            self._handle_message,
+        )
+        self.link.start()
+
+    def _handle_message(self, message: messages.StoreToWorker) -> None:
+        if isinstance(message, messages.Delegate):
+            self._send_command(messages.ClaimTasks, message.run_id, message.tickets)
+        elif isinstance(message, messages.CommandResult):
+            for spec in message.specs:
+                self._send_command(
+                    messages.CommitTask, spec.run_id, spec.task_index, OUTPUT, False, 1
+                )
+
+    def _send_command(self, command_type: type, *fields: object) -> None:
+        self.link.send(command_type(self._worker_id, next(self._request_ids), *fields))
+
+
+def generate_load(config: ClusterConfig, options: argparse.Namespace) -> None:
+    graph = {
+        f"{chain}-{step}": (abs, f"{chain}-{step - 1}" if step else chain)
+        for chain, step in itertools.product(range(CHAIN_COUNT), range(CHAIN_LENGTH))
+    }
+    keys = [f"{chain}-{CHAIN_LENGTH - 1}" for chain in range(CHAIN_COUNT)]
+    plan = compile_keyed_graph(graph, keys).plan
+    deadline = time.monotonic() + WARM_UP_S + options.repeats * options.duration
+
+    async def submit_runs(shard: ShardConnection) -> None:
+        while time.monotonic() < deadline:
+            run_id = generate_run_id(0)
+            submission = requests.SubmitRun(run_id, plan, [], None, 0, None, PYTHON_VERSION)
+            await shard.call(submission, str, 60)
+            result = await shard.call(requests.WatchRun(run_id, 50, False), requests.RunResult, 60)
+            if result.info.committed_count != plan.task_count:
+                raise AssertionError(f"{run_id=} did not complete")
+
+    async def run_streams() -> None:
+        with contextlib.ExitStack() as resources:
+            for _ in range(options.workers // options.processes):
+                resources.callback(SimulatedWorker(config).link.close)
+            shard = ShardConnection(config.shards[0], config.credentials)
+            resources.callback(shard.close)
+            await asyncio.sleep(1)  # The workers of the other processes register meanwhile.
+            stream_count = options.runs // options.processes
+            await asyncio.gather(*(submit_runs(shard) for _ in range(stream_count)))
+
+    uvloop.run(run_streams())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, default=32)
+    parser.add_argument("--runs", type=int, default=96, help="concurrent runs")
+    parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--duration", type=float, default=4.0, help="seconds per repeat")
+    parser.add_argument("--repeats", type=int, default=3)
+    options = parser.parse_args()
+    with (
+        caravel.LocalCluster(workers=0, shards=1) as cluster,
+        ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool,
+    ):
+        config = load_cluster_config(cluster.cluster_file)
+        futures = [pool.submit(generate_load, config, options) for _ in range(options.processes)]
+        time.sleep(WARM_UP_S)
+        follower, *_, leader = sorted(cluster.list_nodes(), key=lambda node: node.is_leader)
+
+        def read_counters() -> list[float]:
+            status = call_shard(config, 0, requests.GetReplicaStatus(), requests.ReplicaStatus)
+            cpu_s = [sum(psutil.Process(node.pid).cpu_times()[:2]) for node in (leader, follower)]
+            return [time.monotonic(), status.committed_task_count, status.applied_index, *cpu_s]
+
+        for _ in range(options.repeats):
+            before = read_counters()
+            time.sleep(options.duration)
+            elapsed_s, commit_count, entry_count, leader_cpu_s, follower_cpu_s = (
+                stop - start for start, stop in zip(before, read_counters(), strict=True)
+            )
+            report = {
+                "commits_per_s": round(commit_count / elapsed_s),
+                "commits_per_entry": round(commit_count / entry_count, 1),
+                "leader_cpu_us": round(1e6 * leader_cpu_s / commit_count, 1),
+                "follower_cpu_us": round(1e6 * follower_cpu_s / commit_count, 1),
+                "leader_rss_mb": psutil.Process(leader.pid).memory_info().rss // 10**6,
+                "leader_pid": leader.pid,
+            }
+            print(json.dumps(report), flush=True)
+        for future in futures:
+            future.result()
+
+
+if __name__ == "__main__":
+    main()
