@@ -1,6 +1,5 @@
 """The replicated state of a shard, and the deterministic effect of each log entry on it."""
 
-import copy
 import dataclasses
 import heapq
 import logging
@@ -70,12 +69,7 @@ class ShardState:
     def __init__(self, history: RunHistory, ledger: BlobLedger) -> None:
         self.history = history
         self.ledger = ledger
-        self._context = ApplyContext(
-            # Without blob IDs, the receipts must be newer than every deletion.
-            lambda receipts, blob_ids=(): ledger.are_receipts_current(
-                receipts, blob_ids or [b"", *ledger.list_tombstones(0)]
-            )
-        )
+        self._context = ApplyContext(ledger.are_receipts_current)
         self._effects = BatchEffects()
         self._captures: list[RunCapture] = []
         self._recently_finished: OrderedDict[RunId, None] = OrderedDict()  # A cache.
@@ -91,18 +85,19 @@ class ShardState:
             blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
         )
 
-    def capture_snapshot(self) -> Awaitable[ShardSnapshot]:
-        """Return the state as of this call. Batches may be applied while it is awaited."""
-        table_without_runs = copy.copy(self.table)
-        table_without_runs.runs = {}
-        table_snapshot = table_without_runs.create_snapshot()
-        snapshot = ShardSnapshot(
+    def create_snapshot(self, table_snapshot: RunTableSnapshot | None = None) -> ShardSnapshot:
+        return ShardSnapshot(
             self.ledger.encode_snapshot(),
-            table_snapshot,
+            table_snapshot or self.table.create_snapshot(),
             self._change_index,
             list(self.users.values()),
             dict(self.shard_addresses),
         )
+
+    def capture_snapshot(self) -> Awaitable[ShardSnapshot]:
+        """Return the state as of this call. Batches may be applied while it is awaited."""
+        table_snapshot = self.table.create_snapshot(include_runs=False)
+        snapshot = self.create_snapshot(table_snapshot)
         capture = RunCapture(self.table)
         self._captures.append(capture)
 

@@ -46,8 +46,8 @@ class RunTable:
         self.worker_ids = set(snapshot.worker_ids)
         self.committed_task_count = snapshot.committed_task_count
 
-    def create_snapshot(self) -> RunTableSnapshot:
-        records = [encode_record(run.record) for run in self.runs.values()]
+    def create_snapshot(self, include_runs: bool = True) -> RunTableSnapshot:
+        records = [encode_record(run.record) for run in self.runs.values() if include_runs]
         return RunTableSnapshot(records, sorted(self.worker_ids), self.committed_task_count)
 
     def add_run(
