@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable, Mapping
 from typing import Any, TypeVar
 
 from caravel.graph.nodes import Node, Task, task
-from caravel.protocol.errors import GraphError
+from caravel.protocol.errors import GraphError, UnknownKeyError
 
 T = TypeVar("T")
 
@@ -29,7 +29,9 @@ def map_keys(function: Callable[[Any], Any], keys: Any, graph: Mapping[Any, Any]
     if isinstance(keys, list):
         return [map_keys(function, item, graph) for item in keys]
     if not _is_key(keys, graph):
-        raise GraphError(f"key={keys!r:.200} is not in the graph; pass a key or a list of keys")
+        raise UnknownKeyError(
+            f"key={keys!r:.200} is not in the graph; pass a key or a list of keys"
+        )
     return function(keys)
 
 

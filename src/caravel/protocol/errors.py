@@ -104,3 +104,9 @@ class BlobMissingError(BlobTransferError):
 
 class SharedBlobStorageError(CaravelError):
     """An upload went to several replicas, but they share object storage and one is enough."""
+
+
+class UnknownKeyError(GraphError, KeyError):
+    """A graph lacks a key that is requested, or that a task depends on."""
+
+    __str__ = GraphError.__str__  # `KeyError` would quote the message.

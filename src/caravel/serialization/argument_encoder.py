@@ -116,7 +116,8 @@ class _ArgumentPickler(CodePickler):
         self._checked_collections: dict[int, tuple[bool, object]] = {}
 
     def pickle_argument(self, value: object) -> tuple[bytes, list[_Reference]]:
-        self.memo = {}  # `clear_memo` would keep, and each time wipe, the largest table so far.
+        # `clear_memo` would keep, and each time wipe, the largest table so far.
+        self.memo: dict[int, object] = {}
         self._chunks.clear()
         self._reference_indices.clear()
         self._argument_references = []
@@ -138,7 +139,7 @@ class _ArgumentPickler(CodePickler):
 
     def is_shareable(self, value: Any) -> bool:
         """Return whether `value` may be large and can be pickled apart from its container."""
-        value_type = type(value)
+        value_type: type = type(value)
         if value_type is str or value_type is bytes or value_type is bytearray:
             return len(value) > MAX_INLINE_LITERAL_SIZE
         if value_type not in _COLLECTION_TYPES:

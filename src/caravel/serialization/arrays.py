@@ -33,6 +33,22 @@ def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any
     return NotImplemented
 
 
+def reduce_scalar(value: np.generic) -> tuple[Any, ...] | None:
+    """Return a reduction whose arguments identify an immutable scalar, or None for other ones."""
+    if (code := get_dtype_code(value.dtype)) is None:
+        return None
+    if isinstance(value, str):
+        return np.str_, (str.__str__(value),)
+    if isinstance(value, bytes):
+        return np.bytes_, (bytes(memoryview(value)),)
+    data = _clear_padding(np.frombuffer(value.tobytes(), np.uint8), value.dtype)
+    return build_scalar, (data.tobytes(), code)
+
+
+def build_scalar(data: bytes, dtype_code: str) -> Any:
+    return np.frombuffer(data, dtype_code)[0]
+
+
 def build_array(buffer: Any, dtype: Any, order: Literal["C", "F"], *shape: int) -> Array:
     return np.ndarray(shape, dtype, buffer, 0, None, order)
 
@@ -53,13 +69,9 @@ def get_dtype_code(dtype: np.dtype[Any]) -> str | None:
     return None
 
 
-def may_have_padding(dtype: np.dtype[Any]) -> bool:
-    return dtype.names is not None or dtype.char in "gG"
-
-
 def _clear_padding(data: Array, dtype: np.dtype[Any]) -> Array:
     """Zero the bytes of `data` that belong to no field: NumPy leaves them uninitialized."""
-    if not may_have_padding(dtype):
+    if dtype.names is None and dtype.char not in "gG":
         return data
     mask = _build_value_mask(dtype)
     return data if mask.all() else (data.reshape(-1, dtype.itemsize) * mask).ravel()

@@ -27,6 +27,7 @@ _SMALL_IMMUTABLE_TYPES = frozenset(
 )
 # The last version that records neither object identity nor interning.
 _MARSHAL_VERSION = 2
+_KEY_PREFIX_SIZE = 64
 # Pickle marks a read-only buffer in the stream, so this writable one stands in for every buffer.
 _BUFFER_PLACEHOLDER = pickle.PickleBuffer(bytearray())
 
@@ -50,6 +51,7 @@ class CanonicalPickler(CodePickler):
         self._representatives: dict[Hashable, object] = {}
         # Each entry holds the original too, so that its `id` is not reused.
         self._replacements: dict[int, tuple[object, object]] = {}
+        self._first_bytes: dict[Hashable, bytes] = {}
         self._set_sorter = SetSorter()
 
     def persistent_id(self, value: Any) -> object:
@@ -60,9 +62,7 @@ class CanonicalPickler(CodePickler):
         if value_type is str:
             return self._representatives.setdefault(value, value)
         if value_type is bytes:
-            is_small = len(value) < MIN_OUT_OF_BAND_SIZE
-            replacement = value if is_small else _Reduction(bytes, (pickle.PickleBuffer(value),))
-            return self._representatives.setdefault((bytes, value), replacement)
+            return self._replace_bytes(value)
         if value_type is tuple or value_type is set or value_type is frozenset:
             entry = self._replacements.get(id(value))
             if entry is None:
@@ -87,6 +87,16 @@ class CanonicalPickler(CodePickler):
         if numpy is not None and isinstance(value, (numpy.ndarray, numpy.generic)):
             return _import_arrays().reduce_array(value, _wrap_buffer)
         return super().reducer_override(value)
+
+    def _replace_bytes(self, value: bytes) -> object:
+        if len(value) < MIN_OUT_OF_BAND_SIZE:
+            return self._representatives.setdefault((bytes, value), value)
+        # Hashing reads every byte, so the first value with each length and prefix avoids it.
+        key: Hashable = bytes, len(value), value[:_KEY_PREFIX_SIZE]
+        if self._first_bytes.setdefault(key, value) != value:
+            key = bytes, value
+        reduction = _Reduction(bytes, (pickle.PickleBuffer(value),))
+        return self._representatives.setdefault(key, reduction)
 
     def _replace_collection(self, value: Any) -> object:
         if type(value) is tuple:
@@ -117,10 +127,9 @@ class CanonicalPickler(CodePickler):
         arrays = _import_arrays()
         if is_dtype:
             code = arrays.get_dtype_code(value)
-            return code and self._representatives.setdefault((type(value), code), value)
-        if arrays.may_have_padding(value.dtype):
-            return None
-        return self._intern_reduction(*value.__reduce__())
+            return code and self._representatives.setdefault(("dtype", code), value)
+        reduction = arrays.reduce_scalar(value)
+        return reduction and self._intern_reduction(*reduction)
 
 
 def _wrap_buffer(data: memoryview) -> object:

@@ -19,7 +19,7 @@ from caravel.serialization.classes import activate_classes, load_classes
 _HEADER = b"\x01" + importlib.util.MAGIC_NUMBER
 
 
-class ShippedModule(Record, frozen=True):
+class ShippedModule(Record):
     """Paths are the client's, so data files beside a module open on a shared file system."""
 
     file_path: str | None  # None for a namespace package.

@@ -3,7 +3,8 @@
 1. a plain pickle of a number or a short string;
 2. a canonical pickle;
 3. the buffer count, the sizes of a canonical pickle and of each buffer, then the pickle, then the
-   buffers, each aligned to `BUFFER_ALIGNMENT`.
+   buffers, each aligned to `BUFFER_ALIGNMENT`;
+4. the content of a `bytes` object.
 """
 
 import io
@@ -20,6 +21,7 @@ BUFFER_ALIGNMENT = 64
 _SCALAR_FORMAT = b"\x01"
 _PICKLE_FORMAT = b"\x02"
 _BUFFERS_FORMAT = b"\x03"
+_BYTES_FORMAT = b"\x04"
 _BUFFERS_HEADER = struct.Struct("<cIQ")
 
 
@@ -36,9 +38,10 @@ def serialize_value(
     A client passes `references` to collect the code that must travel with the value.
     """
     value_type = type(value)
-    if value_type in NUMBER_TYPES or (
-        (value_type is str or value_type is bytes) and len(value) < MIN_OUT_OF_BAND_SIZE
-    ):
+    if value_type is bytes:
+        is_small = len(value) < MIN_OUT_OF_BAND_SIZE
+        return [_BYTES_FORMAT + value] if is_small else [_BYTES_FORMAT, value]
+    if value_type in NUMBER_TYPES or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
         return [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
     pickler = CanonicalPickler(references)
     pickler.dump(value)
@@ -59,10 +62,12 @@ def serialize_value(
 
 
 def deserialize_value(data: memoryview | bytes) -> Any:
-    """Load a value. Its arrays are writable: they alias `data` if that is, and are copies if not."""
+    """Load a value. Arrays are writable: they alias `data`, or copy it if it is read-only."""
     value_format = data[:1]
     if value_format == _SCALAR_FORMAT:
         return pickle.loads(data[1:])
+    if value_format == _BYTES_FORMAT:
+        return bytes(data[1:])
     if value_format == _PICKLE_FORMAT:
         return _CanonicalUnpickler(io.BytesIO(data[1:])).load()
     if value_format != _BUFFERS_FORMAT:

@@ -1,0 +1,67 @@
+"""The part of the Dask adapter that runs in executors. It does not import Dask."""
+
+from collections.abc import Callable
+from typing import Any
+
+from caravel.protocol.errors import GraphError
+from caravel.protocol.identifiers import compute_digest
+from caravel.serialization.values import serialize_value
+
+Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
+"""A function, its arguments (keyword values last), the keyword names, and for each argument that is
+not a literal its index and register. Register `i` is the result of step `i`, and `~i` is input `i`.
+"""
+
+_PROCESS_LOCAL_LOCK_NAMES = frozenset({"SerializableLock", "CombinedLock", "lock", "RLock"})
+_COMPUTE_FIRST_REMEDY = "call compute() first and write the result in this process"
+
+
+def run_steps(steps: list[Step], inputs: list[Any]) -> Any:
+    """Return the result of the last of `steps`."""
+    registers = {~index: value for index, value in enumerate(inputs)}
+    last_uses = {item: index for index, step in enumerate(steps) for item in step[3].values()}
+    for step_index, (function, arguments, keyword_names, argument_registers) in enumerate(steps):
+        arguments = arguments.copy()
+        for index, register in argument_registers.items():
+            arguments[index] = registers[register]
+        for register in argument_registers.values():
+            if last_uses[register] == step_index:
+                registers.pop(register, None)
+        count = len(arguments) - len(keyword_names)
+        keywords = dict(zip(keyword_names, arguments[count:], strict=True))
+        registers[step_index] = function(*arguments[:count], **keywords)
+    return registers[len(steps) - 1]
+
+
+def check_store_arguments(target: object, lock: object) -> None:
+    """Refuse a `dask.array.store` whose writes would be lost, or would not exclude each other."""
+    if hasattr(type(target), "__array_interface__"):
+        raise _build_in_memory_target_error(target)
+    if type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES:
+        raise GraphError(
+            f"dask.array.store has {lock=}, which excludes only the threads of one process; pass "
+            f"lock=False if concurrent writes of chunks are safe, or {_COMPUTE_FIRST_REMEDY}"
+        )
+
+
+def store_chunk(
+    store: Callable[..., Any], chunk: Any, target: Any, /, *args: Any, **kwargs: Any
+) -> Any:
+    """Call Dask's `store` function, and fail if it wrote to this task's copy of `target`."""
+    check_store_arguments(target, kwargs.get("lock"))
+    initial_state = _compute_state_digests(target)
+    result = store(chunk, target, *args, **kwargs)
+    if _compute_state_digests(target) != initial_state:
+        raise _build_in_memory_target_error(target)
+    return result
+
+
+def _compute_state_digests(target: object) -> list[bytes]:
+    return list(map(compute_digest, serialize_value(target)))
+
+
+def _build_in_memory_target_error(target: object) -> GraphError:
+    return GraphError(
+        f"dask.array.store has an in-memory {type(target).__name__} as its target, so each task "
+        f"would write to a private copy; use shared storage, or {_COMPUTE_FIRST_REMEDY}"
+    )
