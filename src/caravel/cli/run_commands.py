@@ -53,7 +53,7 @@ def submit_pipeline(
     arguments: Annotated[
         list[str] | None,
         typer.Argument(
-            metavar="[ARG...]", help="Strings, unless annotated as int, float, bool or Path."
+            metavar="ARG", help="Strings, unless annotated as int, float, bool or Path."
         ),
     ] = None,
     name: Annotated[str | None, typer.Option(help="Default: the function's name.")] = None,
@@ -126,9 +126,7 @@ def retry_run(
 
 
 def delete_runs(
-    run_ids: Annotated[
-        list[str] | None, typer.Argument(metavar="[RUN...]", help="The run IDs.")
-    ] = None,
+    run_ids: Annotated[list[str] | None, typer.Argument(metavar="RUN", help="The run IDs.")] = None,
     older_than: Annotated[
         str | None,
         typer.Option(metavar="AGE", help="All runs that finished longer ago, e.g. 12h or 30d."),

@@ -1,7 +1,6 @@
 """One time limit shared by the steps of an operation."""
 
 import math
-import numbers
 import time
 
 from caravel.protocol.errors import InvalidArgumentError
@@ -14,7 +13,7 @@ class Deadline:
     def __init__(self, timeout_s: float | None) -> None:
         if timeout_s is None:
             timeout_s = math.inf
-        if not isinstance(timeout_s, numbers.Real) or math.isnan(timeout_s):
+        if not isinstance(timeout_s, int | float) or math.isnan(timeout_s):
             raise InvalidArgumentError(f"timeout={timeout_s!r} must be a number of seconds or None")
         self.timeout_s = float(timeout_s)
         self._expires_at = time.monotonic() + self.timeout_s

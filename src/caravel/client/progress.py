@@ -46,7 +46,7 @@ def render_run_html(info: RunInfo) -> str:
 def _open_notebook_display() -> Iterator[ProgressCallback]:
     from IPython.display import display
 
-    handle = display({"text/html": ""}, raw=True, display_id=True)
+    handle = display({"text/html": ""}, raw=True, display_id=True)  # type: ignore[no-untyped-call]
     yield lambda info: handle.update({"text/html": render_run_html(info)}, raw=True)
 
 

@@ -2,12 +2,12 @@
 
 import asyncio
 import collections
+import itertools
 import time
 from typing import Any
 
 import msgspec
 
-from caravel.client.deadline import Deadline
 from caravel.client.router import ShardRouter
 from caravel.cluster.inspection import ReplicaReport, find_leaders, probe_replicas
 from caravel.configuration.cluster_file import ClusterConfig
@@ -89,8 +89,12 @@ class ClusterMonitor:
         return max(count - previous_count, 0) / (now - previous_time)
 
     async def _list_workers(self) -> list[WorkerInfo]:
-        shard_index = await self._router.choose_healthy_shard(Deadline(SAMPLE_TIMEOUT_S))
-        workers: list[WorkerInfo] = await self._router.call(
-            shard_index, ListWorkers(), list[WorkerInfo], SAMPLE_TIMEOUT_S
+        shard_lists: list[list[WorkerInfo]] = await self._router.call_all_shards(
+            ListWorkers(), list[WorkerInfo], SAMPLE_TIMEOUT_S, allow_partial=True
         )
-        return workers
+        # A worker rarely reports to a shard on which it owns nothing, so the newest report wins.
+        reports = sorted(itertools.chain(*shard_lists), key=lambda worker: worker.reported_at)
+        workers = {worker.id: worker for worker in reports}
+        return sorted(
+            workers.values(), key=lambda worker: (len(worker.name), worker.name, worker.id)
+        )

@@ -97,6 +97,7 @@ class WorkerInfo(Record):
     queued_task_count: int
     memory_size: int
     is_draining: bool
+    reported_at: float = 0.0  # Unix time at which the leader received the load figures.
 
 
 class ReplicaStatus(Record):

@@ -23,6 +23,7 @@ class WorkerSession:
     heartbeat: Heartbeat = dataclasses.field(
         default_factory=lambda: Heartbeat([], 0, 0, 0, needs_peers=False, is_draining=False)
     )
+    heartbeat_at: float = 0.0
     silent_tick_count: int = 0
 
     def build_info(self) -> WorkerInfo:
@@ -35,6 +36,7 @@ class WorkerSession:
             queued_task_count=heartbeat.queued_task_count,
             memory_size=heartbeat.memory_size,
             is_draining=heartbeat.is_draining,
+            reported_at=self.heartbeat_at,
         )
 
 

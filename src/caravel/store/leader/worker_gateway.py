@@ -1,6 +1,7 @@
 """Serves the workers' connections and detects their failures."""
 
 import logging
+import time
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import WorkerId
@@ -103,7 +104,7 @@ class WorkerGateway:
 
     def _answer_heartbeat(self, session: WorkerSession, heartbeat: Heartbeat) -> None:
         worker_id = session.registration.worker_id
-        session.heartbeat = heartbeat
+        session.heartbeat, session.heartbeat_at = heartbeat, time.time()
         if heartbeat.is_draining:
             self.registry.mark_unavailable(worker_id)
         ownership = self._state.table.get_ownership(worker_id, heartbeat)
