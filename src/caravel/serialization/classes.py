@@ -11,7 +11,7 @@ import pickle
 import weakref
 
 from caravel.protocol.errors import SerializationError
-from caravel.protocol.limits import MAX_CODE_CACHE_SIZE
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 
 _tokens_by_class: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
 _classes_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
@@ -63,4 +63,4 @@ def import_classes(tokens: list[str], definitions: bytes) -> None:
             _classes_by_token.setdefault(token, cls)
 
 
-_load_and_retain_classes = functools.lru_cache(MAX_CODE_CACHE_SIZE)(load_classes)
+_load_and_retain_classes = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(load_classes)

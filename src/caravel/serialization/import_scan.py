@@ -5,7 +5,7 @@ import functools
 import importlib.util
 import types
 
-from caravel.protocol.limits import MAX_CODE_CACHE_SIZE
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 
 DYNAMIC_IMPORT = "*"
 """Stands for the modules whose names the code computes."""
@@ -14,7 +14,7 @@ _DYNAMIC_IMPORT_FUNCTIONS = frozenset({"import_module", "__import__"})
 _IMPORT_OPCODE = dis.opmap["IMPORT_NAME"]
 
 
-@functools.lru_cache(MAX_CODE_CACHE_SIZE)
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def list_imported_names(code: types.CodeType, package_name: str) -> frozenset[str]:
     """Return candidate module names: `from a import b` yields `a.b`, which may be a function."""
     names: set[str] = set()

@@ -12,7 +12,7 @@ import zlib
 from collections.abc import Hashable, Iterable
 
 from caravel.protocol.errors import SerializationError
-from caravel.protocol.limits import MAX_CODE_CACHE_SIZE
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.environment import ShippedModule
 from caravel.serialization.import_scan import DYNAMIC_IMPORT, list_imported_names
 from caravel.serialization.pickler import CodeReferences
@@ -121,13 +121,13 @@ class _ModuleScan:
         return self._file_versions.setdefault(path, _read_file_version(path))
 
 
-@functools.lru_cache(MAX_CODE_CACHE_SIZE)
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def _get_cache_entry(root_names: frozenset[str], search_paths: Hashable) -> list[_ModuleScan]:
     """Return the list that holds the latest scan with these parameters."""
     return []
 
 
-@functools.lru_cache(MAX_CODE_CACHE_SIZE)
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def _compile_file(
     path: str, package_name: str, version: Hashable
 ) -> tuple[bytes, bytes, frozenset[str]]:
