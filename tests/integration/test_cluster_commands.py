@@ -147,6 +147,7 @@ def test_issued_credential_works_until_it_is_revoked(shell):
     assert "new file" in shell.run("user issue bob --output .caravel/cluster.toml", 1)
     assert "cannot run a node" in shell.run("worker --cluster ada.toml", 1)
     assert "cannot issue" in shell.run("user issue bob --output bob.toml --cluster ada.toml", 1)
+    assert "another name" in shell.run("user issue admin --output admin.toml", 1)
     user_file = shell.working_directory / "ada.toml"
     with caravel.connect(user_file) as client, caravel.connect(shell.cluster_file) as admin_client:
         assert submit_sum(client).result(timeout=60) == 190

@@ -73,7 +73,10 @@ def drain_worker(
     worker_id = call_shard(config, 0, DrainWorker(worker), str)
 
     def has_left() -> bool:
-        return all(info.id != worker_id for info in _list_workers(config, 0))
+        if any(info.id == worker_id for info in _list_workers(config, 0)):
+            return False
+        # A new leader's list also lacks the live workers that have not reconnected yet.
+        return not probe_metrics([get_worker_address(worker_id)], config.credentials)
 
     if wait and not poll_until(has_left, timeout, interval_s=0.2):
         raise CaravelError(

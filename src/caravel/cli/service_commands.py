@@ -137,7 +137,7 @@ def _run_nodes(
     try:
         supervisor = Supervisor(launcher, cluster_file)
         with serve_metrics_endpoint(metrics_address, launcher, config.credentials):
-            nodes = [launcher.start_node(spec, config) for spec in specs]
+            nodes = launcher.start_nodes(specs, config)
             launcher.wait_until_ready(nodes, _START_CHECK_TIMEOUT_S)
             for node in nodes:
                 state = f"ready at {node.address}" if node.is_ready else "waiting for the store"

@@ -32,7 +32,7 @@ from caravel.protocol.client_messages import (
     UserInfo,
 )
 from caravel.protocol.errors import ClusterUnavailableError, ConfigurationError
-from caravel.transport.credentials import issue_credentials, require_node_role
+from caravel.transport.credentials import NODE_PRINCIPAL, issue_credentials, require_node_role
 
 _TRANSFER_TIMEOUT_S = 10.0
 
@@ -111,6 +111,8 @@ def issue_user_file(
 ) -> UserInfo:
     """Write a cluster file with a new credential of the user `name`."""
     credentials = issue_credentials(config.credentials, name, role)
+    if name == NODE_PRINCIPAL.name and role != "admin":
+        raise ConfigurationError(f"name={name!r} owns the operator's runs; choose another name")
     if output_file.exists() or not output_file.parent.is_dir():
         raise ConfigurationError(
             f"output={output_file} must be a new file in an existing directory"

@@ -85,17 +85,21 @@ class Launcher:
             raise ConfigurationError(f"no node has name={name!r}; list_nodes() has the names")
         return self._nodes[name]
 
-    def start_node(self, spec: messages.NodeSpec, config: ClusterConfig) -> NodeProcess:
-        """Fork a node and return it once its pid is known. No live node may have its name."""
-        node = NodeProcess(spec)
-        with self._changed:
-            # Until the fork, readers see the previous pid: `os.kill(0, ...)` would hit the caller.
-            if previous := self._nodes.get(spec.name):
-                node.pid, node.address = previous.pid, previous.address
-            self._nodes[spec.name] = node
-        self._send_message(messages.StartNode(spec, config))
-        self._wait_for(lambda: node.is_forked or not node.is_alive, None)
-        return node
+    def start_nodes(
+        self, specs: Iterable[messages.NodeSpec], config: ClusterConfig
+    ) -> list[NodeProcess]:
+        """Fork nodes and return them once their pids are known. No live node may share a name."""
+        nodes = [NodeProcess(spec) for spec in specs]
+        for node in nodes:
+            with self._changed:
+                # Readers see the previous pid until the fork: `os.kill(0, ...)` hits the caller.
+                if previous := self._nodes.get(node.spec.name):
+                    node.pid, node.address = previous.pid, previous.address
+                self._nodes[node.spec.name] = node
+            self._send_message(messages.StartNode(node.spec, config))
+        # The launcher executes commands in order.
+        self._wait_for(lambda: not nodes or nodes[-1].is_forked or not nodes[-1].is_alive, None)
+        return nodes
 
     def signal_node(self, node: NodeProcess, signal_number: signal.Signals) -> None:
         # Only the node's parent can signal it without a race against the reuse of its pid.
@@ -113,8 +117,12 @@ class Launcher:
         name = node.spec.name
         if node.failure_reason is not None:
             return f"node {name} did not start: {node.failure_reason}"
-        log_file = get_log_file(self._directory, name if self.is_running else "launcher")
-        return f"node {name} exited with exit_code={node.exit_code}; see {log_file}"
+        if self.is_running:
+            log_file = get_log_file(self._directory, name)
+            return f"node {name} exited with exit_code={node.exit_code}; see {log_file}"
+        log_file = get_log_file(self._directory, "launcher")
+        log_text = log_file.read_text(errors="replace") if log_file.exists() else ""
+        return f"the launcher of node {name} has exited; its log ends with {log_text[-300:]!r}"
 
     def stop(self) -> None:
         """Stop every node and executor, and wait until they are gone."""
@@ -136,6 +144,8 @@ class Launcher:
             return self._changed.wait_for(lambda: condition() or not self.is_running, timeout_s)
 
     def _send_message(self, message: messages.LauncherCommand | messages.LauncherSettings) -> None:
+        if not self.is_running:
+            return
         with contextlib.suppress(ConnectionError):  # The event thread reports a dead launcher.
             self._socket.send(msgspec.msgpack.encode(message), socket.MSG_NOSIGNAL)
 

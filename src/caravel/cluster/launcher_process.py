@@ -21,15 +21,13 @@ import psutil
 from caravel.cluster import launcher_messages as messages
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
-from caravel.cluster.node_process import run_node
+from caravel.cluster.node_process import initialize_shared_state, run_node
 from caravel.cluster.polling import poll_until
 from caravel.cluster.process_control import become_subreaper, set_parent_death_signal
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.resources import raise_open_file_limit
+from caravel.configuration.worker_settings import SPILL_DIRECTORY_NAME
 from caravel.executor.fork_server import start_fork_server
-from caravel.protocol.peer_messages import PeerMessage
-from caravel.protocol.worker_messages import StoreToWorker
-from caravel.transport.framing import get_decoder
 
 logger = logging.getLogger("caravel.cluster.launcher")
 
@@ -101,7 +99,8 @@ class _NodeForker:
     def _report_exit(self, spec: messages.NodeSpec, exit_code: int) -> None:
         logger.info("node %s exited with exit_code=%d", spec.name, exit_code)
         if isinstance(spec, messages.WorkerSpec):
-            shutil.rmtree(spec.directory, ignore_errors=True)
+            # Only the spill files: the directory may be one that the user already had.
+            shutil.rmtree(Path(spec.directory, SPILL_DIRECTORY_NAME), ignore_errors=True)
         self._send_event(messages.NodeExited(spec.name, exit_code))
 
     def _execute_command(self, command: messages.LauncherCommand) -> None:
@@ -160,8 +159,7 @@ def main() -> None:
     configure_logging("launcher", get_log_file(directory, "launcher"))
     raise_open_file_limit()
     forker = _NodeForker(parent_socket, settings)
-    for message_type in (StoreToWorker, PeerMessage):
-        get_decoder(message_type)
+    initialize_shared_state()
     # A collection in a node would write to every inherited object and so copy its page.
     gc.freeze()
     try:

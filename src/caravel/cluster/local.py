@@ -88,7 +88,7 @@ class LocalCluster:
             resources.callback(self.launcher.stop)
             self.lock.record_owner(self.launcher.process.pid)
             self._start_replicas(config)
-            self._wait_until_ready([self._start_worker(config) for _ in range(workers)])
+            self._wait_until_ready(self._start_workers(workers))
             self._resources = resources.pop_all()
         atexit.register(self.close)
 
@@ -127,7 +127,7 @@ class LocalCluster:
         previous = self.launcher.get_node(name)
         self.launcher.signal_node(previous, signal.SIGKILL)
         self.launcher.wait_until_exited(previous)
-        node = self.launcher.start_node(previous.spec, load_cluster_config(self.cluster_file))
+        (node,) = self.launcher.start_nodes([previous.spec], load_cluster_config(self.cluster_file))
         if isinstance(node.spec, StoreSpec):
             self._wait_until_ready([node])
         else:
@@ -135,24 +135,28 @@ class LocalCluster:
 
     def add_worker(self) -> NodeInfo:
         """Start one more worker with the settings of the others."""
-        node = self._start_worker(load_cluster_config(self.cluster_file))
+        (node,) = self._start_workers(1)
         self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
         return _describe_node(node, is_leader=False)
 
-    def _start_worker(self, config: ClusterConfig) -> NodeProcess:
-        name = f"worker-{next(self._worker_indices)}"
-        directory = str(self.directory / name)
-        spec = WorkerSpec(name, directory, LOOPBACK_HOST, self._slots, self._memory_limit)
-        return self.launcher.start_node(spec, config)
+    def _start_workers(self, count: int) -> list[NodeProcess]:
+        names = [f"worker-{next(self._worker_indices)}" for _ in range(count)]
+        specs = [
+            WorkerSpec(
+                name, str(self.directory / name), LOOPBACK_HOST, self._slots, self._memory_limit
+            )
+            for name in names
+        ]
+        return self.launcher.start_nodes(specs, load_cluster_config(self.cluster_file))
 
     def _start_replicas(self, config: ClusterConfig) -> None:
-        nodes = []
+        specs = []
         for shard_index, addresses in enumerate(config.shards):
             for replica_index in range(len(addresses)):
                 name = get_replica_name(shard_index, replica_index)
                 spec = StoreSpec(name, str(self.directory / name), shard_index, replica_index)
-                nodes.append(self.launcher.start_node(spec, config))
-        self._wait_until_ready(nodes)
+                specs.append(spec)
+        self._wait_until_ready(self.launcher.start_nodes(specs, config))
         if not poll_until(lambda: self._is_store_ready(config), _START_TIMEOUT_S):
             problems = {report.name: report.describe_problem() for report in probe_replicas(config)}
             raise NodeStartError(

@@ -1,12 +1,13 @@
 """The body of a node process, after the launcher has forked it."""
 
+import hmac
 import logging
 import os
-import shutil
 import socket
 from pathlib import Path
 
 import msgspec
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from caravel.cluster.launcher_messages import NodeFailed, NodeReady, StartNode, StoreSpec
 from caravel.cluster.layout import get_log_file
@@ -14,11 +15,26 @@ from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.process_control import set_process_name
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
+from caravel.protocol.executor_messages import ExecutorReply
 from caravel.protocol.limits import MAX_ERROR_SIZE
+from caravel.protocol.peer_messages import PeerMessage
+from caravel.protocol.worker_messages import StoreToWorker
 from caravel.store.node import run_store_node
+from caravel.transport.credentials import SECRET_SIZE
+from caravel.transport.framing import get_decoder
+from caravel.worker.data.wire import ReaderMessage
 from caravel.worker.node import run_worker_node
 
 logger = logging.getLogger(__name__)
+
+
+def initialize_shared_state() -> None:
+    """Do in the launcher the lazy initialization that each worker would otherwise repeat."""
+    for message_type in (StoreToWorker, PeerMessage, ExecutorReply, ReaderMessage):
+        get_decoder(message_type)
+    # The standard library and `cryptography` each load their own OpenSSL provider on first use.
+    hmac.digest(bytes(SECRET_SIZE), b"", "sha256")
+    AESGCM(bytes(SECRET_SIZE))
 
 
 def run_node(
@@ -43,7 +59,6 @@ def run_node(
         if isinstance(spec, StoreSpec):
             run_store_node(config, spec.shard_index, spec.replica_index, directory, report_ready)
         else:
-            shutil.rmtree(directory, ignore_errors=True)  # Spill files of an earlier incarnation.
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             settings = WorkerSettings(
                 spec.name, spec.host, spec.slots, spec.memory_limit, directory, fork_server_path

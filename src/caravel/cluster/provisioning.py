@@ -51,7 +51,7 @@ def create_cluster(
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     credentials = create_node_credentials()
     if use_tls:
-        # Imported here because every node would otherwise inherit `cryptography` from its launcher.
+        # Imported here because every node would otherwise inherit the X.509 code from its launcher.
         from caravel.configuration.certificates import add_certificates
 
         credentials = add_certificates(credentials, directory)

@@ -75,7 +75,7 @@ class Supervisor:
             del self._restart_times[name]
             with contextlib.suppress(CaravelError):  # An operator may be editing the file.
                 self._config = load_cluster_config(self._cluster_file)
-            self._launcher.start_node(node.spec, self._config)
+            self._launcher.start_nodes([node.spec], self._config)
 
     def _wait_for_wakeup(self, deadline: float | None) -> bool:
         """Wait for an exit, a stop signal or `deadline`. Return whether it was a stop signal."""

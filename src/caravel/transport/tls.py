@@ -18,8 +18,7 @@ def get_client_context(credentials: Credentials) -> ssl.SSLContext | None:
 
 @functools.lru_cache(maxsize=16)
 def _create_client_context(ca_certificate: str) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context = _configure_context(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
     try:
         context.load_verify_locations(cadata=ca_certificate)
     except (ssl.SSLError, TypeError, ValueError) as error:
@@ -32,8 +31,7 @@ def create_server_context(credentials: Credentials) -> ssl.SSLContext | None:
         return None
     if credentials.certificate_file is None:
         raise ConfigurationError("a node needs certificate_file when ca_certificate is set")
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context = _configure_context(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
     context.num_tickets = 0  # asyncio clients cannot resume a session.
     try:
         context.load_cert_chain(credentials.certificate_file)
@@ -42,4 +40,11 @@ def create_server_context(credentials: Credentials) -> ssl.SSLContext | None:
             f"cannot load certificate_file={credentials.certificate_file}: {error}; "
             "copy it from the directory that `caravel init` wrote"
         ) from None
+    return context
+
+
+def _configure_context(context: ssl.SSLContext) -> ssl.SSLContext:
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The default key exchange can cost several times more; see journal/handshake-and-framing.md.
+    context.set_ecdh_curve("prime256v1")
     return context
