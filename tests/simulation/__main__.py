@@ -8,8 +8,9 @@ from collections import Counter
 from functools import partial
 
 from tests.simulation.raft_scenario import simulate_raft
+from tests.simulation.system_scenario import simulate_system
 
-SCENARIOS = {"raft": simulate_raft}
+SCENARIOS = {"raft": simulate_raft, "system": simulate_system}
 MAX_TRACEBACK_COUNT = 2
 
 

@@ -4,6 +4,8 @@ import heapq
 import itertools
 from random import Random
 
+MAX_STEP_COUNT = 200_000
+
 
 class Clock:
     """Runs callbacks in order of simulated time."""
@@ -28,6 +30,7 @@ class Clock:
         while self._events and self._events[0][0] <= deadline:
             self.now, _, callback, arguments = heapq.heappop(self._events)
             self.step_count += 1
+            assert self.step_count < MAX_STEP_COUNT, f"liveness: a busy loop at time={self.now}"
             callback(*arguments)
         self.now = deadline
 
@@ -91,6 +94,9 @@ class Network:
 
     def draw_latency(self):
         return self._clock.random.expovariate(1 / self.latency_s)
+
+    def can_connect(self, first, second):
+        return self.blocked_links.isdisjoint([(first, second), (second, first)])
 
     def send(self, source, destination, deliver, *arguments):
         clock = self._clock
@@ -197,9 +203,11 @@ class FakeDisk:
         self._crash_point = crash_point
         self.wal_files = [FakeFile(contents, crash_point) for contents in wal_contents]
         self.snapshots = {}
-        self.blobs = {}
+        self.blob_ids = set()
+        self.swept_epoch = 0
 
     def copy(self):
         disk = FakeDisk(self._crash_point, [file.read() for file in self.wal_files])
-        disk.snapshots, disk.blobs = dict(self.snapshots), dict(self.blobs)
+        disk.snapshots, disk.blob_ids = dict(self.snapshots), set(self.blob_ids)
+        disk.swept_epoch = self.swept_epoch
         return disk

@@ -30,7 +30,9 @@ class Replica:
         self.process = Process(self.clock, self._flush_effects)
         self.application = self.shard.create_application(self)
         self._storage = RaftStorage(self._open_wal(), self.marker, self.clock.random)
-        return self._storage.recover(self._load_snapshot)
+        recovered = self._storage.recover(self._load_snapshot)
+        self.shard.checker.record_sync(self, recovered)
+        return recovered
 
     def _load_snapshot(self, snapshot):
         self.applied_index = 0
@@ -100,6 +102,7 @@ class Replica:
     def _complete_write(self):
         batch, self._batch_in_flight = self._batch_in_flight, None
         self._storage.write(batch)
+        self.shard.checker.record_sync(self, batch)
         if self.core.voter.trust < batch.hard_state.trust is Trust.VERIFIED:
             self.has_lost_state = False
         if self.core.voter.nonce != batch.hard_state.nonce:

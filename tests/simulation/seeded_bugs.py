@@ -7,9 +7,11 @@ from msgspec.structs import replace
 from caravel.raft.core import RaftCore
 from caravel.raft.log import RaftLog
 from caravel.raft.messages import Trust
-from caravel.raft.quorum import Voter
 from caravel.raft.replication import Replication
 from caravel.raft.storage import RaftStorage
+from caravel.store.blobs.ledger import BlobLedger
+from caravel.store.runs import recovery
+from caravel.store.runs.ownership import TaskOwnership
 
 
 def acknowledge_before_sync():
@@ -32,10 +34,6 @@ def count_unverified_votes():
     return patch.object(RaftCore, "_handle_vote_reply", handle_as_verified)
 
 
-def count_superseded_nonces():
-    return patch.object(Voter, "counts_as_verified", lambda voter, _: voter.trust is Trust.VERIFIED)
-
-
 def ignore_continuity_marker():
     return patch.object(RaftStorage, "_assess_trust", lambda storage, state, records: state.trust)
 
@@ -44,10 +42,53 @@ def read_without_quorum():
     return patch.object(Replication, "can_read", lambda replication, barrier: True)
 
 
-RAFT_BUGS = [
-    acknowledge_before_sync,
-    count_unverified_votes,
-    count_superseded_nonces,
-    ignore_continuity_marker,
-    read_without_quorum,
-]
+def decrement_counters_twice():
+    commit_later_output = recovery.commit_later_output
+
+    def commit_and_decrement(run, command, output):
+        for successor in run.get_successors(command.task_index):
+            run.record.pending_input_counts[successor] -= 1
+        return commit_later_output(run, command, output)
+
+    return patch.object(recovery, "commit_later_output", commit_and_decrement)
+
+
+def skip_restore_digest_check():
+    commit_later_output = recovery.commit_later_output
+
+    def commit_any_digest(run, command, output):
+        digest = command.output.digest if command.is_restore else output.digest
+        return commit_later_output(run, command, replace(output, digest=digest))
+
+    return patch.object(recovery, "commit_later_output", commit_any_digest)
+
+
+def accept_stale_receipts():
+    return patch.object(BlobLedger, "are_receipts_current", lambda *_: True)
+
+
+def ignore_claim_epochs():
+    claim_tasks = TaskOwnership.claim_tasks
+
+    def claim_at_any_epoch(ownership, command):
+        tickets = [
+            (deadline, index, ownership._epochs[index]) for deadline, index, _ in command.tickets
+        ]
+        return claim_tasks(ownership, replace(command, tickets=tickets))
+
+    return patch.object(TaskOwnership, "claim_tasks", claim_at_any_epoch)
+
+
+# Each bug maps to the check that must report it.
+SYSTEM_BUGS = {
+    decrement_counters_twice: "P3",
+    skip_restore_digest_check: "P2",
+    accept_stale_receipts: "P4",
+    ignore_claim_epochs: "exactly once",
+}
+RAFT_BUGS = {
+    acknowledge_before_sync: "safety",
+    count_unverified_votes: "safety",
+    ignore_continuity_marker: "safety",
+    read_without_quorum: "safety: stale read",
+}

@@ -1,6 +1,6 @@
 """A simulated shard, and the checker of Raft's safety properties."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 from caravel.raft.messages import Trust
 from caravel.raft.replication import FlowLimits
@@ -15,6 +15,11 @@ class RaftChecker:
         self.committed_entries = []
         self._commit_terms = []
         self._leaders = {}
+        self._synced_replicas = defaultdict(set)  # By entry index and term.
+
+    def record_sync(self, replica, batch):
+        for index, entry in enumerate(batch.entries, batch.first_index):
+            self._synced_replicas[index, entry.term].add(replica.index)
 
     def check_replica(self, replica):
         core, log = replica.core, replica.core.log
@@ -27,6 +32,8 @@ class RaftChecker:
             )
         for index in range(log.applied_index + 1, log.commit_index + 1):
             if index > len(self.committed_entries):
+                copy_count = len(self._synced_replicas[index, log.get_term(index)])
+                assert copy_count > core.replica_count // 2, f"safety: {index=} commits unsynced"
                 self.committed_entries.append(log.get_entry(index))
                 self._commit_terms.append(core.state.term)
             expected = self.committed_entries[index - 1]

@@ -145,6 +145,14 @@ def test_delayed_reply_does_not_supersede_a_newer_nonce():
     assert leader.log.latest_nonces[1] == 301
 
 
+def test_superseded_nonce_counts_as_unverified():
+    leader = create_leader()
+    deliver_messages(leader, create_acknowledgement(leader, 1, nonce=201))
+    deliver_messages(leader, create_acknowledgement(leader, 1))
+    assert leader.log.latest_nonces[1] == 201
+    assert leader.log.commit_index < leader.log.last_index
+
+
 def test_superseded_replica_draws_a_new_nonce():
     core = create_follower()
     request = AppendRequest(1, 1, NONCES[1], 1, 5, 1, [Entry(1, None, 0, 200)], 5)

@@ -47,7 +47,9 @@ class Placer:
                 continue
             self._add_task(run, spec, None, result.retry_delay_s)
         if result.tickets:
-            self.place_tickets(run, result.tickets)
+            # A repeated commit also lists tasks held here. A peer that claimed one would repeat it.
+            tickets = [ticket for ticket in result.tickets if not run.holds_task(ticket[1])]
+            self.place_tickets(run, tickets)
 
     def accept_restores(self, run: LocalRun, result: CommandResult) -> None:
         """Restores run on their reporter, where no partition can hide the result."""
@@ -80,6 +82,9 @@ class Placer:
         elif share_count > slot_count:
             # The fan-out exceeds the whole cluster, so every worker queues its share.
             keep_count = share_count
+        elif forward_count > MAX_FORWARD_COUNT and len(self._neighbors) == 1:
+            # A range cannot be split over one neighbor, so it would be forwarded forever.
+            keep_count = slot_count
         self.claim_tickets(run, tickets[:keep_count], sender)
         self.delegate_tickets(run, tickets[keep_count:], forward_count, share_count)
 

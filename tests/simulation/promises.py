@@ -1,0 +1,113 @@
+"""Checks the promises P1 to P5 at every applied entry and every task execution."""
+
+from caravel.protocol.client_messages import RunStatus
+from caravel.protocol.identifiers import build_output_blob_id
+from tests.simulation.workload import Behavior
+
+FAILURE_CAUSES = {
+    "exception": Behavior.FAILING,
+    "worker_loss": Behavior.KILLS_WORKER,
+    "digest_mismatch": Behavior.NONDETERMINISTIC,
+}
+
+
+class PromiseChecker:
+    """P5 has no check of its own: it says that the others hold under partitions."""
+
+    def __init__(self, system):
+        self.saved_run_ids = set()
+        self.cancelled_run_ids = set()
+        self.deleted_run_ids = set()
+        self.statuses = {}
+        self._system = system
+        self._states = {}  # By log index.
+        self._digests = {}  # By run ID and task index, as is `_ready_indices`.
+        self._ready_indices = {}
+        self._blob_ids = {}  # By run ID.
+
+    def is_finished(self, run_id):
+        return run_id in self.statuses and self.statuses[run_id].is_final
+
+    def check_entry(self, index, store, effects):
+        state = store.save_snapshot()
+        if index in self._states:
+            assert state == self._states[index], f"safety: replicas diverge at {index=}"
+            return
+        self._states[index] = state
+        self._system.counters["suspicions"] += len(effects.released_worker_ids)
+        for run_id, workload in self._system.workloads.items():
+            if self.is_finished(run_id):
+                assert run_id not in store.state.table.runs, "P4: a finished run is active again"
+                is_kept = store.state.get_history_state(run_id) == "finished"
+                assert is_kept or run_id in self.deleted_run_ids, "P1: a finished run is lost"
+            elif record := store.get_record(run_id):
+                self._check_tasks(workload, record)
+                self._check_status(workload, record)
+            else:
+                assert run_id not in self.saved_run_ids, "P1: a saved run is lost"
+        self.check_blobs()
+
+    def _check_tasks(self, workload, record):
+        blob_ids = self._blob_ids.setdefault(workload.run_id, {workload.code_blob_id})
+        for task in workload.tasks:
+            key, output = (workload.run_id, task.index), record.outputs[task.index]
+            digest, ready_index = output and output.digest, record.ready_indices[task.index]
+            assert self._digests.get(key) in (None, digest), "P2: a committed output changed"
+            assert self._ready_indices.get(key) in (None, ready_index), "P3: a join fired twice"
+            self._digests[key], self._ready_indices[key] = digest, ready_index
+            is_ready = all(record.outputs[index] for index in task.inputs)
+            assert is_ready == (ready_index is not None), "P3: a join fired early or not at all"
+            if output and output.is_stored:
+                blob_ids.add(build_output_blob_id(workload.run_id, digest))
+            if is_ready and output is None and record.failure is None:
+                assert task.index in record.assignments, "P1: a ready task has no ownership record"
+
+    def _check_status(self, workload, record):
+        previous_status = self.statuses.get(workload.run_id)
+        transition = previous_status, record.status
+        assert transition != (RunStatus.RUNNING, RunStatus.PENDING), "P4: the status moved back"
+        self.statuses[workload.run_id] = record.status
+        if not record.status.is_final:
+            return
+        for index, expected in workload.compute_sequential_digests().items():
+            assert self._digests[workload.run_id, index] in (None, expected), "P2: a wrong result"
+        if record.status is RunStatus.COMPLETED:
+            self._system.counters["completed runs"] += 1
+            for output in map(record.outputs.__getitem__, workload.output_indices):
+                assert output.is_stored or output.inline_data, "P4: a run output is not durable"
+        else:
+            self._check_failure(workload, record.failure)
+
+    def _check_failure(self, workload, run_failure):
+        kind = run_failure.failure.kind
+        self._system.counters[f"failed runs ({kind})"] += 1
+        if kind == "cancelled":
+            assert workload.run_id in self.cancelled_run_ids, "P1: nobody cancelled the run"
+            return
+        task = workload.tasks[run_failure.task_index]
+        assert task.behavior is FAILURE_CAUSES[kind], f"P1: {task} failed its run: {run_failure}"
+        assert not (kind == "digest_mismatch" and task.is_checkpoint), "P2: a checkpoint was lost"
+
+    def check_blobs(self):
+        stored_ids = set().union(
+            *(replica.disk.blob_ids for replica in self._system.shard.replicas)
+        )
+        for run_id, blob_ids in self._blob_ids.items():
+            assert run_id in self.deleted_run_ids or blob_ids <= stored_ids, "P4: a blob is lost"
+
+    def check_execution(self, spec):
+        task = self._system.workloads[spec.run_id].tasks[spec.task_index]
+        committed_digests = [self._digests[spec.run_id, index] for index in task.inputs]
+        assert None not in committed_digests, "P3: a task started before its inputs were committed"
+        read_digests = [output.digest for output in spec.inputs]
+        assert read_digests == committed_digests, "P2: a task read an uncommitted output"
+
+    def check_execution_counts(self):
+        """Without a suspicion or a lost output, only a retry repeats a function."""
+        counters = self._system.counters
+        if counters["suspicions"] or counters["worker faults"]:
+            return
+        counters["seeds checked for exactly-once execution"] += 1
+        for workload in self._system.workloads.values():
+            for task in workload.tasks:
+                assert task.execution_count <= 1 + task.failure_count, f"exactly once: {task}"

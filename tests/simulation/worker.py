@@ -1,0 +1,252 @@
+"""The production scheduler, with models of its runner, its overlay and its leader link."""
+
+from functools import partial
+
+from caravel.protocol.identifiers import build_output_blob_id
+from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE
+from caravel.protocol.peer_messages import HandOver
+from caravel.protocol.tasks import TaskFailure, TaskOutput
+from caravel.protocol.worker_messages import Membership, Register, StoreToWorker, WorkerToStore
+from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
+from caravel.worker.scheduling.scheduler import Scheduler
+from tests.simulation.connection import FakeConnection
+from tests.simulation.environment import Process
+from tests.simulation.store import upload_blob
+from tests.simulation.workload import RETRY_COUNT, Behavior
+
+LEADER_PROBE_INTERVAL_S = 0.25
+NEIGHBOR_TIMEOUT_S = 1.0
+
+
+class FakeRunner:
+    """Implements `Runner`. An output is represented by (run ID, task index, digest)."""
+
+    def __init__(self, worker, system):
+        self.objects = set()
+        self.events = None
+        self._worker, self._system, self._clock = worker, system, system.clock
+
+    def _is_local(self, run_id, output):
+        key = run_id, output.task_index, output.digest
+        return output.inline_data is not None or key in self.objects
+
+    def copy_output(self, run_id, output, source_hint=None):
+        """Try to make `output` local, and return whether it is."""
+        key = run_id, output.task_index, output.digest
+        peers = [
+            self._system.workers[peer_id] for peer_id in (output.holder, source_hint) if peer_id
+        ]
+        # The checker proves separately that every stored output has a copy.
+        if output.is_stored or any(
+            self._worker.can_reach(peer) and key in peer.runner.objects for peer in peers
+        ):
+            self.objects.add(key)
+        return self._is_local(run_id, output)
+
+    def fetch_inputs(self, spec, source_hint):
+        if all(self._is_local(spec.run_id, output) for output in spec.inputs):
+            return True
+        delay = self._clock.random.expovariate(1 / self._system.fetch_latency_s)
+        self._worker.process.call_later(
+            delay, self._finish_fetch, spec, list(spec.inputs), source_hint
+        )
+        return False
+
+    def _finish_fetch(self, spec, inputs, source_hint):
+        missing = [
+            output for output in inputs if not self.copy_output(spec.run_id, output, source_hint)
+        ]
+        self._system.counters["unreachable inputs"] += len(missing)
+        self.events.handle_inputs_fetched(spec, missing)
+
+    def execute_task(self, spec):
+        if not all(self._is_local(spec.run_id, output) for output in spec.inputs):
+            self._worker.process.call_later(0, self.events.handle_task_interrupted, spec)
+            return
+        self._system.checker.check_execution(spec)
+        task = self._system.workloads[spec.run_id].tasks[spec.task_index]
+        task.execution_count += 1
+        self._system.counters["restores" if spec.expected_digest else "executions"] += 1
+        self._worker.process.call_later(task.duration_s, self._finish_execution, spec, task)
+
+    def _finish_execution(self, spec, task):
+        if task.behavior is Behavior.KILLS_WORKER:
+            self._system.kill_worker(self._worker)
+            return
+        if task.behavior is Behavior.FAILING or (
+            task.behavior is Behavior.FLAKY and task.failure_count < RETRY_COUNT
+        ):
+            task.failure_count += 1
+            self.events.handle_task_failure(
+                spec, TaskFailure("exception", "ValueError", "injected")
+            )
+            return
+        digest = task.compute_digest([output.digest for output in spec.inputs], self._clock.random)
+        output = TaskOutput(digest, task.output_size, None, self._clock.now, task.duration_s)
+        is_restore = spec.expected_digest is not None
+        if task.output_size <= MAX_INLINE_OUTPUT_SIZE and not is_restore:
+            output.inline_data = digest
+        else:
+            self.objects.add((spec.run_id, spec.task_index, digest))
+        if spec.is_durable and output.inline_data is None and not is_restore:
+            self._start_upload(spec, output)
+            self.events.handle_slot_released(spec)
+        else:
+            self.events.handle_task_success(spec, output)
+
+    def upload_output(self, spec, output):
+        self._system.counters["stale receipts"] += 1
+        self._start_upload(spec, output)
+
+    def _start_upload(self, spec, output):
+        def report_success(receipts):
+            output.receipts = receipts
+            self.events.handle_task_success(spec, output)
+
+        blob_id = build_output_blob_id(spec.run_id, output.digest)
+        upload_blob(self._system, self._worker.node, self._worker.process, blob_id, report_success)
+
+    def discard_output(self, run_id, task_index, digest):
+        self.objects.discard((run_id, task_index, digest))
+
+    def mark_consumed(self, run_id, task_indices):
+        self.objects = {
+            key for key in self.objects if key[0] != run_id or key[1] not in task_indices
+        }
+
+    def release_run(self, run_id):
+        self.objects = {key for key in self.objects if key[0] != run_id}
+
+    def is_memory_scarce(self):
+        return self._system.is_memory_scarce
+
+    def get_memory_size(self):
+        return 0
+
+
+class Worker:
+    """One worker process on the machine `node`. Implements `SchedulerHost`."""
+
+    def __init__(self, system, node, worker_id):
+        self.node, self.worker_id = node, worker_id
+        self._system, self._clock, self._network = system, system.clock, system.network
+        self._slot_count = self._clock.random.randint(1, 3)
+        self._neighbors = {}
+        self._worker_count = 1
+        self._connection = None
+        self._leader_term = 0
+        self.process = Process(self._clock)
+        self.runner = FakeRunner(self, system)
+        self.scheduler = Scheduler(
+            worker_id, self._slot_count, self, self.runner, self._clock.random
+        )
+        self.runner.events = self.dispatcher = self.scheduler.dispatcher
+        self.process.call_later(0, self._follow_leader)
+        self.process.call_later(
+            self._clock.random.uniform(0, HEARTBEAT_INTERVAL_S), self._handle_tick
+        )
+
+    def get_time(self):
+        return self._clock.now
+
+    def call_later(self, delay_s, callback):
+        self.process.call_later(delay_s, callback)
+
+    def send_to_store(self, shard_index, message):
+        if self._connection is not None:
+            self._connection.send(message)
+
+    def send_to_peer(self, peer_id, message):
+        peer = self._system.workers[peer_id]
+        if not self.can_reach(peer):
+            self._clock.call_later(NEIGHBOR_TIMEOUT_S, self._close_link, peer)
+        receive = partial(peer.receive_peer_message, self.worker_id, message)
+        self._network.send(self.node, peer.node, peer.process.run_step, receive)
+
+    def needs_peers(self):
+        return len(self._neighbors) < min(self._system.neighbor_count, self._worker_count - 1)
+
+    def can_reach(self, peer):
+        return peer.process.is_alive and self._network.can_connect(self.node, peer.node)
+
+    def is_idle(self):
+        return not self.dispatcher.runs and self.dispatcher.count_spare_slots() == self._slot_count
+
+    def kill(self, closes_connections):
+        self.process.is_alive = False
+        if closes_connections:
+            for peer in list(self._neighbors.values()):
+                self._close_link(peer)
+            if self._connection is not None:
+                self._connection.close()
+
+    def start_drain(self):
+        for peer in self._neighbors.values():
+            peer.process.call_later(self._network.draw_latency(), peer.remove_neighbor, self)
+        self.scheduler.start_drain()
+        self._exit_when_drained()
+
+    def _exit_when_drained(self):
+        if self.scheduler.is_drained():
+            self._system.kill_worker(self)
+        self.process.call_later(0.1, self._exit_when_drained)
+
+    def _handle_tick(self):
+        self.process.call_later(HEARTBEAT_INTERVAL_S, self._handle_tick)
+        self.scheduler.handle_tick()
+
+    def _follow_leader(self):
+        self.process.call_later(LEADER_PROBE_INTERVAL_S, self._follow_leader)
+        is_connected = self._connection is not None and not self._connection.is_closed
+        leaders = [
+            leader
+            for leader in self._system.shard.get_leaders()
+            if self._network.can_connect(self.node, leader.index)
+            and (not is_connected or leader.core.state.term > self._leader_term)
+        ]
+        if leaders:
+            self._connect_to_leader(self._clock.random.choice(leaders))
+
+    def _connect_to_leader(self, leader):
+        if self._connection is not None:
+            self._connection.close()
+        local = FakeConnection(self._clock, self._network, self.node, self.process, StoreToWorker)
+        remote = FakeConnection(
+            self._clock, self._network, leader.index, leader.process, WorkerToStore
+        )
+        local.peer, remote.peer, local.on_message = remote, local, self._handle_store_message
+        self._connection, self._leader_term = local, leader.core.state.term
+        leader.process.run_step(leader.application.accept_connection, remote)
+        local.send(Register(self.worker_id, self.node, self._slot_count, "3.11"))
+        self.scheduler.handle_store_connect(0)
+
+    def _handle_store_message(self, message):
+        if isinstance(message, Membership):
+            self._worker_count = message.worker_count
+            for peer in map(self._system.workers.get, message.peer_ids):
+                if self.needs_peers() and self.can_reach(peer):
+                    self.add_neighbor(peer)
+                    peer.process.call_later(self._network.draw_latency(), peer.add_neighbor, self)
+        self.scheduler.handle_store_message(0, message)
+
+    def add_neighbor(self, peer):
+        if peer.worker_id not in self._neighbors and not peer.dispatcher.is_draining:
+            self._neighbors[peer.worker_id] = peer
+            self.scheduler.add_neighbor(peer.worker_id)
+
+    def remove_neighbor(self, peer):
+        if self._neighbors.pop(peer.worker_id, None):
+            self.scheduler.remove_neighbor(peer.worker_id)
+
+    def _close_link(self, peer):
+        self.process.run_step(self.remove_neighbor, peer)
+        peer.process.call_later(self._network.draw_latency(), peer.remove_neighbor, self)
+
+    def receive_peer_message(self, peer_id, message):
+        if not isinstance(message, HandOver):
+            self.scheduler.handle_peer_message(peer_id, message)
+        elif not self.dispatcher.is_draining:
+            outputs = list(
+                filter(partial(self.runner.copy_output, message.run_id), message.outputs)
+            )
+            self.scheduler.adopt_outputs(message.run_id, outputs)
