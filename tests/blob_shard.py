@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import random
+import sqlite3
 
 import uvloop
 
@@ -22,6 +23,24 @@ TIMEOUT_S = 60
 def generate_blob(size):
     data = os.urandom(size)
     return build_output_blob_id(RUN_ID, compute_digest(data)), data
+
+
+def get_blob_path(blob_directory, blob_id):
+    return blob_directory / "v1" / blob_id[1:2].hex() / blob_id.hex()
+
+
+def query_table(blob_directory, statement, *parameters):
+    connection = sqlite3.connect(blob_directory / "v1" / "small.sqlite", TIMEOUT_S)
+    with contextlib.closing(connection), connection:
+        return connection.execute(statement, parameters).fetchall()
+
+
+def read_copy(blob_directory, blob_id):
+    with contextlib.suppress(FileNotFoundError):
+        return get_blob_path(blob_directory, blob_id).read_bytes()
+    query = "SELECT data FROM blobs WHERE key = ?"
+    rows = query_table(blob_directory, query, blob_id[1:2] + blob_id)
+    return rows[0][0] if rows else None
 
 
 def run_in_event_loop(test):
@@ -81,8 +100,16 @@ class BlobReplica:
         self.ledger.apply_collection(command, self.referenced_ids)
         self.service.handle_collection(command)
 
-    def get_path(self, blob_id):
-        return self.directory / "v1" / blob_id[1:2].hex() / blob_id.hex()
+    def read_copy(self, blob_id):
+        return read_copy(self.directory, blob_id)
+
+    def write_copy(self, blob_id, data):
+        """Overwrite the blob's file, or else its row, without verification."""
+        if (path := get_blob_path(self.directory, blob_id)).exists():
+            path.write_bytes(data)
+        else:
+            statement = "INSERT OR REPLACE INTO blobs VALUES (?, ?)"
+            query_table(self.directory, statement, blob_id[1:2] + blob_id, data)
 
     def find_referenced_blobs(self, blob_ids):
         return self.referenced_ids.intersection(blob_ids)
@@ -155,7 +182,7 @@ class BlobShard:
         return bytes(await self.client.read_blob(RUN_ID, blob_id, timeout_s))
 
     def count_copies(self, blob_id):
-        return sum(replica.get_path(blob_id).exists() for replica in self.replicas)
+        return sum(replica.read_copy(blob_id) is not None for replica in self.replicas)
 
 
 @contextlib.asynccontextmanager

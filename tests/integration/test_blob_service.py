@@ -20,7 +20,14 @@ from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.files import BlobFiles, PartialFile
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.transport.credentials import create_node_credentials
-from tests.blob_shard import RUN_ID, TIMEOUT_S, generate_blob, open_blob_shard, run_in_event_loop
+from tests.blob_shard import (
+    RUN_ID,
+    TIMEOUT_S,
+    generate_blob,
+    open_blob_shard,
+    query_table,
+    run_in_event_loop,
+)
 from tests.support import wait_until_async
 
 LARGE_SIZE = 20 * BLOB_CHUNK_SIZE + 7
@@ -217,7 +224,7 @@ async def test_wiped_replica_is_complete_only_with_every_blob(tmp_path):
         for replica in shard.replicas:
             await wipe_replica(replica)
             await replica.service.wait_until_complete()
-            assert {blob_id: replica.get_path(blob_id).read_bytes() for blob_id in blobs} == blobs
+            assert {blob_id: replica.read_copy(blob_id) for blob_id in blobs} == blobs
 
 
 @pytest.mark.parametrize("resolution", ["released", "lost"])
@@ -240,20 +247,23 @@ async def test_unreachable_blob_delays_completion_until_resolved(tmp_path, resol
 
 
 @pytest.mark.parametrize(
-    ("size", "corrupt_size"), [(100, 100), (100, 0), (LARGE_SIZE, LARGE_SIZE), (100, LARGE_SIZE)]
+    ("size", "corrupt_size"),
+    [(100, 100), (100, 0), (LARGE_SIZE, LARGE_SIZE), (200_000, LARGE_SIZE)],
 )
 @run_in_event_loop
 async def test_read_skips_and_repairs_corrupt_copies(tmp_path, size, corrupt_size):
     async with open_blob_shard(tmp_path) as shard:
         blob_id, data = await save_on_all_replicas(shard, size)
         indices = shard.client._order_replicas(0)[:2]
-        paths = [shard.replicas[index].get_path(blob_id) for index in indices]
-        for path in paths:
-            path.write_bytes(bytes(corrupt_size))
+        replicas = [shard.replicas[index] for index in indices]
+        for replica in replicas:
+            replica.write_copy(blob_id, bytes(corrupt_size))
         buffer = bytearray(size)
         await shard.client.read_blob(RUN_ID, blob_id, TIMEOUT_S, lambda _: memoryview(buffer))
         assert buffer == data
-        await wait_until_async(lambda: all(path.read_bytes() == data for path in paths))
+        await wait_until_async(
+            lambda: all(replica.read_copy(blob_id) == data for replica in replicas)
+        )
 
 
 @run_in_event_loop
@@ -261,9 +271,8 @@ async def test_scrub_repairs_a_copy_that_nobody_reads(tmp_path, monkeypatch):
     monkeypatch.setattr(repair, "SCRUB_PARTITION_INTERVAL_S", 0.001)
     async with open_blob_shard(tmp_path) as shard:
         blob_id, data = await save_on_all_replicas(shard)
-        path = shard.replicas[2].get_path(blob_id)
-        path.write_bytes(b"corrupt")
-        await wait_until_async(lambda: path.read_bytes() == data)
+        shard.replicas[2].write_copy(blob_id, b"corrupt")
+        await wait_until_async(lambda: shard.replicas[2].read_copy(blob_id) == data)
 
 
 @run_in_event_loop
@@ -275,7 +284,7 @@ async def test_orphans_are_deleted_also_if_only_a_follower_has_them(tmp_path, mo
         follower = shard.replicas[2]
         follower.stop()
         follower_blob_id, data = generate_blob(10)
-        follower.get_path(follower_blob_id).write_bytes(data)
+        follower.write_copy(follower_blob_id, data)
         await follower.start()
         follower.apply_log()
         uploaded_id, data = generate_blob(10)
@@ -295,6 +304,28 @@ async def test_scan_deletes_the_blobs_that_overflowed_the_queue(tmp_path, monkey
         await shard.save_blobs(blobs)
         shard.release_blobs(list(blobs))
         await wait_until_async(lambda: not any(map(shard.count_copies, blobs)))
+
+
+@pytest.mark.parametrize("intact_size", [0, 8192])
+@run_in_event_loop
+async def test_damaged_table_is_set_aside_and_rebuilt(tmp_path, monkeypatch, intact_size):
+    monkeypatch.setattr(service, "SCAN_DELAY_S", 0)
+    blobs = dict(map(generate_blob, [5000] * 50))
+    async with open_blob_shard(tmp_path) as shard:
+        await shard.save_blobs(blobs)
+        replica = shard.replicas[1]
+        replica.stop()
+        table_path = tmp_path / "restored" / "v1" / "small.sqlite"
+        table_path.parent.mkdir(parents=True)
+        query_table(replica.directory, "VACUUM INTO ?", str(table_path))
+        content = table_path.read_bytes()
+        table_path.write_bytes(content[:intact_size].ljust(len(content), b"\xff"))
+        replica.directory = tmp_path / "restored"
+        await replica.start()
+        replica.apply_log()
+        await wait_until_async(lambda: list(table_path.parent.glob("*.damaged-*")))
+        await replica.service.wait_until_complete()
+        assert {blob_id: replica.read_copy(blob_id) for blob_id in blobs} == blobs
 
 
 def test_directory_of_another_format_version_is_refused(tmp_path):

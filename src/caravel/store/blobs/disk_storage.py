@@ -1,21 +1,25 @@
-"""Runs a replica's blob file operations on threads."""
+"""A replica's own blob storage: a table for small blobs and files for large ones."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from caravel.protocol.blob_messages import Chunk
-from caravel.protocol.identifiers import BlobId
+from caravel.protocol.identifiers import BlobId, is_blob_intact
+from caravel.protocol.limits import MAX_TABLE_BLOB_SIZE
 from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.files import BlobFiles, PartialFile
+from caravel.store.blobs.table import BlobTable
+from caravel.store.blobs.verification import check_blob
 
 ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")
 
 _READ_THREAD_COUNT = 4
-# The file system commits concurrent syncs in one journal transaction.
-_WRITE_THREAD_COUNT = 16
+# A WAL sync queues behind the syncs of these threads (journal/durable-blobs.md).
+_FILE_THREAD_COUNT = 4
 
 
 def _run_in_pool(
@@ -39,37 +43,128 @@ class DiskWriter:
         await _run_in_pool(self._pool, self._file.close)
 
 
-class DiskStorage:
-    """A `BlobStorage`. Reads have their own threads, so that they never queue behind syncs."""
+class _GroupCommitter:
+    """Writes the blobs that arrive during one transaction in the next."""
 
-    def __init__(self, files: BlobFiles) -> None:
-        self._files = files
-        self._read_pool = ThreadPoolExecutor(_READ_THREAD_COUNT, "blob-read")
-        self._write_pool = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "blob-write")
-
-    async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
-        return await _run_in_pool(self._write_pool, self._files.find_durable_blobs, blob_ids)
-
-    async def find_missing_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
-        return await _run_in_pool(self._read_pool, self._files.find_missing_blobs, blob_ids)
-
-    async def verify_blob(self, blob_id: BlobId) -> int | None:
-        return await _run_in_pool(self._write_pool, self._files.verify_blob, blob_id)
+    def __init__(self, write_group: Callable[[dict[BlobId, memoryview]], Awaitable[None]]) -> None:
+        self._write_group = write_group
+        self._lock = asyncio.Lock()
+        self._next_group: dict[BlobId, memoryview] = {}
+        self._next_commit: asyncio.Task[OSError | None] | None = None
 
     async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
-        async def write_blob(blob_id: BlobId) -> None:
-            await _run_in_pool(self._write_pool, self._files.write_blob, blob_id, blobs[blob_id])
+        for blob_id, data in blobs.items():
+            check_blob(blob_id, data)
+        self._next_group.update(blobs)
+        self._next_commit = self._next_commit or asyncio.create_task(self._commit_group())
+        if (error := await asyncio.shield(self._next_commit)) is not None:
+            raise error
 
-        await run_pipelined(write_blob, list(blobs), _WRITE_THREAD_COUNT)
+    async def _commit_group(self) -> OSError | None:
+        async with self._lock:
+            group, self._next_group, self._next_commit = self._next_group, {}, None
+            try:
+                await self._write_group(group)
+            except OSError as error:
+                return error
+            return None
+
+
+class DiskStorage:
+    """A `BlobStorage`. Reads and small writes have their own threads, apart from bulk work."""
+
+    def __init__(self, files: BlobFiles, on_table_loss: Callable[[], None]) -> None:
+        self._files = files
+        self._table = BlobTable(files.table_path)
+        self._on_table_loss = on_table_loss
+        self._read_pool = ThreadPoolExecutor(_READ_THREAD_COUNT, "blob-read")
+        self._file_pool = ThreadPoolExecutor(_FILE_THREAD_COUNT, "blob-file")
+        table_pool = ThreadPoolExecutor(1, "blob-table")
+        self._committer = _GroupCommitter(
+            lambda group: self._run_operation(table_pool, self._write_group, group)
+        )
+
+    async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
+        def find_blobs() -> list[BlobId]:
+            row_ids = [blob_id for blob_id in blob_ids if self._verify_row(blob_id) is not None]
+            return list({*row_ids, *self._files.find_durable_blobs(blob_ids)})
+
+        return await self._run_operation(self._file_pool, find_blobs)
+
+    async def find_missing_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
+        def find_blobs() -> list[BlobId]:
+            missing_ids = blob_ids
+            with contextlib.suppress(OSError):
+                missing_ids = self._table.find_missing_blobs(blob_ids)
+            return self._files.find_missing_blobs(missing_ids)
+
+        return await self._run_operation(self._read_pool, find_blobs)
+
+    async def verify_blob(self, blob_id: BlobId) -> int | None:
+        """Return the size of the blob, or None if it is missing, unreadable or corrupt."""
+
+        def verify_copy() -> int | None:
+            row_size = self._verify_row(blob_id)
+            return self._files.verify_blob(blob_id) if row_size is None else row_size
+
+        return await self._run_operation(self._file_pool, verify_copy)
+
+    async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
+        async def write_file(blob_id: BlobId) -> None:
+            await _run_in_pool(self._file_pool, self._files.write_blob, blob_id, blobs[blob_id])
+
+        rows = {
+            blob_id: data for blob_id, data in blobs.items() if len(data) <= MAX_TABLE_BLOB_SIZE
+        }
+        if rows:
+            await self._committer.write_blobs(rows)
+        if file_ids := list(blobs.keys() - rows.keys()):
+            await run_pipelined(write_file, file_ids, _FILE_THREAD_COUNT)
 
     def open_writer(self, blob_id: BlobId, blob_size: int) -> DiskWriter:
-        return DiskWriter(PartialFile(self._files, blob_id, blob_size), self._write_pool)
+        return DiskWriter(PartialFile(self._files, blob_id, blob_size), self._file_pool)
 
     async def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None:
-        return await _run_in_pool(self._read_pool, self._files.read_chunk, blob_id, offset)
+        def read_copy() -> Chunk | None:
+            if offset == 0 and (data := self._table.read_blob(blob_id)) is not None:
+                return Chunk(len(data), memoryview(data))
+            return self._files.read_chunk(blob_id, offset)
+
+        return await self._run_operation(self._read_pool, read_copy)
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
-        await _run_in_pool(self._write_pool, self._files.delete_blobs, tombstones)
+        # Files go first: on a full disk they make room for the table's transaction.
+        await _run_in_pool(self._file_pool, self._files.delete_blobs, tombstones)
+        await self._run_operation(self._file_pool, self._table.delete_blobs, tombstones)
 
     async def list_partition(self, partition_index: int) -> list[BlobId]:
-        return await _run_in_pool(self._read_pool, self._files.list_partition, partition_index)
+        def list_blobs() -> list[BlobId]:
+            row_ids = self._table.list_partition(partition_index)
+            return row_ids + self._files.list_partition(partition_index)
+
+        return await self._run_operation(self._read_pool, list_blobs)
+
+    async def _run_operation(
+        self,
+        pool: ThreadPoolExecutor,
+        function: Callable[[*ArgumentsT], ResultT],
+        *arguments: *ArgumentsT,
+    ) -> ResultT:
+        """Run a function that uses the table, which may find it damaged and reset it."""
+        reset_count = self._table.reset_count
+        try:
+            return await _run_in_pool(pool, function, *arguments)
+        finally:
+            if self._table.reset_count != reset_count:
+                self._on_table_loss()
+
+    def _write_group(self, group: dict[BlobId, memoryview]) -> None:
+        self._files.check_free_space(sum(map(len, group.values())))
+        self._table.write_blobs(group)
+
+    def _verify_row(self, blob_id: BlobId) -> int | None:
+        try:
+            data = self._table.read_blob(blob_id)
+        except OSError:
+            return None
+        return len(data) if data is not None and is_blob_intact(blob_id, data) else None

@@ -1,4 +1,4 @@
-"""One file per blob in a replica's directory. Every call blocks and is thread-safe."""
+"""One file per large blob in a replica's directory. Every call blocks and is thread-safe."""
 
 import contextlib
 import errno
@@ -34,6 +34,7 @@ class BlobFiles:
                 )
         self.partial_directory = self._root / "partial"
         self.swept_epoch_path = self._root / "swept-epoch"
+        self.table_path = self._root / "small.sqlite"
         shutil.rmtree(self.partial_directory, ignore_errors=True)
         self.partial_directory.mkdir(parents=True, exist_ok=True)
         for partition_index in range(PARTITION_COUNT):

@@ -28,7 +28,7 @@ from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name
-from caravel.store.blobs.verification import BlobVerifier
+from caravel.store.blobs.verification import BlobVerifier, check_blob
 
 try:
     from obstore.exceptions import BaseError
@@ -159,9 +159,7 @@ class ObjectStorage:
 
     async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
         async def write_blob(blob_id: BlobId) -> None:
-            verifier = BlobVerifier(blob_id)
-            verifier.add_chunk(blobs[blob_id])
-            verifier.check_digest()
+            check_blob(blob_id, blobs[blob_id])
             await self._bucket.put_async(self._build_key(blob_id), blobs[blob_id])
 
         with _translate_errors():

@@ -48,11 +48,11 @@ class BlobRepairer:
         self._active_ids: set[BlobId] = set()
 
     def add_unchecked(self, blob_ids: Collection[BlobId]) -> None:
-        """Fetch those of `blob_ids` that are referenced and have no file."""
+        """Fetch those of `blob_ids` that are referenced and have no local copy."""
         self._unchecked.add_ids(blob_ids)
 
     def add_suspected(self, blob_id: BlobId) -> None:
-        """Verify the file of `blob_id`, and replace it if it is corrupt."""
+        """Verify the copy of `blob_id`, and replace it if it is corrupt."""
         self._suspected.add_ids([blob_id])
 
     def create_coroutines(self) -> list[Coroutine[None, None, None]]:
@@ -89,11 +89,17 @@ class BlobRepairer:
         # The random start covers all partitions of a replica that restarts often.
         for step in itertools.count(random.randrange(PARTITION_COUNT)):
             await asyncio.sleep(SCRUB_PARTITION_INTERVAL_S)
-            for blob_id in await self._storage.list_partition(step % PARTITION_COUNT):
-                blob_size = await self._storage.verify_blob(blob_id)
-                if blob_size is None:
-                    self.add_suspected(blob_id)
-                await asyncio.sleep(_SCRUB_BLOB_INTERVAL_S + (blob_size or 0) / _SCRUB_SIZE_PER_S)
+            try:
+                await self._scrub_partition(step % PARTITION_COUNT)
+            except OSError as error:
+                logger.warning("cannot list the blobs to verify: %s", error)
+
+    async def _scrub_partition(self, partition_index: int) -> None:
+        for blob_id in await self._storage.list_partition(partition_index):
+            blob_size = await self._storage.verify_blob(blob_id)
+            if blob_size is None:
+                self.add_suspected(blob_id)
+            await asyncio.sleep(_SCRUB_BLOB_INTERVAL_S + (blob_size or 0) / _SCRUB_SIZE_PER_S)
 
     async def _repair_missing(self, blob_ids: list[BlobId]) -> list[BlobId]:
         """Return the IDs that need another attempt."""
@@ -144,6 +150,9 @@ class BlobRepairer:
     async def _copy_blob(self, link: BlobLink, blob_id: BlobId) -> None:
         download = ReplicaDownload(link, None, blob_id, _SILENCE_TIMEOUT_S)
         first_chunk = await download.read_chunk(0)
+        if len(first_chunk.data) == first_chunk.blob_size:
+            await self._storage.write_blobs({blob_id: first_chunk.data})
+            return
         writer = self._storage.open_writer(blob_id, first_chunk.blob_size)
         try:
             await download.stream_chunks(first_chunk, lambda _, data: writer.write_chunk(data))

@@ -28,7 +28,7 @@ from caravel.transport.listener import Listener
 logger = logging.getLogger(__name__)
 
 SCAN_DELAY_S = 2.0
-_MIN_SCAN_INTERVAL_S = 30.0
+_MIN_SCAN_INTERVAL_S = 10.0
 _MAX_SCAN_INTERVAL_S = 24 * 3600.0
 _SCAN_BATCH_INTERVAL_S = 0.01
 
@@ -57,7 +57,7 @@ class BlobService:
         self._storage: BlobStorage
         self._repairer: BlobRepairer | None = None  # Object storage keeps its own redundancy.
         if config.object_storage is None:
-            self._storage = disk_storage = DiskStorage(files)
+            self._storage = disk_storage = DiskStorage(files, request_scan)
             # A copy can arrive after the epoch that deleted its blob, so it is a GC candidate.
             self._repairer = BlobRepairer(
                 disk_storage, host, self._get_peer_links, self._collector.add_released, request_scan

@@ -34,3 +34,9 @@ class BlobVerifier:
                 f"the data has digest={self._hash.hexdigest()}, but its blob ID has "
                 f"digest={self._expected_digest.hex():.64}; the buffer changed during the upload"
             )
+
+
+def check_blob(blob_id: BlobId, data: memoryview) -> None:
+    verifier = BlobVerifier(blob_id)
+    verifier.add_chunk(data)
+    verifier.check_digest()

@@ -1,0 +1,115 @@
+"""Small blobs as rows of one SQLite file, so that a single sync makes many of them durable."""
+
+import contextlib
+import errno
+import logging
+import sqlite3
+import threading
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+
+from caravel.protocol.identifiers import BlobId
+from caravel.raft.directory import sync_path
+from caravel.store.blobs.storage import get_partition_name
+
+logger = logging.getLogger(__name__)
+
+_SETUP_SCRIPT = """
+PRAGMA page_size = 8192;
+PRAGMA auto_vacuum = FULL;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA secure_delete = OFF;
+CREATE TABLE IF NOT EXISTS blobs (key BLOB PRIMARY KEY, data BLOB NOT NULL);
+-- Syncs the rows that a crashed process wrote but did not sync.
+PRAGMA wal_checkpoint(TRUNCATE);
+"""
+
+
+class BlobTable:
+    """Every call blocks, is thread-safe and raises `OSError`. Reads do not wait for writes."""
+
+    def __init__(self, path: Path) -> None:
+        self.reset_count = 0  # How often a damaged file was replaced with an empty one.
+        self._path = path
+        self._read_lock = threading.Lock()
+        self._write_lock = threading.Lock()
+        try:
+            self._connect()
+        except sqlite3.DatabaseError as error:
+            if not _is_corruption(error):
+                raise OSError(errno.EIO, f"cannot open path={path}: {error}") from error
+            self._reset_file(self.reset_count)
+
+    def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
+        rows = [(_build_key(blob_id), data) for blob_id, data in blobs.items()]
+        with self._use_connection(is_write=True) as connection, connection:
+            connection.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?)", rows)
+
+    def delete_blobs(self, blob_ids: Iterable[BlobId]) -> None:
+        rows = [(_build_key(blob_id),) for blob_id in blob_ids]
+        with self._use_connection(is_write=True) as connection:
+            with connection:
+                cursor = connection.executemany("DELETE FROM blobs WHERE key = ?", rows)
+            if cursor.rowcount:
+                connection.executescript("PRAGMA wal_checkpoint(TRUNCATE)")  # Shrinks the files.
+
+    def read_blob(self, blob_id: BlobId) -> bytes | None:
+        query = "SELECT CAST(data AS BLOB) FROM blobs WHERE key = ?"
+        return next(iter(self._select_column(query, [_build_key(blob_id)])), None)
+
+    def find_missing_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
+        query = f"SELECT substr(key, 2) FROM blobs WHERE key IN ({','.join('?' * len(blob_ids))})"
+        stored_ids = set(self._select_column(query, list(map(_build_key, blob_ids))))
+        return [blob_id for blob_id in blob_ids if blob_id not in stored_ids]
+
+    def list_partition(self, partition_index: int) -> list[BlobId]:
+        query = "SELECT substr(key, 2) FROM blobs WHERE key BETWEEN ? AND ?"
+        prefix = bytes([partition_index])
+        return self._select_column(query, [prefix, prefix + b"\xff" * 255])
+
+    def _select_column(self, query: str, parameters: list[bytes]) -> list[bytes]:
+        with self._use_connection(is_write=False) as connection:
+            return [row[0] for row in connection.execute(query, parameters)]
+
+    @contextlib.contextmanager
+    def _use_connection(self, is_write: bool) -> Iterator[sqlite3.Connection]:
+        try:
+            with self._write_lock if is_write else self._read_lock:
+                reset_count = self.reset_count
+                yield self._writer if is_write else self._reader
+        except sqlite3.Error as error:
+            if _is_corruption(error):
+                self._reset_file(reset_count)
+            raise OSError(errno.EIO, f"cannot use path={self._path}: {error}") from error
+
+    def _connect(self) -> None:
+        self._writer = sqlite3.connect(self._path, check_same_thread=False)
+        self._reader = sqlite3.connect(self._path, check_same_thread=False)
+        self._writer.executescript(_SETUP_SCRIPT)
+        sync_path(self._path.parent)
+
+    def _reset_file(self, expected_reset_count: int) -> None:
+        with self._write_lock, self._read_lock:
+            if self.reset_count != expected_reset_count:
+                return
+            self._reader.close()
+            self._writer.close()
+            # Kept, since it may hold the last copy of a blob that an operator can still recover.
+            suffix = f".damaged-{time.time_ns()}"
+            logger.error("path=%s is damaged; it is renamed with suffix=%s", self._path, suffix)
+            for path in self._path.parent.glob(f"{self._path.name}*"):
+                path.rename(path.with_stem(path.stem + suffix))
+            self.reset_count += 1
+            self._connect()
+
+
+def _build_key(blob_id: BlobId) -> bytes:
+    """Prefix the partition, which makes each partition one range of the index."""
+    return bytes.fromhex(get_partition_name(blob_id)) + blob_id
+
+
+def _is_corruption(error: sqlite3.Error) -> bool:
+    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    return primary_code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
