@@ -1,13 +1,16 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo test lint benchmark
+.PHONY: demo test test-dask lint benchmark
 
 demo: .venv/installed-examples
 	$(BIN)/python examples/satellite_maps.py $(SCENE)
 
 test: lint
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+
+test-dask: .venv/installed-dev
+	$(BIN)/python -m tests.dask_suite
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .
