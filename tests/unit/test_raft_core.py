@@ -185,3 +185,15 @@ def test_stall_of_the_process_restarts_its_timers():
         leader.handle_timer(now)
     assert deliver_messages(follower) == []
     assert leader.is_serving
+
+
+def test_keep_alive_overtakes_a_large_entry_and_confirms_the_leader():
+    leader, follower = create_leader(), create_follower()
+    leader.propose(bytes(2 << 20))
+    deliver_messages(leader)
+    barrier = leader.replication.start_read()
+    keep_alive = deliver_messages(leader)[0]
+    [reply] = deliver_messages(follower, replace(keep_alive, sender_index=1))
+    assert (reply.is_accepted, reply.index) == (True, 0)
+    assert deliver_messages(leader, replace(reply, sender_index=1, sender_nonce=NONCES[1])) == []
+    assert leader.replication.can_read(barrier)

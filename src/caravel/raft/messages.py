@@ -105,6 +105,10 @@ class AppendRequest(Envelope, frozen=True):
     commit_index: int
 
 
+class KeepAliveRequest(AppendRequest, frozen=True):
+    """A heartbeat at index 0. It matches every log, so it may overtake entries in flight."""
+
+
 class SnapshotRequest(Envelope, frozen=True):
     """The driver delivers this only after the snapshot's files are durable at the recipient."""
 
@@ -130,6 +134,7 @@ Message = (
     | VoteRequest
     | VoteReply
     | AppendRequest
+    | KeepAliveRequest
     | SnapshotRequest
     | AppendReply
     | CampaignRequest

@@ -10,9 +10,9 @@ from functools import partial
 from typing import Any
 
 from caravel.raft.background import BackgroundTasks
-from caravel.raft.messages import Message, Reply
+from caravel.raft.messages import KeepAliveRequest, Message, Reply
 from caravel.raft.quorum import Voter
-from caravel.raft.wire import CHANNEL, Hello, WireMessage
+from caravel.raft.wire import CHANNEL, Hello, Purpose, WireMessage
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
 
@@ -33,9 +33,10 @@ class PeerCallbacks:
 
 @dataclass(slots=True)
 class _Peer:
-    """Requests leave on `outbound`, and replies return on the connection of their request."""
+    """Requests leave on `outbound` or `keep_alive`, and replies on `inbound`."""
 
     outbound: Connection | None = None
+    keep_alive: Connection | None = None
     inbound: Connection | None = None
     unanswered_since: float | None = None
     last_reply: Reply | None = None
@@ -69,7 +70,7 @@ class PeerNetwork:
     def close(self) -> None:
         self._is_running = False
         for peer in self._peers.values():
-            for connection in filter(None, (peer.outbound, peer.inbound)):
+            for connection in filter(None, (peer.outbound, peer.keep_alive, peer.inbound)):
                 connection.close()
 
     def send(self, index: int, message: Message) -> None:
@@ -77,7 +78,7 @@ class PeerNetwork:
         if isinstance(message, Reply):
             connection = peer.inbound
         else:
-            connection = peer.outbound
+            connection = peer.keep_alive if type(message) is KeepAliveRequest else peer.outbound
             self._check_reply_timeout(peer)
         if connection is not None:
             connection.send(message)
@@ -100,7 +101,7 @@ class PeerNetwork:
         index: int,
         on_message: Callable[[Any], None],
         on_close: Callable[[], None],
-        is_snapshot_transfer: bool = False,
+        purpose: Purpose = "messages",
     ) -> Connection:
         connection = await open_connection(
             self.addresses[index],
@@ -111,10 +112,10 @@ class PeerNetwork:
             on_close,
             CONNECT_TIMEOUT_S,
         )
-        connection.send(self._create_hello(index, is_snapshot_transfer))
+        connection.send(self._create_hello(index, purpose))
         return connection
 
-    def _create_hello(self, recipient_index: int, is_snapshot_transfer: bool = False) -> Hello:
+    def _create_hello(self, recipient_index: int, purpose: Purpose = "messages") -> Hello:
         addresses = {
             index: address
             for index, address in enumerate(self.addresses)
@@ -126,7 +127,7 @@ class PeerNetwork:
             self._replica_index,
             recipient_index,
             addresses,
-            is_snapshot_transfer,
+            purpose,
         )
 
     async def _maintain_connection(self, index: int) -> None:
@@ -139,16 +140,22 @@ class PeerNetwork:
                 peer.outbound = await self.connect(
                     index, partial(self._handle_reply, peer), closed.set
                 )
+                peer.unanswered_since = None
+                peer.keep_alive = await self.connect(
+                    index, lambda _: None, closed.set, "keep_alive"
+                )
             except CONNECT_ERRORS as error:
                 if repr(error) != last_error:
                     last_error = repr(error)
                     level = logging.INFO if isinstance(error, OSError) else logging.WARNING
                     logger.log(level, "cannot connect to replica_index=%d: %r", index, error)
             else:
-                peer.unanswered_since, last_error = None, ""
+                last_error = ""
                 self._callbacks.on_connect()
                 await closed.wait()
-                peer.outbound = peer.last_reply = None
+            for connection in filter(None, (peer.outbound, peer.keep_alive)):
+                connection.close()
+            peer.outbound = peer.keep_alive = peer.last_reply = None
             with suppress(TimeoutError):
                 async with asyncio.timeout(RECONNECT_INTERVAL_S):
                     await peer.reconnect.wait()
@@ -174,7 +181,9 @@ class PeerNetwork:
                 expected,
             )
             connection.close()
-        elif hello.is_snapshot_transfer:
+        elif hello.purpose == "keep_alive":
+            connection.on_message = self._callbacks.on_message
+        elif hello.purpose == "snapshot":
             self._callbacks.on_snapshot_connection(connection)
         else:
             peer = self._peers[hello.sender_index]

@@ -59,7 +59,7 @@ def describe_missing_quorum(voters: Collection[Voter], replica_count: int) -> st
     unverified = sorted(voter.replica_index for voter in voters if voter.trust < Trust.VERIFIED)
     override = (
         "accept the risk of losing confirmed data: stop the unverified replica with the newest "
-        "data and run `caravel shard force-verify` on it"
+        "data and run `caravel shard force-verify --shard S --replica R --accept-data-loss`"
     )
     if len(voters) < majority:
         return f"replicas {unreachable} are unreachable; start {majority} of {replica_count}"

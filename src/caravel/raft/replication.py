@@ -10,6 +10,7 @@ from caravel.raft.messages import (
     AppendReply,
     AppendRequest,
     Entry,
+    KeepAliveRequest,
     Message,
     SnapshotRequest,
     Trust,
@@ -194,6 +195,9 @@ class Replication:
             if progress.needs_snapshot:
                 progress.needs_snapshot = False
                 outbox.append((index, SnapshotRequest(*self._create_header(), log.snapshot)))
+            if progress.is_heartbeat_due and progress.in_flight_bytes >= self._limits.append_bytes:
+                # On a slow link, a heartbeat behind large entries would miss the election timeout.
+                outbox.append((index, KeepAliveRequest(*self._create_header(), 0, 0, [], 0)))
             while progress.is_heartbeat_due or self._can_send_entry(progress):
                 outbox.append((index, self._create_append_request(progress)))
 

@@ -49,7 +49,7 @@ async def send_directory(
     checksums = await asyncio.to_thread(compute_checksums, directory)
     inbox = Inbox()
     connection = await network.connect(
-        replica_index, inbox.handle_message, inbox.handle_close, is_snapshot_transfer=True
+        replica_index, inbox.handle_message, inbox.handle_close, purpose="snapshot"
     )
     try:
         for name in checksums:

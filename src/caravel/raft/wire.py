@@ -1,10 +1,14 @@
 """Messages of the "raft" channel that the driver handles without the core."""
 
+from typing import Literal
+
 from msgspec import Struct
 
 from caravel.raft.messages import Message, SnapshotRequest
 
 CHANNEL = "raft"
+
+Purpose = Literal["messages", "keep_alive", "snapshot"]
 
 
 class Hello(Struct, array_like=True, tag=True):
@@ -18,7 +22,7 @@ class Hello(Struct, array_like=True, tag=True):
     sender_index: int
     recipient_index: int
     addresses: dict[int, str]
-    is_snapshot_transfer: bool
+    purpose: Purpose
 
 
 class SnapshotChunk(Struct, array_like=True, tag=True):
