@@ -177,7 +177,7 @@ def test_snapshot_excludes_batches_applied_while_it_is_encoded(state, seed):
         expected_snapshots, captures = [], []
         for log_index, payload in enumerate(generate_log(random.Random(seed)), start=1):
             state.apply_batch(log_index, decode_batch(payload), True)
-            expected_snapshots.append(await state.capture_snapshot())
+            expected_snapshots.append(state.create_snapshot())
             captures.append(state.capture_snapshot())
         assert await asyncio.gather(*captures) == expected_snapshots
 

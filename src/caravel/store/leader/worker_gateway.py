@@ -136,7 +136,7 @@ class WorkerGateway:
     def _release_absent_workers(self) -> None:
         table = self._state.table
         absent_ids = table.worker_ids.difference(self.registry.sessions, self._releasing_ids)
-        participants_first = sorted(absent_ids, key=table.is_participant, reverse=True)
+        participants_first = sorted(sorted(absent_ids), key=table.is_participant, reverse=True)
         for worker_id in participants_first[:MAX_RELEASES_PER_TICK]:
             self._release_worker(worker_id)
 
