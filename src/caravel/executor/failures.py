@@ -1,11 +1,10 @@
-"""Describes any exception of user code, however hostile to printing or pickling it is."""
+"""Describes any exception of user code, even one that cannot be printed or pickled."""
 
 import traceback
 
-import cloudpickle
-
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.tasks import FailureKind, TaskFailure
+from caravel.serialization.values import serialize_value
 
 _MAX_TYPE_NAME_SIZE = 256
 _MAX_MESSAGE_SIZE = MAX_ERROR_SIZE // 8
@@ -42,7 +41,7 @@ def set_arguments_text(failure: TaskFailure, text: str) -> None:
 
 def _pickle_exception(error: BaseException) -> bytes | None:
     try:
-        data: bytes = cloudpickle.dumps(error)
+        data = b"".join(serialize_value(error))
     except BaseException:
         return None
     return data if len(data) <= _MAX_PICKLE_SIZE else None

@@ -24,6 +24,8 @@ class FunctionCache:
         if code is not None:
             if code.should_clear_cache:
                 self._functions.clear()
+                self._environments = {None: None}
+                self._active_environment_id = _UNKNOWN_ENVIRONMENT_ID
             if code.environment is not None and environment_id not in self._environments:
                 environment = load_environment(self._copy_data(code.environment))
                 self._environments[environment_id] = environment

@@ -2,6 +2,7 @@
 
 import ctypes
 import gc
+import io
 import mmap
 import os
 
@@ -28,7 +29,7 @@ class LeakDetector:
         self._growth_limit = min(
             max(memory_share, MIN_EXECUTOR_GROWTH_LIMIT), MAX_EXECUTOR_GROWTH_LIMIT
         )
-        self._statm_descriptor = os.open("/proc/self/statm", os.O_RDONLY)
+        self._statm_file = io.FileIO("/proc/self/statm")
         self._size_limit: int | None = None
         self._unchecked_s = _CHECK_INTERVAL_S
 
@@ -49,5 +50,6 @@ class LeakDetector:
         return self._measure_anonymous_size() > self._size_limit
 
     def _measure_anonymous_size(self) -> int:
-        _, resident_pages, shared_pages, _ = os.pread(self._statm_descriptor, 128, 0).split(None, 3)
+        text = os.pread(self._statm_file.fileno(), 128, 0)
+        _, resident_pages, shared_pages, _ = text.split(None, 3)
         return (int(resident_pages) - int(shared_pages)) * mmap.PAGESIZE

@@ -63,7 +63,7 @@ class _WorkerChannel:
         self._connection.sendall(self._encoder.take_frame())
 
 
-class _Executor:
+class Executor:
     def __init__(
         self, connection: socket.socket, settings: ExecutorSettings, arena_descriptor: int
     ) -> None:
@@ -72,28 +72,27 @@ class _Executor:
         self._writer = OutputWriter(arena_descriptor)
         self._functions = FunctionCache(self._reader.copy_data)
         self._leak_detector = LeakDetector(settings.memory_share)
+        self._standard_streams = sys.stdout, sys.stderr
 
-    def serve_tasks(self) -> None:
-        stdout, stderr = sys.stdout, sys.stderr
-        while True:
-            task = self._receive_task()
-            start = time.monotonic()
-            reply = self._execute_task(task)
-            if isinstance(reply, TaskFailed):
-                with contextlib.suppress(OSError):
-                    set_arguments_text(reply.failure, self._describe_arguments(task))
-            # The reply lets the worker recycle the inputs' memory, so they are released first.
-            if not self._reader.release_inputs():
-                reply.should_retire = True
-            if self._leak_detector.detect_leak(time.monotonic() - start):
-                reply.should_retire = True
-            sys.stdout, sys.stderr = stdout, stderr
-            try:
-                stdout.flush()
-                stderr.flush()
-            except (OSError, ValueError):
-                reply.should_retire = True  # The task closed a stream that later tasks need.
-            self._channel.send_reply(reply)
+    def serve_task(self) -> None:
+        task = self._receive_task()
+        start = time.monotonic()
+        reply = self._execute_task(task)
+        if isinstance(reply, TaskFailed):
+            with contextlib.suppress(OSError):
+                set_arguments_text(reply.failure, self._describe_arguments(task))
+        # The reply lets the worker recycle the inputs' memory, so they are released first.
+        if not self._reader.release_inputs():
+            reply.should_retire = True
+        if self._leak_detector.detect_leak(time.monotonic() - start):
+            reply.should_retire = True
+        sys.stdout, sys.stderr = self._standard_streams
+        try:
+            sys.stdout.flush()
+            sys.stderr.flush()
+        except (OSError, ValueError):
+            reply.should_retire = True  # The task closed a stream that later tasks need.
+        self._channel.send_reply(reply)
 
     def _receive_task(self) -> ExecuteTask:
         leading_inputs: list[DataSource] = []
@@ -159,4 +158,6 @@ def run_executor(connection: socket.socket, exit_socket_path: str) -> None:
     faulthandler.enable()
     # The worker learns of a crash from the end of the stream, so no fork may keep it open.
     os.register_at_fork(after_in_child=connection.close)
-    _Executor(connection, settings, arena_descriptor).serve_tasks()
+    executor = Executor(connection, settings, arena_descriptor)
+    while True:
+        executor.serve_task()

@@ -13,6 +13,7 @@ from caravel.protocol.limits import MIB
 _GDAL_CACHE_FRACTION = 0.25
 # GDAL reads a larger number as bytes instead of megabytes.
 _MAX_GDAL_CACHE_MEGABYTES = 99_999
+_MT19937_WORD_COUNT = 624
 
 
 def configure_standard_streams() -> None:
@@ -48,6 +49,8 @@ def arm_liveness_pipe(descriptor: int) -> None:
 def configure_libraries(memory_share: int) -> None:
     megabytes = max(1, int(memory_share * _GDAL_CACHE_FRACTION) // MIB)
     os.environ.setdefault("GDAL_CACHEMAX", str(min(megabytes, _MAX_GDAL_CACHE_MEGABYTES)))
-    # Unlike `random`, NumPy does not reseed its global generator in a fork.
+    # Unlike `random`, NumPy does not reseed its global generator in a fork. Its `seed()` would
+    # touch, and so copy, 0.3 MiB of shared pages.
     if numpy_random := sys.modules.get("numpy.random"):
-        numpy_random.seed()
+        key = memoryview(os.urandom(4 * _MT19937_WORD_COUNT)).cast("I")
+        numpy_random.set_state(("MT19937", key, _MT19937_WORD_COUNT))

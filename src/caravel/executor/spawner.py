@@ -16,6 +16,7 @@ from typing import NoReturn
 from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.process import run_executor
 from caravel.executor.process_setup import configure_standard_streams
+from caravel.executor.warm_up import execute_sample_tasks
 
 _DEFAULT_PRELOADS = ("numpy", "numpy.random", "rasterio")
 # A fork with GDAL loaded takes 4 ms, so several processes accept from the one socket.
@@ -126,6 +127,7 @@ def main() -> None:
     directory = os.path.dirname(spawn_listener.getsockname())
     _preload_modules()
     configure_standard_streams()
+    execute_sample_tasks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
     core_count = len(os.sched_getaffinity(0))

@@ -17,7 +17,6 @@ from caravel.protocol.executor_messages import (
     ExecutorSettings,
     FunctionKey,
 )
-from caravel.protocol.identifiers import BlobId
 from caravel.transport.framing import FrameDecoder, FrameEncoder, FrameError
 from caravel.worker.execution.task_log import TaskLog
 
@@ -40,7 +39,7 @@ class ExecutorConnection(asyncio.Protocol):
         self.log = TaskLog(log_descriptor)
         self.is_killed = False
         self.function_keys: set[FunctionKey] = set()
-        self.environment_ids: set[BlobId | None] = {None}
+        self.sent_function_count = 0  # Since the executor last cleared its cache.
         self._connection = connection
         self._exit_socket_path = greeting.exit_socket_path
         self._liveness_descriptor = liveness_descriptor

@@ -23,7 +23,6 @@ from caravel.protocol.executor_messages import (
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import (
     MAX_CACHED_FUNCTION_COUNT,
-    MAX_EXECUTOR_ENVIRONMENT_COUNT,
     MAX_FRAME_SIZE,
     MAX_HEAP_OBJECT_SIZE,
 )
@@ -147,12 +146,13 @@ class ExecutorPool(Generic[ExecutionT]):
         key = (template.function_blob_id, template.environment_blob_id)
         code = None
         if key not in executor.function_keys:
-            is_cache_full = len(executor.function_keys) >= MAX_CACHED_FUNCTION_COUNT
+            is_cache_full = executor.sent_function_count >= MAX_CACHED_FUNCTION_COUNT
             if is_cache_full:
                 executor.function_keys.clear()
+                executor.sent_function_count = 0
             code = FunctionCode(execution.function, execution.environment, is_cache_full)
             executor.function_keys.add(key)
-            executor.environment_ids.add(template.environment_blob_id)
+            executor.sent_function_count += 1
         inputs = execution.inputs
         while len(inputs) > _INPUTS_PER_MESSAGE:
             executor.send(AddInputs(inputs[:_INPUTS_PER_MESSAGE]))
@@ -179,7 +179,7 @@ class ExecutorPool(Generic[ExecutionT]):
             # The function may not have loaded, so the next task brings the code again.
             template = execution.spec.template
             executor.function_keys.remove((template.function_blob_id, template.environment_blob_id))
-        if reply.should_retire or len(executor.environment_ids) > MAX_EXECUTOR_ENVIRONMENT_COUNT:
+        if reply.should_retire:
             executor.kill()
         else:
             self._release_executor(executor)

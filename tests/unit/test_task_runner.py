@@ -1,0 +1,142 @@
+"""The task runner's contract with the scheduler, on real executors."""
+
+import asyncio
+import os
+import signal
+import time
+
+import pytest
+import uvloop
+
+from caravel.executor.fork_server import start_fork_server
+from caravel.protocol.identifiers import build_output_blob_id, generate_run_id, is_blob_intact
+from caravel.protocol.limits import MAX_CACHED_FUNCTION_COUNT, MIB
+from tests.runner_harness import open_harness
+from tests.support import wait_until_async
+
+
+@pytest.fixture(scope="module")
+def fork_server():
+    server = start_fork_server()
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def run_scenario(fork_server, tmp_path):
+    async def run_in_harness(scenario):
+        async with open_harness(fork_server, tmp_path, 1, 8 * MIB) as harness:
+            await scenario(harness)
+            harness.runner.release_run(harness.run_id)
+            await wait_until_async(lambda: harness.runner.get_memory_size() == 0)
+            assert harness.events.empty()
+
+    return lambda scenario: uvloop.run(asyncio.wait_for(run_in_harness(scenario), 60))
+
+
+def test_fork_server_socket_is_private(fork_server):
+    assert os.stat(os.path.dirname(fork_server.path)).st_mode & 0o077 == 0
+
+
+def test_function_is_read_once_for_concurrent_fetches_and_later_runs(run_scenario):
+    async def check_reads(harness):
+        for _ in range(3):
+            assert not harness.runner.fetch_inputs(harness.build_spec(os.getpid), None)
+        for _ in range(3):
+            assert await harness.events.get() == ("fetched", [])
+        harness.runner.release_run(harness.run_id)
+        harness.run_id = generate_run_id(0)
+        await harness.produce_output(harness.build_spec(os.getpid))
+        assert harness.blob_client.read_count == 1
+
+    run_scenario(check_reads)
+
+
+def test_function_cache_overflow_runs_the_right_functions(run_scenario):
+    async def check_outputs(harness):
+        values = range(MAX_CACHED_FUNCTION_COUNT + 10)
+        specs = [harness.build_spec(lambda value=value: value) for value in values]
+        outputs = [await harness.produce_output(spec) for spec in specs + specs[::-1]]
+        assert outputs == outputs[::-1]
+        assert len({output.digest for output in outputs}) == len(values)
+
+    run_scenario(check_outputs)
+
+
+def test_released_run_has_no_events_and_its_slot_is_usable_at_once(run_scenario):
+    async def check_release(harness):
+        await harness.produce_output(harness.build_spec(os.getpid))
+        source = await harness.produce_output(harness.build_spec(lambda: bytes(MIB)))
+        await harness.start_task(harness.build_spec(lambda data: time.sleep(600), [source]))
+        for _ in range(2):  # The second release finds its task waiting for the new executor.
+            harness.runner.release_run(harness.run_id)
+            harness.run_id = generate_run_id(0)
+            await harness.start_task(harness.build_spec(os.getpid))
+        assert (await harness.events.get())[0] == "success"
+
+    run_scenario(check_release)
+
+
+@pytest.mark.parametrize("size", [10_000, MIB, 12 * MIB])
+def test_upload_releases_the_slot_and_is_retried_but_a_restore_is_not_uploaded(run_scenario, size):
+    async def check_upload(harness):
+        harness.blob_client.remaining_upload_failures = 1
+        spec = harness.build_spec(lambda: bytes(size), is_durable=True)
+        assert await harness.run_task(spec) == ("released", None)
+        _, output = await harness.events.get()
+        blob_id = build_output_blob_id(harness.run_id, output.digest)
+        assert is_blob_intact(blob_id, harness.blob_client.blobs.pop(blob_id))
+
+        harness.runner.discard_output(harness.run_id, spec.task_index, output.digest)
+        harness.runner.upload_output(spec, output)
+        assert await harness.events.get() == ("interrupted", None)
+
+        spec.expected_digest = output.digest
+        assert (await harness.produce_output(spec)).digest == output.digest
+        assert blob_id not in harness.blob_client.blobs
+
+    run_scenario(check_upload)
+
+
+def test_corrupt_spill_file_interrupts_its_reader(run_scenario, tmp_path):
+    async def check_interruption(harness):
+        source = await harness.produce_output(harness.build_spec(lambda: bytes(12 * MIB)))
+        (path,) = [path for path in tmp_path.rglob("*") if path.is_file()]
+        os.truncate(path, MIB)
+        spec = harness.build_spec(len, [source])
+        assert await harness.run_task(spec) == ("interrupted", None)
+        assert not harness.runner.fetch_inputs(spec, None)
+        assert await harness.events.get() == ("fetched", [source])
+
+    run_scenario(check_interruption)
+
+
+def test_copied_output_is_not_evicted(run_scenario):
+    async def check_copy(harness):
+        def produce_output():
+            return harness.produce_output(harness.build_spec(lambda: bytes(3 * MIB)))
+
+        held, lost = await produce_output(), await produce_output()
+        harness.runner.mark_consumed(harness.run_id, [held.task_index])
+        harness.runner.discard_output(harness.run_id, lost.task_index, lost.digest)
+        assert await harness.runner.copy_outputs(harness.run_id, [held, lost]) == [held]
+        for _ in range(4):
+            await produce_output()
+        await harness.produce_output(harness.build_spec(len, [held]))
+
+    run_scenario(check_copy)
+
+
+def test_pause_of_the_worker_does_not_count_toward_a_timeout(run_scenario, tmp_path):
+    path = tmp_path / "pid"
+
+    async def check_pause(harness):
+        await harness.produce_output(harness.build_spec(lambda: path.write_text(str(os.getpid()))))
+        os.kill(int(path.read_text()), signal.SIGSTOP)
+        await harness.start_task(harness.build_spec(os.getpid, timeout_s=2))
+        time.sleep(2.5)
+        await asyncio.sleep(0.01)
+        os.kill(int(path.read_text()), signal.SIGCONT)
+        assert (await harness.events.get())[0] == "success"
+
+    run_scenario(check_pause)
