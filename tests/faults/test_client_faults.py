@@ -6,6 +6,7 @@ import pytest
 import caravel
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.identifiers import get_shard_index
+from caravel.store.blobs.client import BlobClient
 from tests.integration.client_tasks import add, wait_for_file
 from tests.support import wait_until
 
@@ -80,3 +81,33 @@ def test_client_with_an_outdated_shard_map_finds_runs_and_keys():
         for key, run_id in zip("abcdef", keyed_ids, strict=True):
             with caravel.Client(config) as outdated_client:
                 assert outdated_client.submit(add.bind(1, 2), idempotency_key=key).id == run_id
+
+
+def test_submission_moves_when_its_shard_fails_during_the_upload(monkeypatch):
+    upload_blobs = BlobClient.upload_blobs
+    upload_shards = []
+
+    def kill_first_shard_and_upload(blob_client, shard_index, *arguments):
+        if not upload_shards:
+            signal_nodes(cluster, signal.SIGKILL, "store", shard_index)
+        upload_shards.append(shard_index)
+        return upload_blobs(blob_client, shard_index, *arguments)
+
+    monkeypatch.setattr(BlobClient, "upload_blobs", kill_first_shard_and_upload)
+    with caravel.LocalCluster(workers=1, slots=1, shards=2) as cluster, cluster.connect() as client:
+        assert client.submit(caravel.task(len).bind(bytes(1 << 20))).result() == 1 << 20
+        assert sorted(upload_shards) == [0, 1]
+
+
+def test_unanswered_submission_reports_its_run_id_and_is_saved_once():
+    with caravel.LocalCluster(workers=1, slots=1) as cluster, cluster.connect() as client:
+        assert client.list_runs() == []
+        replicas = signal_nodes(cluster, signal.SIGSTOP, "store", shard=0)
+        with pytest.raises(caravel.ClusterUnavailableError, match="may have been saved") as caught:
+            client.submit(add.bind(1, 2), idempotency_key="key", timeout=0.3)
+        assert caught.value.run_id in str(caught.value)
+        for replica in replicas:
+            os.kill(replica.pid, signal.SIGCONT)
+        run = client.submit(add.bind(1, 2), idempotency_key="key")
+        assert run.result() == 3
+        assert [info.id for info in client.list_runs()] == [run.id]

@@ -25,6 +25,9 @@ class ScriptedRouter:
         self.choice_count += 1
         return self.choice_count
 
+    async def wait_until_unavailable(self, shard_index):
+        await asyncio.Event().wait()
+
     def has_leader(self, shard_index):
         return shard_index not in self.leaderless_shards
 

@@ -109,7 +109,6 @@ class AsyncClient:
             None if submitted_before is None else float(submitted_before),
         )
         timeout_s = Deadline(timeout).remaining_s
-        await self.router.refresh_shard_map(timeout_s, allow_partial=allow_partial)
         runs: dict[str, RunInfo] = {}
         while True:
             page = await self._list_run_page(request, timeout_s, allow_partial)
@@ -125,8 +124,17 @@ class AsyncClient:
     async def _list_run_page(
         self, request: ListRuns, timeout_s: float, allow_partial: bool
     ) -> list[RunInfo]:
-        shard_pages: list[list[RunInfo]] = await self.router.call_all_shards(
-            request, list[RunInfo], timeout_s, allow_partial=allow_partial
-        )
+        router = self.router
+        shard_pages: list[list[RunInfo]] = []
+        shard_count = 0
+        # Concurrent requests wait only once for an unavailable shard. A new shard repeats them.
+        while shard_count < len(router.shards):
+            shard_count = len(router.shards)
+            shard_pages, _ = await asyncio.gather(
+                router.call_all_shards(
+                    request, list[RunInfo], timeout_s, allow_partial=allow_partial
+                ),
+                router.refresh_shard_map(timeout_s, allow_partial=allow_partial),
+            )
         runs = [run for page in shard_pages for run in page]
         return sorted(runs, key=lambda run: run.submitted_at, reverse=True)[: request.limit]

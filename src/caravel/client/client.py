@@ -20,7 +20,7 @@ from caravel.configuration.cluster_file import ClusterConfig, load_cluster_confi
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
 from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import RunInfo, RunStatus
-from caravel.protocol.errors import CaravelError
+from caravel.protocol.errors import CaravelError, RunFailedError
 
 T = TypeVar("T")
 
@@ -92,12 +92,14 @@ class Client:
     def get(self, dsk: Any, keys: Any, *, progress: bool = False, **options: Any) -> Any:
         """A Dask scheduler: `array.compute(scheduler=client.get)`. `options` as `submit_graph`."""
         # Imported here because Dask is optional.
-        from caravel.graph.dask_adapter import compile_dask_graph
+        from caravel.graph.dask_adapter import build_dask_error, compile_dask_graph
 
         run_options, compile_options = split_options(options)
         run = self._submit_compiled(compile_dask_graph(dsk, keys, **compile_options), run_options)
         try:
             return run.result(progress=progress)
+        except RunFailedError as error:
+            raise build_dask_error(error) from error.__cause__
         except KeyboardInterrupt:
             # The caller never sees the run ID, so nobody else would read the result.
             with contextlib.suppress(CaravelError):

@@ -28,6 +28,8 @@ SHARD_MAP_TIMEOUT_S = 2.0
 HEALTH_MAX_AGE_S = 0.25
 # After this long without an answer to a ping, the next shard is pinged as well.
 PING_HEDGE_DELAY_S = 0.2
+# Longer than an election, so that a change of leader does not restart an upload.
+LEADER_LOSS_TIMEOUT_S = 3.0
 # A shard that missed a ping is tried last for this long.
 SUSPICION_DURATION_S = 5.0
 
@@ -116,6 +118,13 @@ class ShardRouter:
         if self.has_leader(first_index) and now - self._answered_at[first_index] < HEALTH_MAX_AGE_S:
             return first_index
         return await self._ping_until_answered(candidates, deadline)
+
+    async def wait_until_unavailable(self, shard_index: int) -> None:
+        """Return when the shard has had no leader for `LEADER_LOSS_TIMEOUT_S`."""
+        with contextlib.suppress(CaravelError):
+            while True:
+                await asyncio.sleep(HEALTH_MAX_AGE_S)
+                await self.call(shard_index, PingLeader(), None, LEADER_LOSS_TIMEOUT_S)
 
     def close(self) -> None:
         self.is_closed = True

@@ -78,11 +78,27 @@ async def _prepare_shard(
             return fixed_index, await _upload_blobs(router, graph, fixed_index, deadline)
         while True:
             shard_index = await router.choose_healthy_shard(deadline)
-            receipts = await _upload_blobs(router, graph, shard_index, deadline)
-            if router.has_leader(shard_index):
+            receipts = await _upload_while_available(router, graph, shard_index, deadline)
+            if receipts is not None and router.has_leader(shard_index):
                 return shard_index, receipts
     except ClusterUnavailableError as error:
         raise _build_unsaved_error(error) from None
+
+
+async def _upload_while_available(
+    router: ShardRouter, graph: CompiledGraph, shard_index: int, deadline: Deadline
+) -> list[BlobReceipt] | None:
+    """Return None if the shard fails during the upload. A slow upload is not a failure."""
+    if not graph.stored_blobs:
+        return []
+    upload = asyncio.create_task(_upload_blobs(router, graph, shard_index, deadline))
+    shard_loss = asyncio.create_task(router.wait_until_unavailable(shard_index))
+    try:
+        await asyncio.wait([upload, shard_loss], return_when=asyncio.FIRST_COMPLETED)
+        return upload.result() if upload.done() else None
+    finally:
+        upload.cancel()
+        shard_loss.cancel()
 
 
 async def _upload_blobs(

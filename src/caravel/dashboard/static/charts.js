@@ -105,6 +105,7 @@ export function createTimeline() {
     const { firstRows, rowCount } = assignRows(executions);
     const rowHeight = Math.min(MAX_LANE_HEIGHT, MAX_PLOT_HEIGHT / rowCount);
     const plotHeight = rowCount * rowHeight;
+    canvas.hidden = rowCount === 0;
     const context = clearCanvas(canvas, plotHeight + AXIS_HEIGHT);
     const duration = executions.reduce((latest, { end }) => Math.max(latest, end), 0.001);
     const scale = (canvas.clientWidth - 40) / duration;
