@@ -75,12 +75,17 @@ def test_wrong_secret_is_an_authentication_error(cluster, tmp_path):
 
 
 def test_close_leaves_nothing_even_with_stopped_nodes():
+    @caravel.task
+    def start_daemon():
+        return subprocess.Popen(["sleep", "300"], start_new_session=True).pid
+
     with caravel.LocalCluster(workers=2, slots=2) as cluster:
         with cluster.connect() as client:
             assert submit_sum(client).result(timeout=60) == 190
+            daemon = psutil.Process(client.submit(start_daemon.bind()).result(timeout=60))
         config = load_cluster_config(cluster.cluster_file)
         assert list_markers(config)
-        processes = list_cluster_processes(cluster.list_nodes()[0].pid)
+        processes = [daemon, *list_cluster_processes(cluster.list_nodes()[0].pid)]
         for process in processes:
             process.suspend()
     cluster.close()

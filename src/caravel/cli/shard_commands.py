@@ -124,7 +124,10 @@ def force_verification(
         )
     replica_directory = (directory or cluster_file.parent) / name
     force_verify(load_cluster_config(cluster_file), shard_index, replica_index, replica_directory)
-    print_text(f"{name} counts as verified from its next start.")
+    print_text(
+        f"{name} counts as verified from its next start. "
+        "Empty the directory of each missing replica before it returns."
+    )
 
 
 def _describe_replica(report: ReplicaReport) -> dict[str, object]:

@@ -26,8 +26,8 @@ from caravel.cluster.polling import poll_until
 from caravel.cluster.process_control import become_subreaper, set_parent_death_signal
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.resources import raise_open_file_limit
-from caravel.configuration.worker_settings import SPILL_DIRECTORY_NAME
 from caravel.executor.fork_server import start_fork_server
+from caravel.worker.data.plane import SPILL_DIRECTORY_NAME
 
 logger = logging.getLogger("caravel.cluster.launcher")
 
