@@ -32,6 +32,9 @@ kernel's copying of mappings and page tables first: each fork duplicates those o
 | Send all start commands before waiting for any pid, and build decoders and load OpenSSL providers before the fork (measured together) | Ready after 1.6 s instead of 2.4 s; 6.4 MiB per worker instead of 6.6 |
 | With a bytecode cache as well | 1.4 s; 6.1 MiB |
 
+With the first change, 100 workers were ready after 1.4, 1.8 and 1.8 s. The start of 1,000 workers
+was not measured again.
+
 ## Cleanup
 
 - End of file on the control socket does not always follow the death of the user's process: a fork

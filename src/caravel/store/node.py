@@ -32,15 +32,14 @@ def run_store_node(
     replica_index: int,
     directory: Path,
     on_ready: Callable[[str], None],
-    listen_address: str | None = None,
 ) -> None:
-    """Serve until SIGTERM. A `listen_address` replaces the replica's address in the shard map."""
+    """Serve until SIGTERM."""
 
     async def run_node() -> Replica:
         stop_request = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_request.set)
         with contextlib.closing(Listener(config.credentials)) as listener:
-            await listener.start(listen_address or config.shards[shard_index][replica_index])
+            await listener.start(config.shards[shard_index][replica_index])
             replica = Replica(config, shard_index, replica_index, directory, listener)
             await replica.start()
             ReplicaEndpoints(replica).add_channels(listener)
