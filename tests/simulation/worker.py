@@ -6,7 +6,13 @@ from caravel.protocol.identifiers import build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE
 from caravel.protocol.peer_messages import HandOver
 from caravel.protocol.tasks import TaskFailure, TaskOutput
-from caravel.protocol.worker_messages import Membership, Register, StoreToWorker, WorkerToStore
+from caravel.protocol.worker_messages import (
+    ClaimTasks,
+    Membership,
+    Register,
+    StoreToWorker,
+    WorkerToStore,
+)
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.scheduler import Scheduler
 from tests.simulation.connection import FakeConnection
@@ -71,6 +77,7 @@ class FakeRunner:
 
     def _finish_execution(self, spec, task):
         if task.behavior is Behavior.KILLS_WORKER:
+            self._worker.was_killed_by_task = True
             self._system.kill_worker(self._worker)
             return
         if task.behavior is Behavior.FAILING or (
@@ -135,6 +142,8 @@ class Worker:
         self._worker_count = 1
         self._connection = None
         self._leader_term = 0
+        self.was_killed_by_task = False
+        self.isolated_claims = {}  # Request ID to run ID and task index.
         self.process = Process(self._clock)
         self.runner = FakeRunner(self, system)
         self.scheduler = Scheduler(
@@ -153,6 +162,8 @@ class Worker:
         self.process.call_later(delay_s, callback)
 
     def send_to_store(self, shard_index, message):
+        if isinstance(message, ClaimTasks) and message.is_isolated:
+            self.isolated_claims[message.request_id] = message.run_id, message.tickets[0][1]
         if self._connection is not None:
             self._connection.send(message)
 

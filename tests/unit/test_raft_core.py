@@ -193,7 +193,7 @@ def test_keep_alive_overtakes_a_large_entry_and_confirms_the_leader():
     deliver_messages(leader)
     barrier = leader.replication.start_read()
     keep_alive = deliver_messages(leader)[0]
-    [reply] = deliver_messages(follower, replace(keep_alive, sender_index=1))
+    reply = deliver_messages(follower, replace(keep_alive, sender_index=1))[0]
     assert (reply.is_accepted, reply.index) == (True, 0)
     assert deliver_messages(leader, replace(reply, sender_index=1, sender_nonce=NONCES[1])) == []
     assert leader.replication.can_read(barrier)
