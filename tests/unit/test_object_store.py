@@ -57,13 +57,35 @@ async def test_idle_pages_return_to_the_kernel_and_live_ones_stay(tmp_path, monk
 
 @run_in_event_loop
 async def test_consumed_outputs_are_evicted_before_any_spill(tmp_path):
-    async with start_nodes(tmp_path, 1, memory_limit=8 * MIB) as (node,):
+    async with start_nodes(tmp_path, 2, memory_limit=8 * MIB) as (node, reader):
         keys = await add_outputs(node, [0], MIB)
         for index in range(1, 30):
-            keys += await add_outputs(node, [index], MIB)
+            reference = await node.add_output(index, MIB)
+            await reader.fetch_and_verify([reference])
+            keys.append(build_key(reference))
             node.store.mark_consumed(RUN_ID, [index])
         assert [key for key in keys if node.store.get_object(key)] == [keys[0], *keys[-7:]]
         assert node.counters.spilled_bytes == 0
+
+
+@run_in_event_loop
+async def test_local_chain_reuses_two_extents(tmp_path):
+    async with start_nodes(tmp_path, 1) as (node,):
+        for index in range(10):
+            await node.add_output(index, 2 * MIB)
+            node.store.mark_consumed(RUN_ID, [index - 1])
+        assert node.store.arena.get_resident_size() == 4 * MIB
+
+
+@run_in_event_loop
+async def test_only_copies_with_other_readers_are_cached(tmp_path):
+    async with start_nodes(tmp_path, 2) as (holder, reader):
+        single, shared = [await holder.add_output(index, MIB) for index in range(2)]
+        single.reader_count, shared.reader_count = 1, 2
+        await reader.fetch_and_verify([single, shared])
+        keys = [build_key(single), build_key(shared)]
+        reader.store.unpin_objects(reader.store.pin_objects(keys))
+        assert [key for key in keys if reader.store.get_object(key)] == keys[1:]
 
 
 @run_in_event_loop

@@ -1,19 +1,21 @@
 """Fetches a small object with one UDP datagram each way, with no connection set-up.
 
-    request   kind, nonce, sealed key
+    request   kind, nonce, key epoch, sealed object key
     answer    kind, the request's nonce, nonce, sealed object (empty: ask over TCP)
 
-Sealing is AES-256-GCM, under a key derived from the cluster secret and the source's worker ID. The
-request's associated data is the reader's address, so a replay cannot direct answers to another
-host. Anything but a complete answer makes the reader use TCP, which alone can report a loss.
+Sealing is AES-256-GCM, under a key derived from the cluster secret and the epoch. The request's
+associated data is the reader's address, so a replay cannot direct answers to another host.
+Anything but a complete answer makes the reader use TCP, which alone can report a loss.
 """
 
 import asyncio
 import contextlib
+import functools
 import hmac
 import logging
 import os
 import socket
+import time
 from collections import deque
 
 import msgspec
@@ -40,11 +42,19 @@ _SUSPENSION_DURATION_S = 30.0
 _REQUEST = b"Q"
 _ANSWER = b"A"
 _NONCE_SIZE = 12
+_EPOCH_SIZE = 4
+# Random nonces allow 2**32 messages per key. A source accepts any epoch, so clocks may differ.
+_EPOCH_DURATION_S = 600
 _HEADER_SIZE = 1 + _NONCE_SIZE
 _MAX_DATAGRAM_SIZE = 65_535
-_MAX_READ_COUNT = 32  # Per event loop iteration.
+_MAX_READ_COUNT = 16  # Per event loop iteration.
 _DATAGRAM_OVERHEAD_SIZE = 1024  # The kernel's bookkeeping counts toward the receive buffer.
 _decode_key = msgspec.msgpack.Decoder(ObjectKey).decode
+
+
+@functools.lru_cache(maxsize=4)
+def _derive_cipher(secret: bytes, epoch: bytes) -> AESGCM:
+    return AESGCM(hmac.digest(secret, b"datagram %d %b" % (PROTOCOL_VERSION, epoch), "sha256"))
 
 
 def _encode_address(address: tuple[str, int]) -> bytes:
@@ -61,7 +71,6 @@ class DatagramEndpoint:
         self._store = store
         self._counters = counters
         self._loop = asyncio.get_running_loop()
-        self._cipher = self._derive_cipher(worker_id)
         self._queue: deque[tuple[Download, tuple[str, int]]] = deque()
         self._pending: dict[bytes, tuple[Download, AESGCM, float]] = {}  # By nonce, oldest first.
         self._timer: asyncio.TimerHandle | None = None
@@ -104,20 +113,17 @@ class DatagramEndpoint:
         self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
 
-    def _derive_cipher(self, source: WorkerId) -> AESGCM:
-        label = f"datagram {PROTOCOL_VERSION} {source}".encode()
-        return AESGCM(hmac.digest(self._secret, label, "sha256"))
-
     def _send_requests(self) -> None:
         while self._queue and self._free_window_size > 0:
             download, address = self._queue.popleft()
             self._free_window_size -= download.size + _DATAGRAM_OVERHEAD_SIZE
-            cipher = self._derive_cipher(download.source)
+            epoch = int(time.time() / _EPOCH_DURATION_S).to_bytes(_EPOCH_SIZE)
+            cipher = _derive_cipher(self._secret, epoch)
             nonce = os.urandom(_NONCE_SIZE)
             self._pending[nonce] = download, cipher, self._loop.time() + ANSWER_TIMEOUT_S
             key = msgspec.msgpack.encode(download.request.key)
             sealed = cipher.encrypt(nonce, key, self._own_address)
-            self._send_datagram(_REQUEST + nonce + sealed, address)
+            self._send_datagram(_REQUEST + nonce + epoch + sealed, address)
         if self._pending and self._timer is None:
             self._timer = self._loop.call_later(ANSWER_TIMEOUT_S / 2, self._expire_requests)
         elif not self._pending and self._timer is not None:
@@ -148,11 +154,12 @@ class DatagramEndpoint:
         return True
 
     def _answer_request(self, nonce: bytes, body: memoryview, address: tuple[str, int]) -> None:
-        key = _decode_key(self._cipher.decrypt(nonce, body, _encode_address(address)))
+        cipher = _derive_cipher(self._secret, bytes(body[:_EPOCH_SIZE]))
+        key = _decode_key(cipher.decrypt(nonce, body[_EPOCH_SIZE:], _encode_address(address)))
         stored = self._store.get_object(key)
         data = stored.content if stored and isinstance(stored.content, bytes) else b""
         answer_nonce = os.urandom(_NONCE_SIZE)
-        sealed = self._cipher.encrypt(answer_nonce, data, _ANSWER + nonce)
+        sealed = cipher.encrypt(answer_nonce, data, _ANSWER + nonce)
         self._send_datagram(_ANSWER + nonce + answer_nonce + sealed, address)
         self._counters.sent_bytes += len(data)
 

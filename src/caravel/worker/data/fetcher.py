@@ -215,13 +215,16 @@ class Fetcher:
             self._schedule_start()
         if fetch.is_cancelled:
             return
-        is_missing = self._store.get_object(fetch.key) is None
+        stored = self._store.get_object(fetch.key)
+        if stored is None:
+            self._counters.failed_fetches += 1
+        else:
+            stored.is_cacheable = fetch.sources.reference.reader_count > 1
         self._counters.fetches += 1
-        self._counters.failed_fetches += is_missing
         del self._fetches[fetch.key]
         for waiter, reference in fetch.waiters:
             waiter.error = waiter.error or error
-            if is_missing:
+            if stored is None:
                 waiter.missing.append(reference)
             waiter.remaining_count -= 1
             if not waiter.remaining_count:

@@ -169,7 +169,7 @@ class ObjectStore:
             self._remove_object(stored)
 
     def mark_consumed(self, run_id: RunId, task_indices: Iterable[int]) -> None:
-        """Make evictable the outputs whose successors have all committed."""
+        """Evict, or allow the eviction of, the outputs whose successors have all committed."""
         run = self._runs.get(run_id)
         if run is None:
             return
@@ -233,6 +233,8 @@ class ObjectStore:
         if stored.is_primary or stored.is_awaited:
             if not stored.is_spilled:
                 self._spillable.append(stored)
+        elif not stored.is_cacheable:
+            self._remove_object(stored)
         elif stored.is_spilled:
             while self._evictable_files.size > self.memory_limit:
                 self._evict_oldest(self._evictable_files)

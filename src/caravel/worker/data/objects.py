@@ -39,6 +39,7 @@ class StoredObject:
     __slots__ = (
         "content",
         "is_awaited",
+        "is_cacheable",
         "is_primary",
         "is_removed",
         "is_spilled",
@@ -58,6 +59,9 @@ class StoredObject:
         # Either flag prevents eviction: the object is spilled instead.
         self.is_primary = is_primary  # Produced here, and not consumed yet.
         self.is_awaited = not is_primary  # The input of a local task that has not started.
+        # An output that only local tasks read is lost together with their outputs, so caching it
+        # would shorten no recomputation, and would make the next output fault in fresh pages.
+        self.is_cacheable = not is_primary
         self.is_removed = False
         self.pin_count = 0
         self.queue: ObjectQueue | None = None

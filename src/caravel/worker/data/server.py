@@ -139,6 +139,7 @@ class _ReaderConnection(asyncio.Protocol):
         content: bytes | Buffer | None = None
         if stored := server.store.get_object(request.key):
             content, download = stored.content, None
+            stored.is_cacheable = True
         elif download is not None and download.received_size and download.outcome is None:
             # Every relayed transfer begins after the one that feeds it, so they form no cycle.
             content = download.buffer
