@@ -327,3 +327,30 @@ def test_logs_are_captured_per_task_at_descriptor_level_and_bounded(single_slot_
     assert long_text.startswith("first")
     assert long_text.endswith("last\n")
     assert len(long_text) < MAX_TASK_LOG_SIZE + 100
+
+
+def test_variables_that_a_task_sets_reach_no_other_run(single_slot_client):
+    def swap_variables(value):
+        previous_values = os.environ.get("TILE_TOKEN"), os.environ.pop("OMP_NUM_THREADS", None)
+        os.environ["TILE_TOKEN"] = value
+        return previous_values
+
+    for value in ("first", "second"):
+        assert run_function(single_slot_client, swap_variables, value) == (None, "1")
+
+
+def test_variables_that_a_shipped_module_sets_belong_to_its_runs(
+    single_slot_client, tmp_path, monkeypatch
+):
+    (tmp_path / "tile_settings.py").write_text(
+        "import os\n"
+        "os.environ['TILE_BUCKET'] = 'scenes'\n"
+        "def get_bucket(): return os.getenv('TILE_BUCKET')\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("TILE_BUCKET", "")
+    from tile_settings import get_bucket
+
+    for _ in range(2):
+        assert run_function(single_slot_client, get_bucket) == "scenes"
+        assert run_function(single_slot_client, os.getenv, "TILE_BUCKET") is None

@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from typing import Any
 
+from caravel.executor.variables import variable_tracker
 from caravel.protocol.executor_messages import DataSource, FunctionCode, FunctionKey
 from caravel.protocol.identifiers import BlobId
 from caravel.serialization.calls import load_function
-from caravel.serialization.environment import Environment, activate_environment, load_environment
+from caravel.serialization.environment import Environment, load_environment
 
 _UNKNOWN_ENVIRONMENT_ID = b""
 
@@ -32,7 +33,7 @@ class FunctionCache:
         if environment_id != self._active_environment_id:
             # A failed activation may be partial, so the next task must activate its own.
             self._active_environment_id = _UNKNOWN_ENVIRONMENT_ID
-            activate_environment(self._environments[environment_id])
+            variable_tracker.switch_environment(self._environments[environment_id])
             self._active_environment_id = environment_id
         if code is not None and key not in self._functions:
             self._functions[key] = load_function(self._copy_data(code.function))

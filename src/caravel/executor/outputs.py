@@ -60,9 +60,9 @@ def _write_segments(
     write_chunk: Callable[[memoryview, int], None],
 ) -> bytes:
     hasher = xxhash.xxh3_128()
-    for segment in map(memoryview, segments):
+    for segment in segments:
         for start in range(0, len(segment), _CHUNK_SIZE):
-            chunk = segment[start : start + _CHUNK_SIZE]
+            chunk = memoryview(segment)[start : start + _CHUNK_SIZE]
             write_chunk(chunk, offset + start)
             hasher.update(chunk)
         offset += len(segment)

@@ -3,6 +3,7 @@
 import contextlib
 import faulthandler
 import os
+import select
 import socket
 import sys
 import time
@@ -15,6 +16,7 @@ from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import LeakDetector, configure_allocator
 from caravel.executor.inputs import InputReader
 from caravel.executor.outputs import OutputWriter
+from caravel.executor.variables import variable_tracker
 from caravel.protocol.executor_messages import (
     AddInputs,
     AllocateOutput,
@@ -46,12 +48,16 @@ class _WorkerChannel:
 
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
+        self._poller = select.poll()
+        self._poller.register(connection, select.POLLIN)
         self._encoder = FrameEncoder()
         self._decoder = FrameDecoder(ExecutorRequest)
         self._requests: list[ExecutorRequest] = []
 
     def receive_request(self) -> ExecutorRequest:
         while not self._requests:
+            # A blocked `recv` would also wake, for nothing, when the worker reads the last reply.
+            self._poller.poll()
             data = self._connection.recv(_RECEIVE_SIZE)
             if not data:
                 raise ConnectionResetError("the worker closed the executor's connection")
@@ -81,6 +87,7 @@ class Executor:
         if isinstance(reply, TaskFailed):
             with contextlib.suppress(OSError):
                 set_arguments_text(reply.failure, self._describe_arguments(task))
+        variable_tracker.end_task()
         # The reply lets the worker recycle the inputs' memory, so they are released first.
         if not self._reader.release_inputs():
             reply.should_retire = True
@@ -110,6 +117,7 @@ class Executor:
         error_prefix = "cannot load the function: "
         try:
             function = self._functions.prepare_function(task.function_key, task.code)
+            variable_tracker.begin_task()
             error_prefix = "cannot load the arguments: "
             buffers = list(map(read_input, task.inputs))
             values = list(map(deserialize_value, buffers[:input_count]))

@@ -16,6 +16,7 @@ from typing import NoReturn
 from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.process import run_executor
 from caravel.executor.process_setup import configure_standard_streams
+from caravel.executor.variables import variable_tracker
 from caravel.executor.warm_up import execute_sample_tasks
 
 _DEFAULT_PRELOADS = ("numpy", "numpy.random", "rasterio")
@@ -127,6 +128,7 @@ def main() -> None:
     directory = os.path.dirname(spawn_listener.getsockname())
     _preload_modules()
     configure_standard_streams()
+    variable_tracker.track_assignments()
     execute_sample_tasks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()

@@ -1,6 +1,7 @@
 """Reads the functions, environments and literals of tasks from the store, once per worker."""
 
 import asyncio
+import functools
 from collections import OrderedDict, defaultdict
 
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
@@ -59,16 +60,19 @@ class BlobCache:
         await asyncio.gather(*reads)
 
     def cancel_reads(self, run_id: RunId) -> None:
-        for key, read in self._reads.items():
-            if key[0] == run_id:
-                read.cancel()
+        for key in [key for key in self._reads if key[0] == run_id]:
+            self._reads.pop(key).cancel()
 
     def _start_read(self, spec: TaskSpec, blob_id: BlobId, key: ObjectKey) -> asyncio.Task[None]:
         is_literal = blob_id in spec.literal_blob_ids
         read = asyncio.create_task(self._read_blob(spec.run_id, blob_id, is_literal))
         self._reads[key] = read
-        read.add_done_callback(lambda _: self._reads.pop(key))
+        read.add_done_callback(functools.partial(self._remove_read, key))
         return read
+
+    def _remove_read(self, key: ObjectKey, read: asyncio.Task[None]) -> None:
+        if self._reads.get(key) is read:
+            del self._reads[key]
 
     async def _read_blob(self, run_id: RunId, blob_id: BlobId, is_literal: bool) -> None:
         async def read_once(timeout_s: float) -> memoryview:

@@ -68,7 +68,8 @@ class TaskRunner:
         self.data_plane.close()
 
     def fetch_inputs(self, spec: TaskSpec, source_hint: WorkerId | None) -> bool:
-        fetch = self._start_fetch(spec.run_id, spec.inputs, source_hint) if spec.inputs else None
+        references = [reference for reference in spec.inputs if reference.inline_data is None]
+        fetch = self._start_fetch(spec.run_id, references, source_hint) if references else None
         if fetch is None and not self._blobs.list_missing_blobs(spec):
             return True
         self._start_coroutine(spec, self._complete_fetch(spec, fetch, time.monotonic()))
