@@ -20,6 +20,8 @@ from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener
 from caravel.worker.execution.task_runner import TaskRunner
 
+CREDENTIALS = create_node_credentials()
+
 
 class FakeBlobClient:
     def __init__(self):
@@ -40,7 +42,8 @@ class FakeBlobClient:
 
 
 class RunnerHarness:
-    def __init__(self, runner, blob_client):
+    def __init__(self, runner, blob_client, worker_id):
+        self.worker_id = worker_id
         self.runner = runner
         self.blob_client = blob_client
         self.run_id = generate_run_id(0)
@@ -94,16 +97,15 @@ class RunnerHarness:
 
 @contextlib.asynccontextmanager
 async def open_harness(fork_server, directory, slots, memory_limit):
-    credentials = create_node_credentials()
-    listener = Listener(credentials)
+    listener = Listener(CREDENTIALS)
     await listener.start("127.0.0.1:0")
     settings = WorkerSettings(
         "worker", "127.0.0.1", slots, memory_limit, directory, fork_server.path
     )
     blob_client = FakeBlobClient()
     worker_id = generate_worker_id(listener.address)
-    runner = TaskRunner(settings, worker_id, credentials, listener, blob_client)
-    runner.events = RunnerHarness(runner, blob_client)
+    runner = TaskRunner(settings, worker_id, CREDENTIALS, listener, blob_client)
+    runner.events = RunnerHarness(runner, blob_client, worker_id)
     try:
         await runner.start()
         yield runner.events

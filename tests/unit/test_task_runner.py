@@ -111,18 +111,24 @@ def test_corrupt_spill_file_interrupts_its_reader(run_scenario, tmp_path):
     run_scenario(check_interruption)
 
 
-def test_copied_output_is_not_evicted(run_scenario):
-    async def check_copy(harness):
-        def produce_output():
-            return harness.produce_output(harness.build_spec(lambda: bytes(3 * MIB)))
+def test_copied_output_is_not_evicted(run_scenario, fork_server, tmp_path):
+    def produce_output(harness):
+        return harness.produce_output(harness.build_spec(lambda: os.urandom(3 * MIB)))
 
-        held, lost = await produce_output(), await produce_output()
-        harness.runner.mark_consumed(harness.run_id, [held.task_index])
-        harness.runner.discard_output(harness.run_id, lost.task_index, lost.digest)
-        assert await harness.runner.copy_outputs(harness.run_id, [held, lost]) == [held]
+    async def check_copy(harness):
+        async with open_harness(fork_server, tmp_path / "peer", 1, 8 * MIB) as peer:
+            peer.run_id = run_id = generate_run_id(0)
+            held, lost = await produce_output(peer), await produce_output(peer)
+            held.holder = lost.holder = peer.worker_id
+            peer.runner.discard_output(run_id, lost.task_index, lost.digest)
+            assert await harness.runner.copy_outputs(run_id, [held, lost]) == [held]
+        reader = harness.build_spec(len, [held])
+        reader.run_id = run_id
+        await harness.produce_output(reader)  # A fetched copy would be evictable from here on.
         for _ in range(4):
-            await produce_output()
-        await harness.produce_output(harness.build_spec(len, [held]))
+            await produce_output(harness)
+        await harness.produce_output(reader)
+        harness.runner.release_run(run_id)
 
     run_scenario(check_copy)
 
