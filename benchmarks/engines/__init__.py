@@ -41,4 +41,7 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
     parser.add_argument("--slots", type=int, default=slots, help="per worker")
     parser.add_argument("--shards", type=int, help="Caravel only")
     parser.add_argument("--ray-nodes", type=int, default=1, help="Ray only")
+    parser.add_argument(
+        "--submission-lock", action="store_true", help="Ray only: submit one graph at a time"
+    )
     parser.add_argument("--cluster", help="use the running Caravel cluster of this cluster file")

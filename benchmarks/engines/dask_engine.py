@@ -9,13 +9,14 @@ from collections.abc import Callable
 from typing import Any
 
 import distributed
-from dask._task_spec import convert_legacy_graph, fuse_linear_task_spec
 
 from benchmarks.engines import EngineClient, EngineCluster
+from benchmarks.engines.dask_graph import convert_graph
 from benchmarks.engines.isolation import prepare_peer_environment
 from benchmarks.workloads.workflow import Graph
 
 SCHEDULER_PORT = 8786
+PRELOAD_SOURCE = "import gc, benchmarks.workloads.functions; gc.freeze(); gc.set_threshold(100_000)"
 # A DASK_DISTRIBUTED__<name> environment variable overrides each of these.
 SETTINGS = {
     "ADMIN__EVENT_LOOP": "uvloop",
@@ -48,7 +49,7 @@ class Cluster(EngineCluster):
     def _start_process(self, role: str, *arguments: str) -> None:
         command = [sys.executable, "-m", f"distributed.cli.dask_{role}", *arguments]
         command += ["--host=127.0.0.1", "--no-dashboard", "--dashboard-address=127.0.0.1:0"]
-        command.append("--preload=import gc; gc.set_threshold(100_000)")
+        command.append(f"--preload={PRELOAD_SOURCE}")
         self._processes[subprocess.Popen(command)] = role
 
     def list_process_roles(self) -> dict[int, str]:
@@ -68,10 +69,8 @@ class Client(EngineClient):
         self._fuses_chains = options.engine == "dask-fused"
 
     def submit_graph(self, graph: Graph, user: str) -> tuple[None, Callable[[], Any]]:
-        output_key = next(reversed(graph))
-        if self._fuses_chains:
-            graph = fuse_linear_task_spec(convert_legacy_graph(graph), {output_key})
-        return None, self._client.get(graph, output_key, sync=False).result
+        tasks = convert_graph(graph, self._fuses_chains)
+        return None, self._client.get(tasks, next(reversed(tasks)), sync=False).result
 
     def close(self) -> None:
         self._client.close()

@@ -1,11 +1,14 @@
 """Ray as plain tasks, one process per slot, or as threaded actors that bypass its scheduler."""
 
 import argparse
+import contextlib
 import functools
 import itertools
 import os
+import pkgutil
 import random
 import tempfile
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -33,9 +36,15 @@ SETTINGS = {
 }
 
 
+@functools.cache
+def resolve_function(name: str) -> Callable[..., Any]:
+    return pkgutil.resolve_name(name)
+
+
 class SlotActor:
-    def call_function(self, function: Callable[..., Any], *arguments: Any) -> Any:
-        return function(*arguments)
+    def call_function(self, function_name: str, *arguments: Any) -> Any:
+        # Ray serializes a string with msgpack, but a function with cloudpickle.
+        return resolve_function(function_name)(*arguments)
 
 
 def get_process_id(delay_s: float) -> int:
@@ -82,6 +91,7 @@ class Client(EngineClient):
         )
         self._ray = ray
         self._get_remote_function = functools.cache(ray.remote)
+        self._lock = threading.Lock() if options.submission_lock else contextlib.nullcontext()
         self._actor_methods = None
         if options.engine == "ray-actors":
             self._actor_methods = itertools.cycle(self._start_actors(options))
@@ -96,7 +106,7 @@ class Client(EngineClient):
             .call_function
             for index in range(options.workers)
         ]
-        self._ray.get([method.remote(get_process_id, 0) for method in methods])
+        self._ray.get([method.remote("os:getpid") for method in methods])
         random.shuffle(methods)
         return methods
 
@@ -109,14 +119,20 @@ class Client(EngineClient):
             }
 
     def submit_graph(self, graph: Graph, user: str) -> tuple[None, Callable[[], Any]]:
+        with self._lock:
+            return None, functools.partial(self._ray.get, self._submit_tasks(graph))
+
+    def _submit_tasks(self, graph: Graph) -> Any:
+        """Return only the output's reference, so that Ray frees intermediate objects."""
         references: dict[Any, Any] = {}
         for key, (function, *arguments) in graph.items():
             values = [references[item] if type(item) is tuple else item for item in arguments]
             if self._actor_methods:
-                references[key] = next(self._actor_methods).remote(function, *values)
+                function_name = f"{function.__module__}:{function.__name__}"
+                references[key] = next(self._actor_methods).remote(function_name, *values)
             else:
                 references[key] = self._get_remote_function(function).remote(*values)
-        return None, functools.partial(self._ray.get, references[next(reversed(graph))])
+        return references[next(reversed(graph))]
 
     def close(self) -> None:
         self._ray.shutdown()
