@@ -95,6 +95,7 @@ class PlaneHost:
 async def serve_calls(pipe):
     host, is_readable = PlaneHost(), asyncio.Event()
     asyncio.get_running_loop().add_reader(pipe.fileno(), is_readable.set)
+    os.set_blocking(pipe.fileno(), True)  # `add_reader` made it non-blocking.
     while await is_readable.wait():
         is_readable.clear()
         if pipe.poll():

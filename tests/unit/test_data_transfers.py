@@ -11,7 +11,7 @@ import pytest
 from caravel.protocol import limits
 from caravel.protocol.identifiers import build_output_blob_id, generate_worker_id
 from caravel.protocol.limits import KIB, MAX_DIRECT_READER_COUNT, MIB
-from caravel.worker.data import pool, server, wire
+from caravel.worker.data import file_download, pool, server, wire
 from caravel.worker.data.buffers import Buffer
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
 from tests.support import wait_until_async
@@ -194,6 +194,25 @@ async def test_holder_with_a_slow_disk_is_not_missing(tmp_path, monkeypatch):
         assert await reader.start_fetch([await holder.add_output(0, MIB)]) == ([], None)
 
 
+@run_in_event_loop
+async def test_slow_disk_of_the_reader_is_not_silence(tmp_path, monkeypatch):
+    write_chunks = file_download._write_chunks
+    received_sizes = []
+
+    def write_slowly(path, offset, chunks):
+        if not offset:
+            time.sleep(1.4 * wire.SILENCE_TIMEOUT_S)
+            download = reader.plane.fetcher.get_download(build_key(reference))
+            received_sizes.append(download.received_size)
+        return write_chunks(path, offset, chunks)
+
+    monkeypatch.setattr(file_download, "_write_chunks", write_slowly)
+    async with start_nodes(tmp_path, 2, memory_limit=64 * KIB) as (holder, reader):
+        reference = await holder.add_output(0, 20 * MIB)
+        await reader.fetch_and_verify([reference])
+        assert max(received_sizes) < 3 * MIB
+
+
 @pytest.mark.parametrize("is_truncated", [False, True])
 @with_small_and_bulk_size
 @run_in_event_loop
@@ -207,9 +226,10 @@ async def test_damaged_object_is_missing(tmp_path, size, is_truncated):
 
 
 @with_and_without_tls
+@pytest.mark.parametrize("memory_limit", [MIB, 256 * MIB])
 @run_in_event_loop
-async def test_broadcast_is_relayed(tmp_path, uses_tls):
-    async with start_nodes(tmp_path, 31, uses_tls) as nodes:
+async def test_broadcast_is_relayed(tmp_path, uses_tls, memory_limit):
+    async with start_nodes(tmp_path, 31, uses_tls, memory_limit) as nodes:
         holder, *readers = nodes
         reference = await holder.add_output(0, 3 * MIB)
         await asyncio.gather(*(reader.fetch_and_verify([reference]) for reader in readers))

@@ -5,12 +5,13 @@ import mmap
 import os
 from bisect import bisect_left, bisect_right, insort
 
-from caravel.protocol.limits import MIB
+from caravel.protocol.limits import KIB, MIB
 
 # Pages that stay free for one to two intervals go back to the kernel.
 TRIM_INTERVAL_S = 5.0
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = 2 * MIB
+_RESIDENCY_UNIT_SIZE = 64 * KIB
 
 
 def round_to_pages(size: int) -> int:
@@ -79,6 +80,7 @@ class Arena:
         self._mapping = mmap.mmap(self.descriptor, capacity)
         self.view = memoryview(self._mapping)
         self._allocator = ExtentAllocator(capacity)
+        self._residency = bytearray(capacity // _RESIDENCY_UNIT_SIZE)
         self._recent_regions: set[int] = set()  # Had an extent freed in this interval.
         self._idle_regions: set[int] = set()  # Had one freed in the previous interval only.
         self._trim_timer: asyncio.Handle | None = None
@@ -95,6 +97,13 @@ class Arena:
         self._idle_regions.difference_update(regions)
         if self._trim_timer is None:
             self._start_interval()
+
+    def set_residency(self, offset: int, size: int, is_resident: bool) -> bool:
+        """Record whether a range has pages. Return an estimate of whether most of it had none."""
+        start, end = offset // _RESIDENCY_UNIT_SIZE, (offset + size) // _RESIDENCY_UNIT_SIZE
+        was_unpopulated = 2 * self._residency.count(0, start, end) > end - start
+        self._residency[start:end] = bytes([is_resident]) * (end - start)
+        return was_unpopulated
 
     def get_resident_size(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512
@@ -113,6 +122,7 @@ class Arena:
             start = self._idle_regions.pop() * _REGION_SIZE
             for offset, size in self._allocator.list_free_extents(start, start + _REGION_SIZE):
                 self._mapping.madvise(mmap.MADV_REMOVE, offset, size)
+                self.set_residency(offset, size, is_resident=False)
             self._trim_timer = asyncio.get_running_loop().call_soon(self._trim_region)
         elif self._recent_regions:
             self._idle_regions, self._recent_regions = self._recent_regions, set()

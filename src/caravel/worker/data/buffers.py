@@ -11,7 +11,15 @@ class Buffer:
     Its creator holds the first reference. The storage is reused after the last `release`.
     """
 
-    __slots__ = ("_arena_view", "_on_free", "_reference_count", "offset", "path", "size")
+    __slots__ = (
+        "_arena_view",
+        "_on_free",
+        "_reference_count",
+        "has_fresh_pages",
+        "offset",
+        "path",
+        "size",
+    )
 
     def __init__(
         self,
@@ -21,10 +29,12 @@ class Buffer:
         offset: int = 0,
         arena_view: memoryview | None = None,
         path: str | None = None,
+        has_fresh_pages: bool = True,
     ) -> None:
         self.size = size
         self.offset = offset
         self.path = path
+        self.has_fresh_pages = has_fresh_pages  # The first write causes page faults.
         self._arena_view = arena_view
         self._on_free = on_free
         self._reference_count = 1

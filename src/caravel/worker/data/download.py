@@ -36,6 +36,7 @@ class Download:
         "size",
         "source",
         "view",
+        "written_size",
     )
 
     def __init__(
@@ -50,9 +51,10 @@ class Download:
         self.request = request
         self.size = size
         self.buffer = buffer
-        self.view = None if buffer is None else buffer.map_view()
+        self.view = None if buffer is None or buffer.path else buffer.map_view()
         self.data = b""
         self.received_size = 0
+        self.written_size = 0  # A relay may send this prefix of `buffer`.
         self.hasher = xxhash.xxh3_128()
         self.outcome: Outcome | None = None
         self.redirect_target: WorkerId | None = None
@@ -69,16 +71,18 @@ class Download:
 
     def record_progress(self, byte_count: int) -> None:
         """Count bytes that are already written and hashed, and wake the relays."""
-        self.received_size += byte_count
-        if self._progress is not None:
-            self._progress.set_result(None)
-            self._progress = None
+        self.written_size = self.received_size = self.received_size + byte_count
+        self._notify_progress()
 
     def get_progress_future(self) -> asyncio.Future[None]:
         """Return a shared future, not to be cancelled, for the next bytes or the outcome."""
         if self._progress is None:
             self._progress = asyncio.get_running_loop().create_future()
         return self._progress
+
+    def is_backlogged(self) -> bool:
+        """Return whether reading must pause until the progress future is done."""
+        return False
 
     def verify_digest(self) -> Outcome:
         is_intact = self.hasher.digest() == self.request.key[2]
@@ -87,5 +91,10 @@ class Download:
     def set_outcome(self, outcome: Outcome) -> None:
         self.outcome = outcome
         self.view = None
-        self.record_progress(0)
+        self._notify_progress()
         self._on_end(self)
+
+    def _notify_progress(self) -> None:
+        if self._progress is not None:
+            self._progress.set_result(None)
+            self._progress = None

@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import logging
-from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Protocol
 
@@ -15,10 +14,12 @@ from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.datagrams import DatagramEndpoint
 from caravel.worker.data.download import Download, Outcome
+from caravel.worker.data.file_download import FileDownload
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
 from caravel.worker.data.pool import ConnectionPool
 from caravel.worker.data.sources import SourceSelector
+from caravel.worker.data.window import FetchWindow
 from caravel.worker.data.wire import is_bulk_size
 
 logger = logging.getLogger(__name__)
@@ -50,25 +51,27 @@ class _Waiter:
         self.error: StorageFullError | None = None
 
 
-class _Window:
-    """Bounds the number of fetches in flight."""
-
-    __slots__ = ("free_count", "queue")
-
-    def __init__(self, size: int) -> None:
-        self.free_count = size
-        self.queue: deque[_Fetch] = deque()
-
-
 class _Fetch:
     """The only fetch of one object on this worker."""
 
-    __slots__ = ("buffer", "download", "is_cancelled", "key", "sources", "waiters", "window")
+    __slots__ = (
+        "buffer",
+        "download",
+        "is_cancelled",
+        "key",
+        "sources",
+        "waiters",
+        "window",
+        "window_holder",
+    )
 
-    def __init__(self, key: ObjectKey, sources: SourceSelector, window: _Window) -> None:
+    def __init__(
+        self, key: ObjectKey, sources: SourceSelector, window: "FetchWindow[_Fetch]"
+    ) -> None:
         self.key = key
         self.sources = sources
         self.window = window
+        self.window_holder = sources.reference.holder
         self.waiters: list[tuple[_Waiter, OutputReference]] = []
         self.buffer: Buffer | None = None
         self.download: Download | None = None
@@ -93,8 +96,12 @@ class Fetcher:
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._fetches: dict[ObjectKey, _Fetch] = {}
-        self._small_window = _Window(limits.MAX_SMALL_FETCH_COUNT)
-        self._bulk_window = _Window(limits.MAX_BULK_FETCH_COUNT)
+        self._small_window = FetchWindow[_Fetch](
+            limits.MAX_SMALL_FETCH_COUNT, limits.MAX_SMALL_FETCH_COUNT_PER_HOLDER
+        )
+        self._bulk_window = FetchWindow[_Fetch](
+            limits.MAX_BULK_FETCH_COUNT, limits.MAX_BULK_FETCH_COUNT_PER_HOLDER
+        )
         self._is_start_scheduled = False
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -119,7 +126,7 @@ class Fetcher:
                 window = self._bulk_window if is_bulk_size(reference.size) else self._small_window
                 sources = SourceSelector(self._worker_id, reference, source_hint)
                 fetch = self._fetches[key] = _Fetch(key, sources, window)
-                window.queue.append(fetch)
+                window.add_item(fetch.window_holder, fetch)
                 self._schedule_start()
             else:
                 fetch.sources.update_reference(reference)
@@ -154,9 +161,8 @@ class Fetcher:
     def _start_fetches(self) -> None:
         self._is_start_scheduled = False
         for window in (self._small_window, self._bulk_window):
-            while window.queue and window.free_count:
-                fetch = window.queue.popleft()
-                window.free_count -= 1
+            while window.has_admissible_item():
+                fetch = window.admit_item()
                 if fetch.is_cancelled or all(waiter.error for waiter, _ in fetch.waiters):
                     self._finish_fetch(fetch)
                     continue
@@ -175,7 +181,10 @@ class Fetcher:
         if source := sources.select_source(self._pool.is_suspected):
             on_end = functools.partial(self._handle_download_end, fetch)
             request = sources.build_request(fetch.key, source)
-            download = Download(source, request, sources.reference.size, fetch.buffer, on_end)
+            if fetch.buffer is None or fetch.buffer.path is None:
+                download = Download(source, request, sources.reference.size, fetch.buffer, on_end)
+            else:
+                download = FileDownload(source, request, fetch.buffer, self._store.spill, on_end)
             fetch.download = download
             if sources.attempt_count > 1 or not self._datagrams.start_download(download):
                 self._pool.start_download(download)
@@ -210,8 +219,8 @@ class Fetcher:
     def _finish_fetch(self, fetch: _Fetch, error: StorageFullError | None = None) -> None:
         if fetch.buffer is not None:
             fetch.buffer.release()
-        fetch.window.free_count += 1
-        if fetch.window.queue:
+        fetch.window.finish_item(fetch.window_holder)
+        if fetch.window.has_admissible_item():
             self._schedule_start()
         if fetch.is_cancelled:
             return

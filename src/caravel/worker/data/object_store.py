@@ -11,6 +11,7 @@ import logging
 from collections.abc import Iterable
 from pathlib import Path
 
+from caravel.executor.outputs import write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
@@ -18,7 +19,7 @@ from caravel.worker.data.arena import Arena, round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.objects import ObjectKey, ObjectQueue, StoredObject, is_spill_file_intact
-from caravel.worker.data.spill import SpillDirectory, write_fully
+from caravel.worker.data.spill import DISK_THREAD_COUNT, SpillDirectory
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +63,10 @@ class ObjectStore:
                 return None
             self._evict_oldest(self._evictable)
         view = self.arena.view[offset : offset + size]
-        return Buffer(size, self._free_extent, offset=offset, arena_view=view)
+        is_fresh = self.arena.set_residency(offset, size, is_resident=True)
+        return Buffer(
+            size, self._free_extent, offset=offset, arena_view=view, has_fresh_pages=is_fresh
+        )
 
     async def allocate(self, size: int) -> Buffer:
         """Return an arena extent or else a spill file. Raises `StorageFullError`."""
@@ -151,18 +155,12 @@ class ObjectStore:
 
     async def verify_spilled(self, objects: Iterable[StoredObject]) -> bool:
         """Check the digests of the spilled ones of the pinned `objects`; remove corrupt ones."""
-        is_intact = True
-        for stored in objects:
-            if not stored.is_spilled:
-                continue
-            assert isinstance(stored.content, Buffer)
-            check = functools.partial(is_spill_file_intact, stored.key, stored.content)
-            if not await self.spill.run_in_thread(check, stored.content):
-                logger.warning("discarding the corrupt spill file path=%s", stored.content.path)
-                self._counters.digest_mismatches += 1
-                self._remove_object(stored)
-                is_intact = False
-        return is_intact
+        spilled = [stored for stored in objects if stored.is_spilled]
+        shares = [
+            spilled[index::DISK_THREAD_COUNT]
+            for index in range(min(len(spilled), DISK_THREAD_COUNT))
+        ]
+        return all(await asyncio.gather(*map(self._verify_files, shares)))
 
     def discard_object(self, key: ObjectKey) -> None:
         if stored := self.get_object(key):
@@ -267,6 +265,18 @@ class ObjectStore:
     def _free_extent(self, buffer: Buffer) -> None:
         self.memory_size -= round_to_pages(buffer.size)
         self.arena.free(buffer.offset, buffer.size)
+
+    async def _verify_files(self, objects: list[StoredObject]) -> bool:
+        is_intact = True
+        for stored in objects:
+            assert isinstance(stored.content, Buffer)
+            check = functools.partial(is_spill_file_intact, stored.key, stored.content)
+            if not await self.spill.run_in_thread(check, stored.content):
+                logger.warning("discarding the corrupt spill file path=%s", stored.content.path)
+                self._counters.digest_mismatches += 1
+                self._remove_object(stored)
+                is_intact = False
+        return is_intact
 
     async def _create_file(self, size: int, data: bytes | memoryview | None) -> Buffer:
         try:

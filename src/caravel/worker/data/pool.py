@@ -2,19 +2,18 @@
 
 import asyncio
 import logging
+import mmap
+from collections import deque
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from caravel.protocol.identifiers import WorkerId, get_worker_address
-from caravel.protocol.limits import (
-    KIB,
-    MAX_HEAP_OBJECT_SIZE,
-    MAX_IDLE_DATA_CONNECTION_COUNT,
-)
+from caravel.protocol.limits import MAX_IDLE_DATA_CONNECTION_COUNT
 from caravel.transport.connection import CONNECT_ERRORS, open_raw_connection
 from caravel.transport.credentials import Credentials
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.download import Download, Outcome
-from caravel.worker.data.source_connection import SourceConnection
+from caravel.worker.data.source_connection import LOOP_READ_SIZE, SourceConnection
 from caravel.worker.data.wire import DATA_CHANNEL, SILENCE_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
@@ -24,6 +23,8 @@ SUSPICION_DURATION_S = 2.0
 _SILENT_TICK_LIMIT = 6
 _TICK_INTERVAL_S = SILENCE_TIMEOUT_S / _SILENT_TICK_LIMIT
 _READ_THREAD_COUNT = 8
+# Bulk connections take turns, so that their number does not lengthen an event loop iteration.
+_READS_PER_ITERATION = 3
 
 
 class ConnectionPool:
@@ -37,6 +38,7 @@ class ConnectionPool:
         self._idle: dict[tuple[WorkerId, bool], SourceConnection] = {}  # Oldest first.
         self._connect_tasks: dict[SourceConnection, asyncio.Task[None]] = {}
         self._suspicion_deadlines: dict[WorkerId, float] = {}
+        self._scheduled_reads: deque[Callable[[], None]] = deque()
         self._scratch: memoryview | None = None
         self._timer: asyncio.TimerHandle | None = None
         # The TLS state belongs to the event loop's transport, so no thread can read the socket.
@@ -69,9 +71,15 @@ class ConnectionPool:
 
     def _open_connection(self, source: WorkerId, is_bulk: bool) -> SourceConnection:
         if self._scratch is None:
-            self._scratch = memoryview(bytearray(MAX_HEAP_OBJECT_SIZE + KIB))
+            self._scratch = memoryview(mmap.mmap(-1, LOOP_READ_SIZE, mmap.MAP_PRIVATE))
         connection = SourceConnection(
-            source, is_bulk, self._scratch, self._threads, self._handle_idle, self._handle_close
+            source,
+            is_bulk,
+            self._scratch,
+            self._threads,
+            self._schedule_read,
+            self._handle_idle,
+            self._handle_close,
         )
         self._connect_tasks[connection] = self._loop.create_task(self._connect_source(connection))
         self._counters.opened_connections += 1
@@ -85,6 +93,17 @@ class ConnectionPool:
             self._suspect_source(connection, str(error))
         finally:
             self._connect_tasks.pop(connection, None)
+
+    def _schedule_read(self, continue_reading: Callable[[], None]) -> None:
+        if not self._scheduled_reads:
+            self._loop.call_soon(self._continue_reads)
+        self._scheduled_reads.append(continue_reading)
+
+    def _continue_reads(self) -> None:
+        if len(self._scheduled_reads) > _READS_PER_ITERATION:
+            self._loop.call_soon(self._continue_reads)
+        for _ in range(min(len(self._scheduled_reads), _READS_PER_ITERATION)):
+            self._scheduled_reads.popleft()()
 
     def _handle_idle(self, connection: SourceConnection) -> None:
         self._remove_connection(connection)
@@ -108,7 +127,7 @@ class ConnectionPool:
     def _count_silence(self) -> None:
         self._timer = self._loop.call_later(_TICK_INTERVAL_S, self._count_silence)
         for connection in list(self._busy.values()):
-            if not connection.is_thread_reading:
+            if connection.is_waiting_for_source():
                 connection.silent_tick_count += 1
                 if connection.silent_tick_count >= _SILENT_TICK_LIMIT:
                     self._suspect_source(connection, f"silent for {SILENCE_TIMEOUT_S} s")

@@ -134,13 +134,13 @@ class _ReaderConnection(asyncio.Protocol):
     async def _answer_request(self, request: FetchRequest) -> None:
         server = self._server
         download = server.get_download(request.key)
-        if download is not None and not download.received_size:
+        if download is not None and not download.written_size:
             await asyncio.wait([download.get_progress_future()], timeout=request.max_wait_s)
         content: bytes | Buffer | None = None
         if stored := server.store.get_object(request.key):
             content, download = stored.content, None
             stored.is_cacheable = True
-        elif download is not None and download.received_size and download.outcome is None:
+        elif download is not None and download.written_size and download.outcome is None:
             # Every relayed transfer begins after the one that feeds it, so they form no cycle.
             content = download.buffer
         if content is None:
@@ -171,10 +171,10 @@ class _ReaderConnection(asyncio.Protocol):
                 if download.outcome not in (None, Outcome.COMPLETE):
                     await self._write_data(encode_frame(wire.ABORTED))
                     return
-                if download.received_size == offset:
+                if download.written_size == offset:
                     await self._wait_with_keepalives(download.get_progress_future())
                     continue
-                end = download.received_size
+                end = download.written_size
             offset += await self._send_frame(buffer, offset, end - offset)
 
     async def _send_frame(self, buffer: Buffer, offset: int, available_size: int) -> int:

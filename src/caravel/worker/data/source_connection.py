@@ -20,9 +20,11 @@ from caravel.worker.data.download import Download, Outcome
 from caravel.worker.data.wire import FRAME_HEADER
 
 # The event loop reads at most about this much from one connection per iteration.
-_LOOP_READ_SIZE = 256 * KIB
-# A thread reads the rest of a frame of at least this size, one chunk per call.
-_MIN_THREAD_READ_SIZE = 256 * KIB
+LOOP_READ_SIZE = 256 * KIB
+# A thread reads the rest of a frame of at least this size, one chunk per call. Page faults make a
+# read into fresh pages slow enough to pay for the hand-off at a much smaller size.
+_MIN_THREAD_READ_SIZE = 2 * MIB
+_FRESH_PAGE_COST_FACTOR = 16
 _THREAD_CHUNK_SIZE = 4 * MIB
 # A thread does not wait longer for a slow source, so slow sources cannot occupy all threads.
 _THREAD_POLL_TIMEOUT_MS = 2
@@ -57,6 +59,7 @@ class SourceConnection(asyncio.BufferedProtocol):
         is_bulk: bool,
         scratch: memoryview,
         threads: Executor | None,
+        schedule_read: Callable[[Callable[[], None]], None],
         on_idle: Callable[["SourceConnection"], None],
         on_close: Callable[["SourceConnection"], None],
     ) -> None:
@@ -64,9 +67,10 @@ class SourceConnection(asyncio.BufferedProtocol):
         self.is_bulk = is_bulk
         self.is_closed = False
         self.silent_tick_count = 0
-        self.is_thread_reading = False
+        self._is_thread_reading = False
         self._scratch = scratch
         self._threads = threads
+        self._schedule_read = schedule_read
         self._on_idle = on_idle
         self._on_close = on_close
         self._loop = asyncio.get_running_loop()
@@ -83,6 +87,9 @@ class SourceConnection(asyncio.BufferedProtocol):
         self._downloads.append(download)
         self._send_message(download.request)
 
+    def is_waiting_for_source(self) -> bool:
+        return not self._is_thread_reading and not self._is_backlogged()
+
     def close(self, outcome: Outcome) -> None:
         """Reset the connection and end its downloads with `outcome`."""
         if self.is_closed:
@@ -92,7 +99,7 @@ class SourceConnection(asyncio.BufferedProtocol):
         if self._transport is not None:
             _reset_transport(self._transport)
         self._on_close(self)
-        if not self.is_thread_reading:  # The thread still writes to the first download's buffer.
+        if not self._is_thread_reading:  # The thread still writes to the first download's buffer.
             self._fail_downloads()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -111,7 +118,7 @@ class SourceConnection(asyncio.BufferedProtocol):
             download = self._downloads[0]
             if download.view is not None:
                 start = download.received_size
-                end = start + min(self._unread_body_size, _LOOP_READ_SIZE)
+                end = start + min(self._unread_body_size, LOOP_READ_SIZE)
                 self._direct_target = download.view[start:end]
                 return self._direct_target
         return self._scratch
@@ -129,10 +136,10 @@ class SourceConnection(asyncio.BufferedProtocol):
             self._consume_body(nbytes)
         if self.is_bulk and self._downloads and self._transport is not None:
             self._loop_read_size += nbytes
-            if self._loop_read_size >= _LOOP_READ_SIZE or self._is_thread_read_due():
+            if self._loop_read_size >= LOOP_READ_SIZE or self._is_thread_read_due():
                 self._loop_read_size = 0
                 self._transport.pause_reading()
-                self._loop.call_soon(self._continue_reading)
+                self._schedule_read(self._continue_reading)
 
     def _send_message(self, message: wire.ReaderMessage) -> None:
         self._encoder.add_message(message)
@@ -200,11 +207,24 @@ class SourceConnection(asyncio.BufferedProtocol):
         while self._downloads:
             self._downloads.popleft().set_outcome(self._close_outcome)
 
+    def _is_backlogged(self) -> bool:
+        return bool(self._downloads) and self._downloads[0].is_backlogged()
+
     def _is_thread_read_due(self) -> bool:
-        return self._threads is not None and self._unread_body_size >= _MIN_THREAD_READ_SIZE
+        if self._threads is None or not self._unread_body_size:
+            return False
+        buffer = self._downloads[0].buffer
+        if buffer is None or buffer.path:
+            return False
+        cost_factor = _FRESH_PAGE_COST_FACTOR if buffer.has_fresh_pages else 1
+        return cost_factor * self._unread_body_size >= _MIN_THREAD_READ_SIZE
 
     def _continue_reading(self) -> None:
         if self._transport is None or self._transport.is_closing():
+            return
+        if self._is_backlogged():
+            progress = self._downloads[0].get_progress_future()
+            progress.add_done_callback(lambda _: self._schedule_read(self._continue_reading))
             return
         if not self._is_thread_read_due():
             self._transport.resume_reading()
@@ -215,13 +235,13 @@ class SourceConnection(asyncio.BufferedProtocol):
         target = download.view[start : start + min(self._unread_body_size, _THREAD_CHUNK_SIZE)]
         # A duplicate, because the transport may close its descriptor while the thread reads.
         descriptor = os.dup(self._transport.get_extra_info("socket").fileno())
-        self.is_thread_reading = True
+        self._is_thread_reading = True
         self._loop.run_in_executor(
             self._threads, _read_chunk, descriptor, target, download.hasher
         ).add_done_callback(self._handle_chunk)
 
     def _handle_chunk(self, result: asyncio.Future[int]) -> None:
-        self.is_thread_reading = False
+        self._is_thread_reading = False
         if byte_count := result.result():
             self.silent_tick_count = 0
             self._downloads[0].record_progress(byte_count)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from caravel.executor.outputs import write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import SPILL_DISK_RESERVE_SIZE
 from caravel.worker.data.buffers import Buffer
@@ -19,14 +20,6 @@ from caravel.worker.data.counters import DataCounters
 DISK_THREAD_COUNT = 4
 
 _Result = TypeVar("_Result")
-
-
-def write_fully(descriptor: int, data: bytes | memoryview, offset: int) -> None:
-    remaining = memoryview(data)
-    while remaining:
-        byte_count = os.pwrite(descriptor, remaining, offset)
-        remaining = remaining[byte_count:]
-        offset += byte_count
 
 
 def _remove_file(path: str) -> None:
@@ -71,6 +64,10 @@ class SpillDirectory:
         self, function: Callable[[], _Result], buffer: Buffer
     ) -> asyncio.Future[_Result]:
         """Call `function`, and retain `buffer` until it returns even if the caller is cancelled."""
+        if self._is_closed:
+            cancelled: asyncio.Future[_Result] = asyncio.Future()
+            cancelled.cancel()
+            return cancelled
         buffer.retain()
         future = asyncio.get_running_loop().run_in_executor(self._threads, function)
         future.add_done_callback(lambda _: buffer.release())
