@@ -3,13 +3,15 @@
 import argparse
 import asyncio
 import contextlib
+import multiprocessing
 import os
+import re
 import statistics
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-import psutil
 import uvloop
 
 import caravel
@@ -26,6 +28,8 @@ RUN_ID = identifiers.generate_run_id(0)
 CASES = {
     "serial": (200, 16_000, 1),
     "small": (1000, 16_000, 64),
+    "medium": (500, 208_000, 32),
+    "large": (200, 496_000, 32),
     "map": (1, 60_000_000, 1),
     "maps": (8, 60_000_000, 8),
     "huge": (1, 2_000_000_000, 1),
@@ -49,20 +53,42 @@ def time_plain_writes(directory, blobs):
         return time.perf_counter() - started_at
 
 
+def read_peak_memory_size(pid):
+    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
 async def time_call(awaitable):
     started_at = time.perf_counter()
     await awaitable
     return time.perf_counter() - started_at
 
 
-async def sample_commit_latency(connection, latencies_s):
+async def sample_commit_latency(cluster_file, samples):
+    config = load_cluster_config(cluster_file)
+    connection = ShardConnection(config.shards[0], config.credentials)
     command = PutUser(UserInfo("benchmark", "user", "0" * 16, is_revoked=False))
     while True:
-        latencies_s.append(await time_call(connection.call(command, type(None), 60)))
+        latency_s = await time_call(connection.call(command, type(None), 60))
+        samples.put((time.monotonic(), latency_s))
         await asyncio.sleep(0.005)
 
 
-async def measure_case(cluster, client, connection, case_name):
+def run_sampler(cluster_file, samples):
+    uvloop.run(sample_commit_latency(cluster_file, samples))
+
+
+def collect_latencies(samples, started_at, finished_at):
+    """Return the latencies of the commits that overlap the given interval."""
+    latencies_s = []
+    sampled_at = 0
+    while sampled_at < finished_at:
+        sampled_at, latency_s = samples.get(timeout=60)
+        if sampled_at >= started_at:
+            latencies_s.append(latency_s)
+    return latencies_s
+
+
+async def measure_case(cluster, client, samples, case_name):
     blob_count, blob_size, window_size = CASES[case_name]
     contents = [os.urandom(16_000) * (blob_size // 16_000) for _ in range(blob_count)]
     blobs = {
@@ -77,15 +103,14 @@ async def measure_case(cluster, client, connection, case_name):
         return client.read_blob(RUN_ID, blob_id, None)
 
     plain_s = time_plain_writes(cluster.directory, blobs)
-    latencies_s = []
-    sampler = asyncio.create_task(sample_commit_latency(connection, latencies_s))
+    started_at = time.monotonic()
     upload_s = await time_call(run_pipelined(upload_blob, list(blobs), window_size))
-    sampler.cancel()
+    latencies_s = collect_latencies(samples, started_at, started_at + upload_s)
     read_s = await time_call(run_pipelined(read_blob, list(blobs), window_size))
-    replicas = [psutil.Process(node.pid) for node in cluster.list_nodes() if node.role == "store"]
-    replica_rss_mb = max(replica.memory_info().rss for replica in replicas) / 1e6
+    replica_pids = [node.pid for node in cluster.list_nodes() if node.role == "store"]
+    replica_peak_mb = max(map(read_peak_memory_size, replica_pids)) / 1e6
     print(
-        f"{case_name:6} {plain_s=:.3f} {upload_s=:.3f} {read_s=:.3f} {replica_rss_mb=:.0f} "
+        f"{case_name:6} {plain_s=:.3f} {upload_s=:.3f} {read_s=:.3f} {replica_peak_mb=:.0f} "
         f"commit_p50_ms={1e3 * statistics.median(latencies_s):.1f} "
         f"commit_max_ms={1e3 * max(latencies_s):.1f}"
     )
@@ -102,12 +127,16 @@ async def measure_code_reads(client, read_count=20_000):
 async def measure_cases(cluster, case_names):
     config = load_cluster_config(cluster.cluster_file)
     client = BlobClient(config.shards, config.credentials)
-    connection = ShardConnection(config.shards[0], config.credentials)
+    # In this process, the samples would include the delay of its own busy event loop.
+    context = multiprocessing.get_context("spawn")
+    samples = context.Queue()
+    sampler = context.Process(target=run_sampler, args=(cluster.cluster_file, samples), daemon=True)
+    sampler.start()
     await measure_code_reads(client)
     for case_name in case_names:
-        await measure_case(cluster, client, connection, case_name)
+        await measure_case(cluster, client, samples, case_name)
     client.close()
-    connection.close()
+    sampler.kill()
 
 
 def main():

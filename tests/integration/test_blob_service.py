@@ -1,8 +1,10 @@
 import asyncio
+import gc
 import mmap
 import os
 import shutil
 import threading
+import tracemalloc
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +13,7 @@ from caravel.protocol import limits
 from caravel.protocol.errors import (
     AuthenticationError,
     ClusterUnavailableError,
+    ConfigurationError,
     IncompatibleVersionError,
 )
 from caravel.protocol.identifiers import compute_content_blob_id
@@ -248,7 +251,7 @@ async def test_unreachable_blob_delays_completion_until_resolved(tmp_path, resol
 
 @pytest.mark.parametrize(
     ("size", "corrupt_size"),
-    [(100, 100), (100, 0), (LARGE_SIZE, LARGE_SIZE), (200_000, LARGE_SIZE)],
+    [(100, 100), (100, 0), (LARGE_SIZE, LARGE_SIZE), (300_000, LARGE_SIZE)],
 )
 @run_in_event_loop
 async def test_read_skips_and_repairs_corrupt_copies(tmp_path, size, corrupt_size):
@@ -326,6 +329,29 @@ async def test_damaged_table_is_set_aside_and_rebuilt(tmp_path, monkeypatch, int
         await wait_until_async(lambda: list(table_path.parent.glob("*.damaged-*")))
         await replica.service.wait_until_complete()
         assert {blob_id: replica.read_copy(blob_id) for blob_id in blobs} == blobs
+
+
+@run_in_event_loop
+async def test_received_chunks_are_freed_without_the_cycle_collector(tmp_path):
+    async with open_blob_shard(tmp_path) as shard:
+        blob_id, _ = await save_on_all_replicas(shard, LARGE_SIZE)
+        gc.disable()
+        tracemalloc.start()
+        try:
+            for _ in range(3):
+                await shard.read_blob(blob_id)
+            retained_size, _ = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+            gc.enable()
+        assert retained_size < LARGE_SIZE
+
+
+def test_change_of_storage_kind_is_refused(tmp_path):
+    for _ in range(2):
+        BlobFiles(tmp_path).record_storage_kind("disk")
+    with pytest.raises(ConfigurationError, match="saved_kind='disk'"):
+        BlobFiles(tmp_path).record_storage_kind("object_storage")
 
 
 def test_directory_of_another_format_version_is_refused(tmp_path):

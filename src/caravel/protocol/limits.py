@@ -110,7 +110,7 @@ MAX_BLOB_READS_PER_CONNECTION = 32
 MAX_BLOB_UPLOADS_PER_CONNECTION = 8  # Unfinished uploads of blobs that span several chunks.
 MAX_PENDING_BLOB_REQUEST_SIZE = 256 * MIB  # Per replica; past it the replica stops reading.
 MAX_BLOB_CACHE_SIZE = 64 * MIB
-MAX_TABLE_BLOB_SIZE = 128 * KIB  # A replica keeps a larger blob in a file of its own.
+MAX_TABLE_BLOB_SIZE = 256 * KIB  # A replica keeps a larger blob in a file of its own.
 MAX_BLOB_QUEUE_LENGTH = 200_000  # Repair and GC queues; an overflow starts a full scan.
 MAX_BLOB_TOMBSTONE_COUNT = 32_768
 # Uploads leave this much free for the WAL and the history, so that runs can still be deleted.

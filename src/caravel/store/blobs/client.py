@@ -85,7 +85,8 @@ class BlobClient:
             upload = ReplicaUpload(link, silence_timeout_s, is_sole_recipient=True)
             return upload.send_batches(batches)
 
-        indices = self._order_replicas(shard_index)
+        # A replica that lags behind the log issues stale receipts, so a repeat must try others.
+        indices = self._order_replicas(shard_index, random.getrandbits(16))
         return await self._retry_transfer(shard_index, indices, upload_batches, failures)
 
     async def _upload_to_majority(
@@ -136,13 +137,13 @@ class BlobClient:
             delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
             silence_timeout_s = min(2 * silence_timeout_s, MAX_SILENCE_S)
 
-    def _order_replicas(self, shard_index: int) -> list[int]:
+    def _order_replicas(self, shard_index: int, rotation: int = 0) -> list[int]:
         if shard_index >= len(self._shards):
             raise ClusterUnavailableError(
                 f"{shard_index=} is not yet in the shard map of shard_count={len(self._shards)}"
             )
         count = len(self._shards[shard_index])
-        indices = [(self._replica_offset + index) % count for index in range(count)]
+        indices = [(self._replica_offset + rotation + index) % count for index in range(count)]
         return sorted(indices, key=lambda index: self._get_link(shard_index, index).is_suspected)
 
     def _get_link(self, shard_index: int, replica_index: int) -> BlobLink:

@@ -9,8 +9,9 @@ from collections.abc import Iterable
 from io import BufferedWriter
 from pathlib import Path
 
+from caravel.configuration.private_files import write_private_file
 from caravel.protocol.blob_messages import Chunk
-from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MIB, MIN_FREE_BLOB_DISK_SIZE
 from caravel.raft.directory import sync_path
@@ -18,7 +19,8 @@ from caravel.store.blobs.storage import FORMAT_VERSION, PARTITION_COUNT, get_par
 from caravel.store.blobs.verification import BlobVerifier
 
 # A WAL sync waits for the device to flush, so a blob never has more unsynced data than this.
-_SYNC_INTERVAL_SIZE = 8 * MIB
+_SYNC_INTERVAL_SIZE = 2 * MIB
+_STORAGE_KINDS = {"disk", "object_storage"}
 
 
 class BlobFiles:
@@ -41,6 +43,17 @@ class BlobFiles:
             (self._root / f"{partition_index:02x}").mkdir(exist_ok=True)
         for path in (self._root, directory, directory.parent):
             sync_path(path)
+
+    def record_storage_kind(self, storage_kind: str) -> None:
+        """Refuse a change of storage, which would hide the blobs that are already saved."""
+        path = self._root / "storage-kind"
+        if not path.exists():
+            write_private_file(path, storage_kind.encode())
+        elif (saved_kind := path.read_text(errors="replace")) in _STORAGE_KINDS - {storage_kind}:
+            raise ConfigurationError(
+                f"the cluster file selects {storage_kind=}, but this replica has {saved_kind=}; "
+                f"restore its [object_storage] section, or delete {path} to give up saved blobs"
+            )
 
     def get_path(self, blob_id: BlobId) -> Path:
         return self._root.joinpath(get_partition_name(blob_id), blob_id.hex())

@@ -45,6 +45,7 @@ class BlobLink:
         self._connect_task: asyncio.Task[Exception | None] | None = None
         self._ids = itertools.count()
         self._replies: dict[int, asyncio.Future[BlobResult]] = {}
+        self._silence_timers: dict[int, asyncio.TimerHandle] = {}
         # In call order. They refer to their callers' buffers, so a stalled replica costs no memory.
         self._unsent_requests: dict[int, BlobRequest] = {}
         self._drain_task: asyncio.Task[None] | None = None
@@ -68,17 +69,7 @@ class BlobLink:
         request_id = next(self._ids)
         reply: asyncio.Future[BlobResult] = self._loop.create_future()
         self._replies[request_id] = reply
-        timer: asyncio.TimerHandle
-
-        def check_silence() -> None:
-            nonlocal timer
-            remaining_s = self._received_at + silence_timeout_s - self._loop.time()
-            if remaining_s > 0:
-                timer = self._loop.call_later(remaining_s, check_silence)
-            elif not reply.done():
-                reply.set_result(RequestRefused(f"no answer within {silence_timeout_s=}"))
-
-        timer = self._loop.call_later(silence_timeout_s, check_silence)
+        self._schedule_silence_check(request_id, silence_timeout_s, silence_timeout_s)
         if self._unanswered_since is None:
             self._unanswered_since = self._loop.time()
         try:
@@ -86,7 +77,7 @@ class BlobLink:
             self._write_requests()
             result = await reply
         finally:
-            timer.cancel()
+            self._silence_timers.pop(request_id).cancel()
             del self._replies[request_id]
             self._unsent_requests.pop(request_id, None)
         if isinstance(result, RequestRefused):
@@ -122,6 +113,18 @@ class BlobLink:
             raise error
         if error is not None or self._connection is None or self._connection.is_closed:
             raise self._record_failure(repr(error) if error else "the connection closed")
+
+    def _schedule_silence_check(self, request_id: int, timeout_s: float, delay_s: float) -> None:
+        self._silence_timers[request_id] = self._loop.call_later(
+            delay_s, self._check_silence, request_id, timeout_s
+        )
+
+    def _check_silence(self, request_id: int, timeout_s: float) -> None:
+        remaining_s = self._received_at + timeout_s - self._loop.time()
+        if remaining_s > 0:
+            self._schedule_silence_check(request_id, timeout_s, remaining_s)
+        elif not (reply := self._replies[request_id]).done():
+            reply.set_result(RequestRefused(f"no answer within {timeout_s=}"))
 
     def _write_requests(self) -> None:
         connection = self._connection

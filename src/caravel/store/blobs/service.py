@@ -54,6 +54,7 @@ class BlobService:
         request_scan = self._is_scan_requested.set
         self._collector = BlobCollector(host, self._get_peer_links, request_scan)
         files = BlobFiles(directory)
+        files.record_storage_kind("disk" if config.object_storage is None else "object_storage")
         self._storage: BlobStorage
         self._repairer: BlobRepairer | None = None  # Object storage keeps its own redundancy.
         if config.object_storage is None:

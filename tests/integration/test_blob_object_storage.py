@@ -1,0 +1,151 @@
+import asyncio
+import os
+import shutil
+import signal
+import time
+
+import msgspec
+import psutil
+import pytest
+
+import caravel
+from caravel.configuration.cluster_file import ObjectStorageConfig, load_cluster_config
+from caravel.protocol.errors import ClusterUnavailableError, ConfigurationError
+from caravel.protocol.limits import MIB
+from caravel.store.blobs.object_storage import open_bucket
+from tests.blob_shard import generate_blob, open_blob_shard, run_in_event_loop
+from tests.s3_server import S3Server
+from tests.support import wait_until, wait_until_async
+
+
+@pytest.fixture(scope="module")
+def s3_server(tmp_path_factory):
+    if shutil.which("weed") is None:
+        pytest.skip("`weed` is not on PATH; .ci/install-seaweedfs installs it")
+    server = S3Server(tmp_path_factory.mktemp("s3"))
+    try:
+        server.start()
+        yield server
+    finally:
+        server.stop()
+
+
+@caravel.task
+def repeat_bytes(data, repeat_count):
+    return data * repeat_count
+
+
+@caravel.task
+def wait_for_file(path):
+    while not os.path.exists(path):
+        time.sleep(0.01)
+    return os.path.basename(path).encode()
+
+
+@run_in_event_loop
+async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server):
+    blobs = dict(map(generate_blob, [0, 1, MIB, MIB + 1, 23 * MIB, *[100] * 40]))
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        await shard.save_blobs(blobs)
+        assert len(s3_server.list_keys(shard.config.cluster_id)) == len(blobs)
+        assert {path.name for path in tmp_path.rglob("*") if path.is_file()} == {"storage-kind"}
+        for replica in shard.replicas[1:]:
+            replica.stop()
+        assert await asyncio.gather(*map(shard.read_blob, blobs)) == list(blobs.values())
+        shard.release_blobs(list(blobs))
+        await wait_until_async(lambda: not s3_server.list_keys(shard.config.cluster_id))
+
+
+@run_in_event_loop
+async def test_late_deletion_by_a_lagging_replica_spares_a_new_upload(tmp_path, s3_server):
+    blob_id, data = generate_blob(MIB)
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        lagging_replica = shard.replicas[shard.client._order_replicas(0)[0] or 1]
+        receipts = await shard.upload_blobs({blob_id: data})
+        assert shard.commit_blobs([blob_id], receipts)
+        lagging_replica.is_lagging = True
+        shard.release_blobs([blob_id])
+        await wait_until_async(lambda: not s3_server.list_keys(shard.config.cluster_id))
+        assert not shard.commit_blobs([blob_id], receipts)
+        entry_count = len(shard.log)
+        await shard.save_blobs({blob_id: data})
+        lagging_replica.apply_log(entry_count)
+        await wait_until_async((lagging_replica.directory / "v1" / "swept-epoch").exists)
+        assert await shard.read_blob(blob_id) == data
+
+
+@pytest.mark.parametrize("size", [10, 6 * MIB])
+@run_in_event_loop
+async def test_refused_upload_leaves_no_object_and_no_open_upload(tmp_path, s3_server, size):
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        blob_id, _ = generate_blob(size)
+        with pytest.raises(ClusterUnavailableError, match="its blob ID has digest="):
+            await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=3)
+        await wait_until_async(lambda: not s3_server.list_open_multipart_uploads())
+        assert not s3_server.list_keys(shard.config.cluster_id)
+
+
+@run_in_event_loop
+async def test_transfers_wait_for_a_slow_server(tmp_path, s3_server):
+    (old_id, old_data), (new_id, new_data) = generate_blob(3 * MIB), generate_blob(12 * MIB)
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        await shard.save_blobs({old_id: old_data})
+        transfers = asyncio.gather(shard.read_blob(old_id), shard.save_blobs({new_id: new_data}))
+        for pause_s in (2.0, 0.6, 0.6, 0.6):
+            s3_server.process.send_signal(signal.SIGSTOP)
+            await asyncio.sleep(pause_s)
+            s3_server.process.send_signal(signal.SIGCONT)
+            await asyncio.sleep(0.01)
+        assert (await transfers)[0] == old_data
+        assert await shard.read_blob(new_id) == new_data
+
+
+@run_in_event_loop
+async def test_wrong_access_key_is_reported_without_the_secret(tmp_path, s3_server):
+    credentials_file = tmp_path / "credentials.toml"
+    credentials_file.write_text('access_key_id = "store"\nsecret_access_key = "wrong-secret"')
+    config = msgspec.structs.replace(s3_server.config, credentials_file=str(credentials_file))
+    async with open_blob_shard(tmp_path, config) as shard:
+        with pytest.raises(ClusterUnavailableError, match="object storage failed") as raised:
+            await shard.upload_blobs(dict([generate_blob(10)]), timeout_s=3)
+    assert "wrong-secret" not in str(raised.value)
+
+
+def test_missing_credentials_file_is_reported(tmp_path):
+    config = ObjectStorageConfig(bucket="maps", credentials_file=str(tmp_path / "absent.toml"))
+    with pytest.raises(ConfigurationError, match=r"absent\.toml.*secret_access_key"):
+        open_bucket(config, "shard")
+
+
+def test_run_completes_only_after_an_outage_ends(tmp_path, s3_server):
+    literal = os.urandom(MIB)
+    with (
+        caravel.LocalCluster(
+            workers=1, slots=2, directory=tmp_path, object_storage=s3_server.config
+        ) as cluster,
+        cluster.connect() as client,
+    ):
+        early_run = client.submit(repeat_bytes.bind(literal, 7))
+        assert early_run.wait(timeout=60) == "completed"
+        stalled_input = wait_for_file.bind(str(tmp_path / "x"))
+        stalled_run = client.submit(repeat_bytes.bind(stalled_input, 6 * MIB))
+        s3_server.stop()
+        try:
+            (tmp_path / "x").touch()
+            with pytest.raises(ClusterUnavailableError, match="the run was not saved"):
+                client.submit(repeat_bytes.bind(os.urandom(MIB), 1), timeout=2)
+            assert not stalled_run.get_status().is_final
+        finally:
+            s3_server.start()
+        assert stalled_run.result(timeout=120) == b"x" * (6 * MIB)
+        assert early_run.result(timeout=120) == literal * 7
+
+        for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
+            assert s3_server.secret.encode() not in path.read_bytes()
+        for node in cluster.list_nodes():
+            assert s3_server.secret not in str(psutil.Process(node.pid).environ())
+
+        early_run.delete()
+        stalled_run.delete()
+        cluster_id = load_cluster_config(cluster.cluster_file).cluster_id
+        wait_until(lambda: not s3_server.list_keys(cluster_id))
