@@ -1,0 +1,100 @@
+"""Record a load, check its records against the promises, or do both under faults."""
+
+import argparse
+import signal
+import sys
+import tempfile
+import threading
+from pathlib import Path
+
+from tests.faults.harness.campaign import CampaignSettings, run_campaign
+from tests.faults.harness.checker import check_history
+from tests.faults.harness.cluster import DEFAULT_MEMORY_LIMIT, FaultCluster
+from tests.faults.harness.load import Load, LoadSettings
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="python -m tests.faults.harness", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    load = commands.add_parser("load", help="load any cluster until --duration or SIGTERM")
+    load.set_defaults(run_command=run_load_command)
+    load.add_argument("--cluster", type=Path, help="the cluster file")
+    load.add_argument("--directory", type=Path, required=True, help="for the record files")
+    load.add_argument("--task-directory", help="for the workers' record files, if different")
+
+    check = commands.add_parser("check", help="check all record files and node logs")
+    check.set_defaults(run_command=run_check_command)
+    check.add_argument("directories", type=Path, nargs="+", help="searched recursively")
+    check.add_argument("--exactly-once", action="store_true", help="for a load without faults")
+
+    campaign = commands.add_parser("campaign", help="load, faults and check on this machine")
+    campaign.set_defaults(run_command=run_campaign_command, task_directory=None)
+    campaign.add_argument("--directory", type=Path, help="a new directory for records and logs")
+    campaign.add_argument("--workers", type=int, default=8)
+    campaign.add_argument("--slots", type=int, default=2)
+    campaign.add_argument("--shards", type=int, default=2)
+    campaign.add_argument("--replicas", type=int, default=3, choices=[3, 5])
+    campaign.add_argument("--memory-limit", type=int, default=DEFAULT_MEMORY_LIMIT, help="bytes")
+    campaign.add_argument("--fault-count", type=int, default=CampaignSettings.fault_count)
+    campaign.add_argument("--partitions", action="store_true", help="needs root, ip and nft")
+    campaign.add_argument("--operations", action="store_true", help="also operate the cluster")
+
+    for command in (load, campaign):
+        command.add_argument("--duration", type=float, default=60, help="seconds")
+        command.add_argument("--concurrency", type=int, default=LoadSettings.concurrency)
+        command.add_argument(
+            "--rate", type=float, default=LoadSettings.rate, help="runs/s, at most"
+        )
+        command.add_argument("--scale", type=float, default=1.0, help="multiplies large payloads")
+        command.add_argument("--run-timeout", type=float, default=LoadSettings.run_timeout_s)
+        command.add_argument("--seed", type=int, default=0)
+    return parser.parse_args()
+
+
+def build_load_settings(arguments):
+    return LoadSettings(
+        arguments.concurrency,
+        arguments.rate,
+        arguments.scale,
+        arguments.seed,
+        arguments.run_timeout,
+        arguments.task_directory,
+    )
+
+
+def run_load_command(arguments):
+    stop_request = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_request.set())
+    with Load(arguments.cluster, arguments.directory, build_load_settings(arguments)) as load:
+        stop_request.wait(arguments.duration)
+    print(f"recorded run_count={len(load.finished_runs)} in {arguments.directory}")
+    return 0
+
+
+def run_check_command(arguments):
+    return print_report(check_history(arguments.directories, arguments.exactly_once))
+
+
+def run_campaign_command(arguments):
+    directory = arguments.directory or tempfile.mkdtemp(prefix="caravel-campaign-")
+    print(f"records and logs: {directory}", flush=True)
+    settings = CampaignSettings(
+        arguments.duration, arguments.fault_count, arguments.operations, arguments.seed
+    )
+    sizes = (arguments.workers, arguments.slots, arguments.shards, arguments.replicas)
+    with FaultCluster(directory, *sizes, arguments.memory_limit, arguments.partitions) as cluster:
+        report, growth_rows = run_campaign(cluster, settings, build_load_settings(arguments))
+    if arguments.operations:
+        print(*growth_rows, sep="\n")
+    return print_report(report)
+
+
+def print_report(report):
+    print(report)
+    print(f"violation_count={report.violations.total()}")
+    return 1 if report.violations else 0
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    sys.exit(parsed_arguments.run_command(parsed_arguments))

@@ -1,0 +1,130 @@
+"""A campaign: a cluster on this machine under load, with random faults and operations."""
+
+import dataclasses
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.faults.harness import faults, operations
+from tests.faults.harness.checker import check_history
+from tests.faults.harness.graphs import choose_weighted
+from tests.faults.harness.load import Load
+from tests.faults.harness.recording_client import record_call
+from tests.faults.harness.records import CLUSTER_KEY
+from tests.faults.harness.resources import ResourceSampler
+
+_SAMPLE_COUNT = 360
+_MAX_RETENTION_S = 120
+_MAX_OPERATION_INTERVAL_S = 10
+# In a shorter campaign the bounded caches are still filling, so growth is only reported.
+_MIN_SOAK_DURATION_S = 1200
+
+
+@dataclasses.dataclass(frozen=True)
+class CampaignSettings:
+    duration_s: float = 60.0  # The campaign continues past this until `fault_count` is reached.
+    fault_count: int = 20
+    has_operations: bool = False
+    seed: int = 0
+
+
+def run_campaign(cluster, settings, load_settings):
+    """Return the checker's report and the rows of resource growth."""
+    sampler = ResourceSampler(cluster)
+    with Load(cluster.cluster_file, cluster.directory, load_settings):
+        _Schedule(cluster, settings, sampler).run_threads()
+    report = check_history([cluster.directory])
+    for name in cluster.specs:
+        if (exit_code := cluster.get_process(name).exit_code) is not None:
+            report.add_violation("exit", f"{name} exited with exit_code={exit_code}")
+    growth_rows = sampler.summarize_growth()
+    if settings.has_operations and settings.duration_s >= _MIN_SOAK_DURATION_S:
+        for row in growth_rows:
+            if not row.is_flat:
+                report.add_violation("growth", str(row))
+    return report, growth_rows
+
+
+class _Schedule:
+    """Worker, store and network faults overlap. An operation excludes them all."""
+
+    def __init__(self, cluster, settings, sampler):
+        self._cluster, self._settings, self._sampler = cluster, settings, sampler
+        self._started_at = time.monotonic()
+        self._fault_indices = iter(range(settings.fault_count))
+        self._stop_request = threading.Event()
+        groups = [faults.WORKER_FAULT_WEIGHTS, faults.STORE_FAULT_WEIGHTS]
+        groups += [faults.NETWORK_FAULT_WEIGHTS] if cluster.network else []
+        self._fault_groups = [(weights, threading.Lock()) for weights in groups]
+        self._operation_lock = threading.Lock()
+
+    def run_threads(self):
+        with ThreadPoolExecutor(len(self._fault_groups) + 2) as pool:
+            sampling = pool.submit(self._sample_resources)
+            futures = [
+                pool.submit(self._inject_faults, index, *group)
+                for index, group in enumerate(self._fault_groups)
+            ]
+            if self._settings.has_operations:
+                futures.append(pool.submit(self._perform_operations))
+            try:
+                for future in futures:
+                    future.result()
+                self._wait_for_fraction(1)
+            finally:
+                self._stop_request.set()
+            sampling.result()
+
+    def _wait_for_fraction(self, fraction):
+        """Wait until `fraction` of the duration has passed. Return False after a stop request."""
+        deadline = self._started_at + fraction * self._settings.duration_s
+        return not self._stop_request.wait(max(0, deadline - time.monotonic()))
+
+    def _sample_resources(self):
+        while not self._stop_request.wait(max(1, self._settings.duration_s / _SAMPLE_COUNT)):
+            self._sampler.sample_nodes()
+
+    def _inject_faults(self, group_index, weights, lock):
+        generator = faults.FaultGenerator(f"{self._settings.seed} {group_index}")
+        for fault_index in self._fault_indices:
+            if not self._wait_for_fraction((fault_index + 0.5) / self._settings.fault_count):
+                return
+            with self._operation_lock:
+                lock.acquire()
+            is_store_fault = weights is faults.STORE_FAULT_WEIGHTS
+            self._run_step("fault", choose_weighted(generator, weights), generator, is_store_fault)
+            lock.release()
+
+    def _perform_operations(self):
+        generator = faults.FaultGenerator(self._settings.seed)
+        duration_s = self._settings.duration_s
+        interval_s = min(duration_s / 60, _MAX_OPERATION_INTERVAL_S)
+
+        def delete_old_runs(cluster, generator):
+            operations.delete_old_runs(cluster, min(duration_s / 4, _MAX_RETENTION_S))
+
+        repeated = (*operations.REPEATED_OPERATIONS, delete_old_runs)
+        first_cycle = operations.INITIAL_OPERATIONS + repeated
+        for cycle in itertools.chain([first_cycle], itertools.repeat(repeated)):
+            for operation in cycle:
+                if self._stop_request.wait(interval_s):
+                    return
+                with self._operation_lock:
+                    for _, lock in self._fault_groups:
+                        with lock:
+                            pass  # The group's active fault has ended.
+                    self._run_step("operation", operation, generator, waits_for_store=True)
+            if time.monotonic() > self._started_at + duration_s:
+                return
+
+    def _run_step(self, record_type, function, generator, waits_for_store):
+        def call_function():
+            function(self._cluster, generator)
+            if waits_for_store:
+                self._cluster.wait_until_recovered()
+
+        fields = {"name": function.__name__, "unix_time": time.time()}
+        directory = self._cluster.directory
+        if "error" in record_call(directory, CLUSTER_KEY, record_type, call_function, **fields):
+            self._stop_request.set()  # A further fault could exceed the tolerated bounds.
