@@ -81,6 +81,7 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
         is_finished.set()
         for thread in threads:
             thread.join()
+        report["counters"] = cluster.read_counters()
         clients.send_to_all("check")
         slot_count = options.workers * options.slots
         ideal_latencies_s = simulate_ideal_latencies(arrivals, slot_count)

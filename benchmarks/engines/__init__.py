@@ -17,6 +17,9 @@ class EngineCluster(Protocol):
     def list_process_roles(self) -> dict[int, str]:
         return {}
 
+    def read_counters(self) -> dict[str, float]:
+        return {}
+
     def close(self) -> None: ...
 
 

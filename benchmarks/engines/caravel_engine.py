@@ -1,16 +1,21 @@
 """Caravel with default settings, through its public client."""
 
 import argparse
+import asyncio
 import os
 import random
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
 import caravel
 from benchmarks.engines import EngineClient, EngineCluster
 from benchmarks.workloads.workflow import Graph
+from caravel.client.critical_path import find_critical_path
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.transport.metrics import fetch_metrics
 
 FAULT_NAMES = "kill-worker", "pause-worker", "kill-leader", "pause-leader"
 FAULT_DURATION_S = 5.0
@@ -32,6 +37,20 @@ class Cluster(EngineCluster):
         return {
             node.pid: node.role if node.role == "worker" else store_roles[bool(node.is_leader)]
             for node in nodes
+        }
+
+    def read_counters(self) -> dict[str, float]:
+        """Sum the metrics of all nodes. A restarted node has lost its earlier counts."""
+        credentials = load_cluster_config(self.address).credentials
+        nodes = self._cluster.list_nodes() if self._cluster else []
+        totals: Counter[str] = Counter()
+        with asyncio.Runner() as runner:
+            for node in nodes:
+                totals.update(runner.run(fetch_metrics(node.address, credentials, 60)).values)
+        return {
+            name.removesuffix("_total").partition("_")[2]: round(total)
+            for name, total in totals.items()
+            if total and name.endswith(("_total", "_term"))
         }
 
     def inject_fault(self, fault_name: str, generator: random.Random) -> float:
@@ -64,9 +83,11 @@ class Client(EngineClient):
         return run.id, run.result
 
     def describe_run(self, run_id: str | None) -> dict[str, Any]:
-        tasks = self._client.get_run(run_id).list_tasks()
+        run = self._client.get_run(run_id)
+        tasks = run.list_tasks()
         edges = [(tasks[index], task) for task in tasks for index in task.inputs]
         return {
+            "phases_s": find_critical_path(run.get_info(), tasks).phase_durations_s,
             "edge_size": sum(source.size for source, _ in edges),
             "local_edge_size": sum(a.size for a, b in edges if a.worker == b.worker),
             "is_touched": any(task.loss_count or task.restore_count for task in tasks),

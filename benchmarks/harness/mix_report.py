@@ -34,6 +34,9 @@ def summarize_outcomes(
     if edge_size := sum(outcome.details.get("edge_size", 0) for outcome in completed):
         local_size = sum(outcome.details["local_edge_size"] for outcome in completed)
         report["local_edge_fraction"] = round(local_size / edge_size, 3)
+        completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
+        report["mean_critical_path_ms"] = average_phases(completed)
+        report["slowest_critical_path_ms"] = average_phases(completed[: len(completed) // 50 + 1])
     if any(outcome.user == FLOOD_USER for outcome in outcomes):
         report["other_users_small_run_slowdown"] = summarize_slowdowns(
             [o for o in outcomes if o.user != FLOOD_USER and o.task_count <= SMALL_RUN_SIZE]
@@ -44,6 +47,14 @@ def summarize_outcomes(
     )
     report["slowdown"] = summarize_slowdowns(outcomes)
     return report
+
+
+def average_phases(outcomes: list[RunOutcome]) -> dict[str, int]:
+    totals_s: Counter[str] = Counter()
+    for outcome in outcomes:
+        phases_s = outcome.details["phases_s"]
+        totals_s.update(phases_s, client=outcome.latency_s - sum(phases_s.values()))
+    return {phase: round(1e3 * total_s / len(outcomes)) for phase, total_s in totals_s.items()}
 
 
 def summarize_faults(
