@@ -138,6 +138,7 @@ def main() -> None:
     load.add_argument("--scale", type=float, default=0.001, help="of the 1 to 60 MB payloads")
     load.add_argument("--seed", type=int, default=1, help="the same on all machines")
     load.add_argument("--clients", type=int, default=8, help="client processes on this machine")
+    load.add_argument("--timeout", type=float, default=60, help="seconds after the arrivals")
     load.add_argument("--machine-index", type=int, default=0)
     load.add_argument("--machine-count", type=int, default=1, help="client machines")
     load.set_defaults(run_command=submit_load)
