@@ -28,6 +28,7 @@ VARIANTS = {
     "tcp-only": (datagrams, "MAX_DATAGRAM_OBJECT_SIZE", 0),
     "loop-reads": (source_connection, "_MIN_THREAD_READ_SIZE", sys.maxsize),
     "populate": (source_connection, "_read_chunk", populate_and_read_chunk),
+    "large-reads": (source_connection, "LOOP_READ_SIZE", 1 << 20),
     "no-relay": (relay_tree, "MAX_DIRECT_READER_COUNT", sys.maxsize),
     "binary-tree": (relay_tree, "MAX_DIRECT_READER_COUNT", 2),
 }

@@ -11,7 +11,7 @@ import pytest
 from caravel.protocol import limits
 from caravel.protocol.identifiers import build_output_blob_id, generate_worker_id
 from caravel.protocol.limits import KIB, MAX_DIRECT_READER_COUNT, MIB
-from caravel.worker.data import file_download, pool, server, wire
+from caravel.worker.data import datagrams, file_download, pool, server, wire
 from caravel.worker.data.buffers import Buffer
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
 from tests.support import wait_until_async
@@ -92,6 +92,24 @@ async def test_small_fetches_use_tcp_when_datagrams_are_lost(tmp_path):
         references = [await holder.add_output(index, 30 * KIB) for index in range(600)]
         await reader.fetch_and_verify(references)
         assert reader.counters.opened_connections == 1
+
+
+@run_in_event_loop
+async def test_late_datagram_raises_the_timeout_and_malformed_ones_are_ignored(tmp_path):
+    async with start_nodes(tmp_path, 2) as (holder, reader):
+        answers = []
+        send_datagram = holder.plane._datagrams._send_datagram
+        holder.plane._datagrams._send_datagram = lambda *answer: answers.append(answer)
+        result = reader.start_fetch([await holder.add_output(0, KIB)])
+        ((data, address),) = await wait_until_async(lambda: answers, interval_s=0)
+        for size in range(13, 50):
+            send_datagram(data[:size], address)
+            send_datagram(b"Q" + data[1 : size - 12], address)
+        assert await result == ([], None)
+        assert reader.counters.opened_connections == 1
+        send_datagram(data, address)
+        endpoint = reader.plane._datagrams
+        await wait_until_async(lambda: endpoint._answer_timeout_s > datagrams.MIN_ANSWER_TIMEOUT_S)
 
 
 @with_small_and_bulk_size

@@ -23,7 +23,11 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from caravel.protocol.identifiers import WorkerId, get_worker_address
-from caravel.protocol.limits import MAX_DATAGRAM_OBJECT_SIZE, MAX_DATAGRAM_WINDOW_SIZE
+from caravel.protocol.limits import (
+    MAX_DATAGRAM_OBJECT_SIZE,
+    MAX_DATAGRAM_WINDOW_SIZE,
+    MAX_SMALL_FETCH_COUNT,
+)
 from caravel.transport.addresses import split_address
 from caravel.transport.handshake import PROTOCOL_VERSION
 from caravel.worker.data.counters import DataCounters
@@ -34,7 +38,10 @@ from caravel.worker.data.resolver import HostResolver
 
 logger = logging.getLogger(__name__)
 
-ANSWER_TIMEOUT_S = 0.1
+# Late answers raise the timeout: on an overloaded cluster, connections would only add load.
+MIN_ANSWER_TIMEOUT_S = 0.1
+MAX_ANSWER_TIMEOUT_S = 0.4
+_TIMEOUT_DECAY = 0.95
 # After this many consecutive timeouts UDP is taken to be blocked, for the duration below.
 MAX_TIMEOUT_COUNT = 8
 _SUSPENSION_DURATION_S = 30.0
@@ -73,7 +80,9 @@ class DatagramEndpoint:
         self._loop = asyncio.get_running_loop()
         self._queue: deque[tuple[Download, tuple[str, int]]] = deque()
         self._pending: dict[bytes, tuple[Download, AESGCM, float]] = {}  # By nonce, oldest first.
+        self._expired_nonces: deque[bytes] = deque(maxlen=MAX_SMALL_FETCH_COUNT)
         self._timer: asyncio.TimerHandle | None = None
+        self._answer_timeout_s = MIN_ANSWER_TIMEOUT_S
         self._timeout_count = 0
         self._suspension_deadline = 0.0
         host, port = split_address(get_worker_address(worker_id))
@@ -120,12 +129,12 @@ class DatagramEndpoint:
             epoch = int(time.time() / _EPOCH_DURATION_S).to_bytes(_EPOCH_SIZE)
             cipher = _derive_cipher(self._secret, epoch)
             nonce = os.urandom(_NONCE_SIZE)
-            self._pending[nonce] = download, cipher, self._loop.time() + ANSWER_TIMEOUT_S
+            self._pending[nonce] = download, cipher, self._loop.time() + self._answer_timeout_s
             key = msgspec.msgpack.encode(download.request.key)
             sealed = cipher.encrypt(nonce, key, self._own_address)
             self._send_datagram(_REQUEST + nonce + epoch + sealed, address)
         if self._pending and self._timer is None:
-            self._timer = self._loop.call_later(ANSWER_TIMEOUT_S / 2, self._expire_requests)
+            self._timer = self._loop.call_later(MIN_ANSWER_TIMEOUT_S / 3, self._expire_requests)
         elif not self._pending and self._timer is not None:
             self._timer.cancel()
             self._timer = None
@@ -147,6 +156,10 @@ class DatagramEndpoint:
                     self._answer_request(nonce, body, address)
                 elif kind == _ANSWER and nonce in self._pending:
                     self._handle_answer(nonce, body)
+                elif kind == _ANSWER and nonce in self._expired_nonces:
+                    self._timeout_count = 0
+                    self._suspension_deadline = 0.0
+                    self._answer_timeout_s = min(2 * self._answer_timeout_s, MAX_ANSWER_TIMEOUT_S)
             except (InvalidTag, ValueError):  # A truncated nonce raises ValueError.
                 logger.debug("ignoring an unauthenticated datagram from peer=%s", address)
             if not self._pending:
@@ -167,6 +180,7 @@ class DatagramEndpoint:
         download, cipher, _ = self._pending[nonce]
         data = cipher.decrypt(body[:_NONCE_SIZE], body[_NONCE_SIZE:], _ANSWER + nonce)
         self._timeout_count = 0
+        self._answer_timeout_s = max(_TIMEOUT_DECAY * self._answer_timeout_s, MIN_ANSWER_TIMEOUT_S)
         self._remove_request(nonce)
         self._send_requests()
         download.append_data(data)
@@ -189,6 +203,7 @@ class DatagramEndpoint:
                 entry for entry in self._queue if entry[0].source not in silent_sources
             )
             self._counters.datagram_timeouts += len(nonces)
+            self._expired_nonces.extend(nonces)
             self._timeout_count += 1
             if self._timeout_count >= MAX_TIMEOUT_COUNT:
                 self._suspension_deadline = now + _SUSPENSION_DURATION_S

@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 FetchCallback = Callable[[list[OutputReference], StorageFullError | None], None]
 
 _STORED_READ_TIMEOUT_S = 30.0
+_STARTS_PER_ITERATION = 16
 
 
 class BlobReader(Protocol):
@@ -161,17 +162,23 @@ class Fetcher:
     def _start_fetches(self) -> None:
         self._is_start_scheduled = False
         for window in (self._small_window, self._bulk_window):
-            while window.has_admissible_item():
-                fetch = window.admit_item()
-                if fetch.is_cancelled or all(waiter.error for waiter, _ in fetch.waiters):
-                    self._finish_fetch(fetch)
-                    continue
-                if window is self._bulk_window:
-                    fetch.buffer = self._store.try_allocate(fetch.sources.reference.size)
-                    if fetch.buffer is None:
-                        self._start_task(fetch, self._allocate_file(fetch))
-                        continue
-                self._start_download(fetch)
+            for _ in range(_STARTS_PER_ITERATION):
+                if not window.has_admissible_item():
+                    break
+                self._start_fetch(window.admit_item())
+            else:
+                self._schedule_start()
+
+    def _start_fetch(self, fetch: _Fetch) -> None:
+        if fetch.is_cancelled or all(waiter.error for waiter, _ in fetch.waiters):
+            self._finish_fetch(fetch)
+            return
+        if fetch.window is self._bulk_window:
+            fetch.buffer = self._store.try_allocate(fetch.sources.reference.size)
+            if fetch.buffer is None:
+                self._start_task(fetch, self._allocate_file(fetch))
+                return
+        self._start_download(fetch)
 
     def _start_download(self, fetch: _Fetch) -> None:
         if fetch.is_cancelled:

@@ -21,6 +21,8 @@ from caravel.worker.data.wire import FRAME_HEADER
 
 # The event loop reads at most about this much from one connection per iteration.
 LOOP_READ_SIZE = 256 * KIB
+# Body bytes that arrive with a header are copied, so a bulk connection reads few of them.
+_HEADER_READ_SIZE = 2 * KIB
 # A thread reads the rest of a frame of at least this size, one chunk per call. Page faults make a
 # read into fresh pages slow enough to pay for the hand-off at a much smaller size.
 _MIN_THREAD_READ_SIZE = 2 * MIB
@@ -121,6 +123,8 @@ class SourceConnection(asyncio.BufferedProtocol):
                 end = start + min(self._unread_body_size, LOOP_READ_SIZE)
                 self._direct_target = download.view[start:end]
                 return self._direct_target
+        elif self.is_bulk:
+            return self._scratch[:_HEADER_READ_SIZE]
         return self._scratch
 
     def buffer_updated(self, nbytes: int) -> None:
@@ -233,8 +237,12 @@ class SourceConnection(asyncio.BufferedProtocol):
         assert download.view is not None
         start = download.received_size
         target = download.view[start : start + min(self._unread_body_size, _THREAD_CHUNK_SIZE)]
-        # A duplicate, because the transport may close its descriptor while the thread reads.
-        descriptor = os.dup(self._transport.get_extra_info("socket").fileno())
+        try:
+            # A duplicate, because the transport may close its descriptor while the thread reads.
+            descriptor = os.dup(self._transport.get_extra_info("socket").fileno())
+        except OSError:  # The process is at its descriptor limit.
+            self._transport.resume_reading()
+            return
         self._is_thread_reading = True
         self._loop.run_in_executor(
             self._threads, _read_chunk, descriptor, target, download.hasher
