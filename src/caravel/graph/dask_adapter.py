@@ -14,7 +14,7 @@ from dask.utils import key_split
 from caravel.graph.compiler import CompiledGraph, compile_outputs
 from caravel.graph.dask_runtime import run_steps
 from caravel.graph.dask_steps import Register, StepBuilder
-from caravel.graph.keyed import map_keys, return_value
+from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
 from caravel.protocol.errors import GraphError, RunFailedError, UnknownKeyError
@@ -33,7 +33,7 @@ def convert_dask_graph(dsk: Any, keys: Any, **options: Any) -> Any:
     graph = convert_legacy_graph(_materialize_graph(dsk))
     output_keys = _flatten_keys(keys)
     converter = _GraphConverter(graph, output_keys, DEFAULT_OPTIONS.apply_overrides(overrides))
-    return map_keys(converter.build_output_node, keys, graph)
+    return converter.build_outputs(keys)
 
 
 def build_dask_error(error: RunFailedError) -> RunFailedError:
@@ -86,11 +86,15 @@ class _GraphConverter:
         for key, task_input_keys in input_keys.items():
             self._add_task(key, task_input_keys)
 
-    def build_output_node(self, key: Hashable) -> Node[Any]:
-        entry = self._graph[self._source_keys[key]]
+    def build_outputs(self, keys: Any) -> Any:
+        """Return a node for a key, and a tuple for a list, as Dask's own schedulers do."""
+        if isinstance(keys, list):
+            return tuple(map(self.build_outputs, keys))
+        key = self._source_keys[keys]
+        entry = self._graph[key]
         if isinstance(entry, DataNode):
             return Node(Task(return_value, self._options), (entry.value,), (), key)
-        return self._finish_chain(self._source_keys[key])
+        return self._finish_chain(key)
 
     def _list_task_keys(self, keys: Iterable[Hashable]) -> list[Hashable]:
         source_keys = {self._source_keys[key] for key in keys}

@@ -4,8 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.errors import GraphError
-from caravel.protocol.identifiers import compute_digest
-from caravel.serialization.values import serialize_value
+from caravel.serialization.values import deserialize_value, serialize_value
 
 Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
 """A function, its arguments (keyword values last), the keyword names, and for each argument that is
@@ -49,15 +48,24 @@ def store_chunk(
 ) -> Any:
     """Call Dask's `store` function, and fail if it wrote to this task's copy of `target`."""
     check_store_arguments(target, kwargs.get("lock"))
-    initial_state = _compute_state_digests(target)
+    initial_state = _serialize_state(target)
     result = store(chunk, target, *args, **kwargs)
-    if _compute_state_digests(target) != initial_state:
+    if _serialize_state(target) == initial_state:
+        return result
+    # The change may be only a cache. If so, a copy from before the write reads the same chunk.
+    kwargs.update(return_stored=True, load_stored=True)
+    try:
+        own_chunk = store(None, target, *args, **kwargs)
+        shared_chunk = store(None, deserialize_value(initial_state), *args, **kwargs)
+    except (TypeError, LookupError) as error:
+        raise _build_in_memory_target_error(target) from error
+    if _serialize_state(own_chunk) != _serialize_state(shared_chunk):
         raise _build_in_memory_target_error(target)
     return result
 
 
-def _compute_state_digests(target: object) -> list[bytes]:
-    return list(map(compute_digest, serialize_value(target)))
+def _serialize_state(value: object) -> bytes:
+    return b"".join(serialize_value(value))
 
 
 def _build_in_memory_target_error(target: object) -> GraphError:

@@ -1,7 +1,7 @@
 """Converts a graph of the form `{key: (function, *args)}` to nodes."""
 
 import operator
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Hashable, Mapping
 from typing import Any, TypeVar
 
 from caravel.graph.nodes import Node, Task, task
@@ -19,20 +19,9 @@ def convert_keyed_graph(graph: Mapping[Any, Any], keys: Any, task_options: dict[
     if not isinstance(graph, Mapping):
         raise GraphError(f"graph must be {{key: (function, *args)}}, not {type(graph).__name__}")
     converter = _KeyedGraphConverter(graph, task_options)
-    outputs = map_keys(converter.get_node, keys, graph)
+    outputs = converter.build_outputs(keys)
     converter.fill_arguments()
     return outputs
-
-
-def map_keys(function: Callable[[Any], Any], keys: Any, graph: Mapping[Any, Any]) -> Any:
-    """Apply `function` to each key. Only lists nest: a tuple is a key."""
-    if isinstance(keys, list):
-        return [map_keys(function, item, graph) for item in keys]
-    if not _is_key(keys, graph):
-        raise UnknownKeyError(
-            f"key={keys!r:.200} is not in the graph; pass a key or a list of keys"
-        )
-    return function(keys)
 
 
 class _KeyedGraphConverter:
@@ -47,7 +36,17 @@ class _KeyedGraphConverter:
         self._tasks: dict[int, tuple[Task[..., Any], object]] = {}
         self._lists: dict[int, tuple[list[Any], object]] = {}
 
-    def get_node(self, key: Hashable) -> Node[Any]:
+    def build_outputs(self, keys: Any) -> Any:
+        """Only lists nest in `keys`: a tuple is a key."""
+        if isinstance(keys, list):
+            return list(map(self.build_outputs, keys))
+        if not _is_key(keys, self._graph):
+            raise UnknownKeyError(
+                f"key={keys!r:.200} is not in the graph; pass a key or a list of keys"
+            )
+        return self._get_node(keys)
+
+    def _get_node(self, key: Hashable) -> Node[Any]:
         node = self._nodes.get(key)
         if node is None:
             call = self._graph[key]
@@ -67,7 +66,7 @@ class _KeyedGraphConverter:
 
     def _convert_argument(self, value: Any) -> Any:
         if type(value) is not list:
-            return self.get_node(value) if _is_key(value, self._graph) else value
+            return self._get_node(value) if _is_key(value, self._graph) else value
         if id(value) not in self._lists:
             # A list without keys stays the same object, also while it contains itself.
             self._lists[id(value)] = value, value

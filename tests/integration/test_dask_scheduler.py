@@ -1,0 +1,129 @@
+import dataclasses
+import operator
+from pathlib import Path
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from dask.utils_test import GetFunctionTestMixin
+
+import caravel
+from caravel.graph.dask_adapter import compile_dask_graph
+
+
+@pytest.fixture(autouse=True)
+def install_scheduler(client):
+    with dask.config.set(scheduler=client.get):
+        yield
+
+
+class TestSchedulerContract(GetFunctionTestMixin):
+    @property
+    def get(self):
+        return dask.config.get("scheduler", None)
+
+
+@pytest.mark.parametrize(
+    "build_array",
+    [
+        lambda array: (array - array.mean(axis=0)) / array.std(),
+        lambda array: array.T @ array,
+        lambda array: array.rechunk((7, 3))[::-3, [5, 1, 2]],
+        lambda array: array.map_overlap(lambda block: np.roll(block, 1), depth=1, boundary=0),
+        lambda array: da.linalg.svd(array.rechunk((40, 20)))[1],
+        lambda array: da.ma.masked_less(array, 0.5).mean(axis=0),
+    ],
+)
+def test_array_matches_local_scheduler(build_array):
+    array = build_array(da.from_array(np.random.default_rng(0).random((120, 20)), chunks=(40, 10)))
+    np.testing.assert_allclose(array.compute(), array.compute(scheduler="sync"))
+
+
+def test_xarray_composite_after_persist():
+    values = np.random.default_rng(0).random((60, 8, 8))
+    times = pd.date_range("2020-01-01", periods=60)
+    scenes = xr.DataArray(values, {"time": times}, ("time", "y", "x"))
+    composite = scenes.chunk(time=7, x=4).persist().resample(time="MS").median()
+    xr.testing.assert_allclose(composite.compute(), scenes.resample(time="MS").median())
+
+
+@pytest.mark.parametrize(
+    "build_frame",
+    [
+        lambda frame: frame.set_index("value") + 1,
+        lambda frame: frame.merge(frame.assign(other=1), on="value").shuffle("key_x") * 2,
+        lambda frame: frame.groupby("key").value.median(),
+    ],
+)
+def test_dataframe_shuffles_need_no_configuration(build_frame):
+    table = pd.DataFrame({"key": np.arange(100) % 7, "value": np.arange(100) * 37 % 101})
+    frame = build_frame(dd.from_pandas(table, npartitions=4))
+    expected = frame.compute(scheduler="sync")
+    dd.assert_eq(frame.compute(), expected, check_index=False)
+    assert dask.compute(frame.size, frame.index.size) == (expected.size, len(expected))
+
+
+def test_bag_shuffle_through_local_disk_is_refused():
+    numbers = db.from_sequence(range(10), npartitions=3)
+    with pytest.raises(caravel.GraphError, match="local disk"):
+        numbers.groupby(lambda number: number % 2).compute()
+    with dask.config.set({"dataframe.shuffle.method": "tasks"}):
+        groups = numbers.groupby(lambda number: number % 2).compute()
+    assert {key: sum(items) for key, items in groups} == {0: 20, 1: 25}
+
+
+def test_store_refuses_lost_and_unsynchronized_writes(tmp_path):
+    class MemoryTarget(list):
+        def __setitem__(self, index, chunk):
+            self.append(chunk)
+
+    @dataclasses.dataclass
+    class DirectoryTarget:
+        directory: Path
+
+        def __setitem__(self, index, chunk):
+            self.is_open = True  # Zarr arrays also change their state when they are written.
+            np.save(self.directory / f"{index[0].start}.npy", chunk)
+
+        def __getitem__(self, index):
+            return np.load(self.directory / f"{index[0].start}.npy")
+
+    array = da.arange(4, chunks=2)
+    for target in (np.zeros(4), dask.delayed(np.zeros)(4), MemoryTarget()):
+        with pytest.raises(caravel.GraphError, match="private copy"):
+            da.store(array, target, lock=False, retries=0)
+    with pytest.raises(caravel.GraphError, match="lock=False"):
+        da.store(array, DirectoryTarget(tmp_path))
+    da.store(array, DirectoryTarget(tmp_path), lock=False)
+    assert np.load(tmp_path / "2.npy").tolist() == [2, 3]
+
+
+def test_task_exception_keeps_its_type():
+    quotient = dask.delayed(operator.truediv)(1, 0, dask_key_name="quotient")
+    with pytest.raises(ZeroDivisionError, match="key=quotient") as error_info:
+        quotient.compute(retries=0)
+    assert isinstance(error_info.value, caravel.RunFailedError)
+
+
+def test_linear_chains_are_fused_up_to_shared_values():
+    graph = {"a": 1, "b": (abs, "a"), "c": "b", "d": (abs, "c"), "e": (abs, "d"), "f": (abs, "e")}
+    assert compile_dask_graph(graph, "f").plan.task_count == 1
+    assert compile_dask_graph(graph, ["d", "f"]).plan.task_count == 2
+
+
+def test_object_shared_by_a_layer_is_stored_once():
+    table = np.arange(125_000)
+    array = da.arange(100, chunks=1).map_blocks(lambda block: table[block], dtype=int)
+    compiled = compile_dask_graph(array.dask, array.__dask_keys__())
+    assert sum(map(len, compiled.stored_blobs.values())) < 1.1 * table.nbytes
+    assert array.compute().tolist() == list(range(100))
+
+
+def test_cycle_is_refused():
+    with pytest.raises(caravel.GraphError, match="cycle"):
+        compile_dask_graph({"a": (abs, "b"), "b": "a"}, "a")

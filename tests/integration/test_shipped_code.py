@@ -1,0 +1,199 @@
+"""Code, literals and environment variables travel with a run and stay apart from other runs."""
+
+import concurrent.futures
+import operator
+import os
+import subprocess
+import sys
+import textwrap
+import threading
+
+import numpy as np
+import pytest
+
+import caravel
+
+SCRIPT_HEADER = """
+import dataclasses, enum, importlib, pathlib, shutil, sys
+import caravel
+client = caravel.connect(sys.argv[1])
+"""
+
+
+def run_script(cluster, directory, source, modules=None):
+    """Run `source` as a user's script beside `modules`, and return its standard output."""
+    files = {"script.py": SCRIPT_HEADER + textwrap.dedent(source), **(modules or {})}
+    for name, text in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+    command = [sys.executable, "-B", directory / "script.py", cluster.cluster_file]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=200)
+    assert process.returncode == 0, process.stderr
+    return process.stdout.strip()
+
+
+def test_concurrent_scripts_get_their_own_module(cluster, tmp_path):
+    source = """
+        import utils
+        runs = [client.submit([utils.get_name.bind() for _ in range(16)]) for _ in range(10)]
+        print({name for run in runs for name in run.result(timeout=120)})
+    """
+
+    def run_as_user(name):
+        modules = {
+            "utils.py": "import caravel\n@caravel.task\ndef get_name():\n"
+            "    import settings\n    return settings.NAME",
+            "settings.py": f"NAME = {name!r}",
+        }
+        return run_script(cluster, tmp_path / name, source, modules)
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        assert list(pool.map(run_as_user, ["ana", "ben"])) == ["{'ana'}", "{'ben'}"]
+
+
+def test_lazy_imports_work_without_the_client_files(cluster, tmp_path):
+    source = """
+        @caravel.task
+        def import_modules(_):
+            from package.nested import first
+            import namespace.module
+            return first.VALUE, namespace.module.VALUE, importlib.import_module("plugin").VALUE
+
+        removal = caravel.task(shutil.rmtree).bind(sys.path[0], ignore_errors=True)
+        print(client.submit(import_modules.bind(removal)).result(timeout=120))
+    """
+    modules = {
+        "package/__init__.py": "",
+        "package/second.py": "VALUE = 1",
+        "package/nested/__init__.py": "",
+        "package/nested/first.py": "from ..second import VALUE",
+        "namespace/module.py": "VALUE = 2",
+        "plugin.py": "VALUE = 3",
+    }
+    assert run_script(cluster, tmp_path / "project", source, modules) == "(1, 2, 3)"
+
+
+def test_each_submit_sees_the_latest_edit(cluster, tmp_path):
+    source = """
+        import utils
+        runs = []
+        for version in range(10, 99):
+            pathlib.Path(utils.__file__).write_text(f"def get_version(): return {version}")
+            runs.append(client.submit(caravel.task(utils.get_version).bind()))
+        print([run.result(timeout=120) for run in runs])
+    """
+    modules = {"utils.py": "def get_version(): return 0"}
+    assert run_script(cluster, tmp_path, source, modules) == str(list(range(10, 99)))
+
+
+def test_later_run_cannot_import_a_shipped_module(cluster, client, tmp_path):
+    source = """
+        import private_module
+        client.submit([caravel.task(private_module.run).bind() for _ in range(64)]).result()
+    """
+    run_script(cluster, tmp_path, source, {"private_module.py": "def run(): pass"})
+    is_loaded = caravel.task(lambda: "private_module" in sys.modules)
+    assert not any(client.submit([is_loaded.bind() for _ in range(64)]).result(timeout=120))
+
+
+def test_script_classes_round_trip_and_load_in_another_process(cluster, client, tmp_path):
+    source = """
+        class Band(enum.Enum):
+            RED = 1
+
+        class TileError(Exception):
+            pass
+
+        @dataclasses.dataclass
+        class Tile:
+            value: int
+            band: Band = Band.RED
+
+            def scale(self):
+                return Tile(self.value * FACTOR)
+
+        @caravel.task(retries=0)
+        def scale_tile(tile):
+            if not isinstance(tile, Tile):
+                raise TileError()
+            return tile.scale()
+
+        try:
+            client.submit(scale_tile.bind(None)).result(timeout=120)
+        except caravel.RunFailedError as error:
+            cause = error.__cause__
+        assert type(cause) is TileError
+        runs = {}
+        for FACTOR in (2, 3, 2, 3):
+            nodes = [scale_tile.bind(scale_tile.bind(Tile(1))) for _ in range(20)]
+            runs[client.submit(nodes)] = FACTOR
+        for run, factor in runs.items():
+            assert run.result(timeout=120) == [Tile(factor**2)] * 20
+            assert len({task.digest for task in run.list_tasks()}) == 2
+        print(run.id)
+    """
+    first, second, *_ = client.get_run(run_script(cluster, tmp_path, source)).result(timeout=120)
+    assert first == second
+    assert (first.scale().value, first.band.name) == (27, "RED")
+
+
+def test_environment_variables_stay_in_their_run(client):
+    nodes = [caravel.task(os.getenv).bind("GDAL_TEST_SECRET") for _ in range(32)]
+    values = ["secret-one", None, "secret-two"] * 3
+    runs = [
+        client.submit(nodes, environment_variables=value and {"GDAL_TEST_SECRET": value})
+        for value in values
+    ]
+    assert [set(run.result(timeout=120)) for run in runs] == [{value} for value in values]
+    assert "secret-" not in repr((client.list_runs(), runs[0].list_tasks()))
+
+
+def test_equal_keys_in_different_runs_stay_apart(client):
+    functions = [operator.add, operator.mul] * 4
+    runs = [client.submit_graph({"x": 3, "y": (item, "x", "x")}, "y") for item in functions]
+    assert [run.result(timeout=120) for run in runs] == [6, 9] * 4
+
+
+def test_unpicklable_output_fails_its_run(client):
+    run = client.submit(caravel.task(threading.Lock, name="create_lock").bind())
+    with pytest.raises(caravel.RunFailedError, match=r"create_lock.*cannot pickle"):
+        run.result(timeout=120)
+
+
+@pytest.mark.filterwarnings("ignore:Dataset has no geotransform")
+def test_open_dataset_is_refused_at_submit(client, tmp_path):
+    rasterio = pytest.importorskip("rasterio")
+    path = tmp_path / "tile.tif"
+    rasterio.open(path, "w", width=1, height=1, count=1, dtype="uint8").close()
+    with rasterio.open(path) as dataset, pytest.raises(caravel.SerializationError, match="read"):
+        client.submit(caravel.task(repr, name="read").bind(dataset))
+
+
+def test_many_tasks_read_one_large_literal(client):
+    table = np.arange(2_500_000)
+    get_item = caravel.task(operator.getitem)
+    total = caravel.reduce(sum, [get_item.bind(table, index) for index in range(2000)])
+    assert client.submit(total).result(timeout=200) == sum(range(2000))
+
+
+@pytest.mark.parametrize("size", [1000, 100_000])
+def test_equal_literals_of_one_task_do_not_share_memory(client, size):
+    @caravel.task
+    def clear_first(first, second):
+        first[:] = 0
+        return second.sum()
+
+    assert client.submit(clear_first.bind(np.ones(size), np.ones(size))).result(timeout=120) == size
+
+
+def test_package_that_workers_lack_is_named(cluster, tmp_path):
+    source = """
+        sys.path.append(sys.path[0] + "/site-packages")
+        import client_only_package
+        try:
+            client.submit(caravel.task(client_only_package.run).bind()).result(timeout=120)
+        except caravel.RunFailedError as error:
+            print(error)
+    """
+    modules = {"site-packages/client_only_package.py": "def run(): pass"}
+    assert "No module named 'client_only_package'" in run_script(cluster, tmp_path, source, modules)
