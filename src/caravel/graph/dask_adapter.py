@@ -148,7 +148,7 @@ def _materialize_graph(dsk: Any) -> Mapping[Any, Any]:
     return {**{old: Alias(old, new) for old, new in renamed_keys}, **graph}
 
 
-def _flatten_keys(keys: Any) -> list[Hashable]:
+def _flatten_keys(keys: Any) -> list[Any]:
     if not isinstance(keys, list):
         return [keys]
     return [key for item in keys for key in _flatten_keys(item)]
