@@ -1,4 +1,4 @@
-"""Rejected: called before `gc.freeze()` in the fork server, it saves under 3% per executor."""
+"""Rejected: called before `gc.freeze()` in the fork server, it saves 0 to 6% per executor."""
 
 import sys
 

@@ -5,13 +5,17 @@ import gc
 import io
 import mmap
 import os
+import time
 
-from caravel.protocol.limits import MAX_EXECUTOR_GROWTH_LIMIT, MIN_EXECUTOR_GROWTH_LIMIT
+from caravel.protocol.limits import KIB, MAX_EXECUTOR_GROWTH_LIMIT, MIN_EXECUTOR_GROWTH_LIMIT
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_MAX = -4
 # Memory cannot grow much in this much execution time, so short tasks share one measurement.
 _CHECK_INTERVAL_S = 0.002
+# Faulting 60 MB in again takes about 1% of this interval.
+TRIM_INTERVAL_S = 3.0
+_MIN_TRIM_SIZE = 512 * KIB
 
 _libc = ctypes.CDLL(None)
 _mallopt = _libc.mallopt
@@ -24,30 +28,48 @@ def configure_allocator(memory_share: int) -> None:
     _mallopt(_M_TRIM_THRESHOLD, min(memory_share, MIN_EXECUTOR_GROWTH_LIMIT))
 
 
-class LeakDetector:
+def release_free_pages() -> None:
+    _malloc_trim(ctypes.c_size_t(0))
+
+
+class HeapMonitor:
+    """Returns freed memory to the kernel at a bounded rate, and detects leaks."""
+
     def __init__(self, memory_share: int) -> None:
+        self.is_trim_pending = False
         self._growth_limit = min(
             max(memory_share, MIN_EXECUTOR_GROWTH_LIMIT), MAX_EXECUTOR_GROWTH_LIMIT
         )
         self._statm_file = io.FileIO("/proc/self/statm")
         self._size_limit: int | None = None
         self._unchecked_s = _CHECK_INTERVAL_S
+        self._trimmed_size = self._measure_anonymous_size()
+        self._next_trim_time = 0.0
 
-    def detect_leak(self, duration_s: float) -> bool:
-        """Return whether memory has passed the limit, after a task that ran for `duration_s`."""
+    def check_heap(self, duration_s: float) -> bool:
+        """Return whether memory is within its limit, after a task that ran for `duration_s`."""
         self._unchecked_s += duration_s
         if self._unchecked_s < _CHECK_INTERVAL_S:
-            return False
+            return True
         self._unchecked_s = 0.0
         size = self._measure_anonymous_size()
         if self._size_limit is None:
             # The first task's imports and caches are no leak: a replacement would repeat them.
             self._size_limit = size + self._growth_limit
-        if size <= self._size_limit:
-            return False
-        gc.collect()
-        _malloc_trim(ctypes.c_size_t(0))
-        return self._measure_anonymous_size() > self._size_limit
+        if size > self._size_limit:
+            gc.collect()
+            self.trim_heap()
+            return self._trimmed_size <= self._size_limit
+        self.is_trim_pending = size - self._trimmed_size > _MIN_TRIM_SIZE
+        if self.is_trim_pending and time.monotonic() >= self._next_trim_time:
+            self.trim_heap()
+        return True
+
+    def trim_heap(self) -> None:
+        release_free_pages()
+        self.is_trim_pending = False
+        self._trimmed_size = self._measure_anonymous_size()
+        self._next_trim_time = time.monotonic() + TRIM_INTERVAL_S
 
     def _measure_anonymous_size(self) -> int:
         text = os.pread(self._statm_file.fileno(), 128, 0)

@@ -13,7 +13,7 @@ import msgspec
 from caravel.executor import process_setup
 from caravel.executor.failures import build_failure, set_arguments_text
 from caravel.executor.functions import FunctionCache
-from caravel.executor.heap import LeakDetector, configure_allocator
+from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor, configure_allocator
 from caravel.executor.inputs import InputReader
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.variables import variable_tracker
@@ -54,6 +54,9 @@ class _WorkerChannel:
         self._decoder = FrameDecoder(ExecutorRequest)
         self._requests: list[ExecutorRequest] = []
 
+    def wait_for_request(self, timeout_s: float) -> bool:
+        return bool(self._requests or self._poller.poll(timeout_s * 1000))
+
     def receive_request(self) -> ExecutorRequest:
         while not self._requests:
             # A blocked `recv` would also wake, for nothing, when the worker reads the last reply.
@@ -77,10 +80,12 @@ class Executor:
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
         self._functions = FunctionCache(self._reader.copy_data)
-        self._leak_detector = LeakDetector(settings.memory_share)
+        self._heap = HeapMonitor(settings.memory_share)
         self._standard_streams = sys.stdout, sys.stderr
 
     def serve_task(self) -> None:
+        if self._heap.is_trim_pending and not self._channel.wait_for_request(TRIM_INTERVAL_S):
+            self._heap.trim_heap()
         task = self._receive_task()
         start = time.monotonic()
         reply = self._execute_task(task)
@@ -91,7 +96,8 @@ class Executor:
         # The reply lets the worker recycle the inputs' memory, so they are released first.
         if not self._reader.release_inputs():
             reply.should_retire = True
-        if self._leak_detector.detect_leak(time.monotonic() - start):
+        task.inputs.clear()
+        if not self._heap.check_heap(time.monotonic() - start):
             reply.should_retire = True
         sys.stdout, sys.stderr = self._standard_streams
         try:

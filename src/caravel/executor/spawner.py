@@ -14,6 +14,7 @@ import traceback
 from typing import NoReturn
 
 from caravel.executor.fork_server import PRELOAD_VARIABLE
+from caravel.executor.heap import release_free_pages
 from caravel.executor.process import run_executor
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.variables import variable_tracker
@@ -132,6 +133,8 @@ def main() -> None:
     execute_sample_tasks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
+    # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
+    release_free_pages()
     core_count = len(os.sched_getaffinity(0))
     for _ in range(min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1):
         if os.fork() == 0:
