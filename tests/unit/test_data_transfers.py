@@ -286,6 +286,18 @@ async def test_holder_replaces_relays_that_lost_their_copy(tmp_path):
 
 
 @run_in_event_loop
+async def test_hint_that_joins_the_tree_late_is_not_reported_as_failed(tmp_path):
+    async with start_nodes(tmp_path, MAX_DIRECT_READER_COUNT + 2) as (holder, reader, *relays):
+        reference = await holder.add_output(0, MIB)
+        for relay in relays:
+            await relay.fetch_and_verify([reference])
+        hint = relays[-1]
+        hint.store.get_object = lambda _: delattr(hint.store, "get_object")  # Absent once.
+        await reader.fetch_and_verify([reference], hint=hint.worker_id)
+        assert holder.counters.sent_bytes == MAX_DIRECT_READER_COUNT * MIB
+
+
+@run_in_event_loop
 async def test_extent_is_not_reused_while_it_is_being_sent(tmp_path):
     async with start_nodes(tmp_path, 2) as (holder, reader):
         reference = await holder.add_output(0, 8 * MIB)

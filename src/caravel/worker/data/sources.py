@@ -11,10 +11,11 @@ from caravel.protocol.limits import (
 from caravel.protocol.tasks import OutputReference
 from caravel.worker.data.download import Download, Outcome
 from caravel.worker.data.objects import ObjectKey
-from caravel.worker.data.wire import KEEPALIVE_INTERVAL_S, FetchRequest
+from caravel.worker.data.wire import SILENCE_TIMEOUT_S, FetchRequest
 
 # Short, because two workers may be each other's hint.
 _HINT_WAIT_S = 0.02
+_RELAY_WAIT_S = SILENCE_TIMEOUT_S / 2
 # Allows for a lost datagram, a stale pooled connection and one reset.
 _MAX_INTERRUPTION_COUNT = 3
 
@@ -62,13 +63,15 @@ class SourceSelector:
         return None
 
     def build_request(self, key: ObjectKey, source: WorkerId) -> FetchRequest:
-        max_wait_s = _HINT_WAIT_S if source == self._hint else KEEPALIVE_INTERVAL_S
+        max_wait_s = _HINT_WAIT_S if self._is_speculative(source) else _RELAY_WAIT_S
         return FetchRequest(key, self._worker_id, self._failed, self._allows_relay(), max_wait_s)
 
     def record_outcome(self, download: Download) -> None:
         outcome = download.outcome
         if outcome is Outcome.REDIRECTED:
             self._relay = download.redirect_target
+        elif self._is_speculative(download.source):
+            pass  # The hint may join the tree later; reporting it would cost its parent a copy.
         elif (
             outcome is Outcome.INTERRUPTED
             and download.source in (self.reference.holder, self._hint)
@@ -78,6 +81,9 @@ class SourceSelector:
         elif outcome is not Outcome.ABORTED or not self._allows_relay():
             # A relay that aborted rejoins the tree, so it is not reported as failed.
             self._failed.append(download.source)
+
+    def _is_speculative(self, source: WorkerId) -> bool:
+        return self.attempt_count == 1 and source != self.reference.holder
 
     def _allows_relay(self) -> bool:
         return (
