@@ -108,6 +108,6 @@ def test_corrupt_file_is_refused(history, path, corrupt_data):
 
 def test_unknown_schema_version_is_refused(history, path):
     with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA user_version = 99")
+        connection.executescript("PRAGMA user_version = 99; PRAGMA application_id = 99")
     with pytest.raises(IncompatibleVersionError, match="schema_version=99"):
         history.open(min_index=0)

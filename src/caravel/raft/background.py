@@ -8,6 +8,7 @@ from collections.abc import Callable, Coroutine
 from queue import SimpleQueue
 from typing import Any, NoReturn
 
+from caravel.protocol.errors import CorruptStateError
 from caravel.raft.messages import WriteBatch
 from caravel.raft.storage import RaftStorage
 
@@ -16,8 +17,11 @@ logger = logging.getLogger(__name__)
 
 def abort_process(error: BaseException) -> NoReturn:
     """Exit at once: after a failed sync or a partly applied entry, only recovery is safe."""
+    if isinstance(error, OSError | CorruptStateError):
+        logger.critical("exiting after a disk error: %s; check the disk, then restart", error)
+        os._exit(os.EX_IOERR)
     logger.critical("the replica cannot continue and exits: %r", error, exc_info=error)
-    os._exit(os.EX_IOERR if isinstance(error, OSError) else os.EX_SOFTWARE)
+    os._exit(os.EX_SOFTWARE)
 
 
 class BackgroundTasks:

@@ -12,9 +12,11 @@ from pathlib import Path
 from caravel.protocol.identifiers import BlobId
 from caravel.raft.directory import sync_path
 from caravel.store.blobs.storage import get_partition_name
+from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error, verify_schema
 
 logger = logging.getLogger(__name__)
 
+# Any change to the text of the CREATE statement needs a new blob format version.
 _SETUP_SCRIPT = """
 PRAGMA page_size = 8192;
 PRAGMA auto_vacuum = FULL;
@@ -37,8 +39,8 @@ class BlobTable:
         self._write_lock = threading.Lock()
         try:
             self._connect()
-        except sqlite3.DatabaseError as error:
-            if not _is_corruption(error):
+        except SQLITE_ERRORS as error:
+            if not is_corruption_error(error):
                 raise OSError(errno.EIO, f"cannot open path={path}: {error}") from error
             self._reset_file(self.reset_count)
 
@@ -79,8 +81,8 @@ class BlobTable:
             with self._write_lock if is_write else self._read_lock:
                 reset_count = self.reset_count
                 yield self._writer if is_write else self._reader
-        except sqlite3.Error as error:
-            if _is_corruption(error):
+        except SQLITE_ERRORS as error:
+            if is_corruption_error(error):
                 self._reset_file(reset_count)
             raise OSError(errno.EIO, f"cannot use path={self._path}: {error}") from error
 
@@ -88,6 +90,7 @@ class BlobTable:
         self._writer = sqlite3.connect(self._path, check_same_thread=False)
         self._reader = sqlite3.connect(self._path, check_same_thread=False)
         self._writer.executescript(_SETUP_SCRIPT)
+        verify_schema(self._writer, _SETUP_SCRIPT)
         sync_path(self._path.parent)
 
     def _reset_file(self, expected_reset_count: int) -> None:
@@ -108,8 +111,3 @@ class BlobTable:
 def _build_key(blob_id: BlobId) -> bytes:
     """Prefix the partition, which makes each partition one range of the index."""
     return bytes.fromhex(get_partition_name(blob_id)) + blob_id
-
-
-def _is_corruption(error: sqlite3.Error) -> bool:
-    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-    return primary_code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)

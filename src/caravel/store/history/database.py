@@ -14,8 +14,10 @@ from caravel.protocol.client_messages import ListRuns, RunInfo
 from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
 from caravel.protocol.limits import KIB, MIB
+from caravel.store.sqlite_checks import verify_schema
 
-SCHEMA_VERSION = 1
+# Any change to the text of a CREATE statement needs a new version: see `verify_schema`.
+SCHEMA_VERSION = 2
 # A larger file is checked as it is read, so that the restart time does not grow with the history.
 MAX_FULLY_CHECKED_SIZE = 128 * MIB
 # A name prefix with more matches than this is found sooner by a scan in time order.
@@ -56,6 +58,8 @@ CREATE TABLE idempotency_keys (
     PRIMARY KEY (user, key)
 ) WITHOUT ROWID;
 PRAGMA user_version = {SCHEMA_VERSION};
+-- A second copy, which tells a damaged version from that of another release.
+PRAGMA application_id = {SCHEMA_VERSION};
 COMMIT;
 """
 
@@ -85,28 +89,28 @@ class ChangeSet:
     size: int = 0
 
 
-def _pack_value(data: bytes) -> bytes:
+def _pack_value(run_id: RunId, data: bytes) -> bytes:
     """Return a digest, a compression flag and `data`. SQLite has no checksums of its own."""
     body = b"\1" + zlib.compress(data, 1) if len(data) >= MIN_COMPRESSED_SIZE else b"\0" + data
-    return compute_digest(body) + body
+    return _compute_row_digest(run_id, body) + body
 
 
-def _verify_value(value: bytes) -> bytes:
-    body = value[DIGEST_SIZE:]
-    if compute_digest(body) != value[:DIGEST_SIZE]:
-        raise CorruptStateError("a row of the history file fails its checksum")
-    return body
+def _compute_row_digest(run_id: RunId, body: bytes) -> bytes:
+    # The digest covers `run_id` because a damaged index can lead to another run's intact row.
+    return compute_digest(str(run_id).encode() + body)
 
 
-def _unpack_value(value: bytes) -> bytes:
-    body = _verify_value(value)
+def _verify_value(run_id: RunId, value: object) -> bytes:
+    if isinstance(value, bytes):
+        body = value[DIGEST_SIZE:]
+        if _compute_row_digest(run_id, body) == value[:DIGEST_SIZE]:
+            return body
+    raise CorruptStateError(f"the row of run_id={run_id!r} fails its checksum")
+
+
+def _unpack_value(run_id: RunId, value: object) -> bytes:
+    body = _verify_value(run_id, value)
     return zlib.decompress(body[1:]) if body[0] else body[1:]
-
-
-def is_corruption_error(error: Exception) -> bool:
-    primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-    corruption_codes = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
-    return isinstance(error, CorruptStateError) or primary_code in corruption_codes
 
 
 def connect_database(path: Path) -> sqlite3.Connection:
@@ -120,6 +124,9 @@ def prepare_database(path: Path) -> int:
     """Create or check the file at `path`, and return the last change index that it holds."""
     with contextlib.closing(connect_database(path)) as connection:
         (version,) = connection.execute("PRAGMA user_version").fetchone()
+        (version_copy,) = connection.execute("PRAGMA application_id").fetchone()
+        if version != version_copy and SCHEMA_VERSION in (version, version_copy):
+            raise CorruptStateError(f"schema_version={version} differs from {version_copy=}")
         if version == 0:
             connection.executescript(_SCHEMA)
         elif version != SCHEMA_VERSION:
@@ -127,7 +134,8 @@ def prepare_database(path: Path) -> int:
                 f"{path} has schema_version={version}, and this release reads only "
                 f"{SCHEMA_VERSION}; run the release that wrote it"
             )
-        elif path.stat().st_size <= MAX_FULLY_CHECKED_SIZE:
+        verify_schema(connection, _SCHEMA)
+        if path.stat().st_size <= MAX_FULLY_CHECKED_SIZE:
             _check_integrity(connection)
         return int(connection.execute("SELECT written_index FROM progress").fetchone()[0])
 
@@ -136,9 +144,10 @@ def _check_integrity(connection: sqlite3.Connection) -> None:
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
         raise CorruptStateError(f"the history file fails its integrity check: {verdict}")
-    rows = connection.execute("SELECT info, result, archive FROM runs NATURAL JOIN run_details")
-    for value in itertools.chain.from_iterable(rows):
-        _verify_value(value)
+    statement = "SELECT run_id, info, result, archive FROM runs NATURAL JOIN run_details"
+    for run_id, *values in connection.execute(statement):
+        for value in values:
+            _verify_value(run_id, value)
 
 
 def remove_database(path: Path) -> None:
@@ -159,7 +168,8 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
     rows_by_table: dict[str, list[tuple[Any, ...]]] = {
         "runs": [_get_run_columns(row) for _, row in runs],
         "run_details": [
-            (run_id, _pack_value(row.result), _pack_value(row.archive)) for run_id, row in runs
+            (run_id, _pack_value(run_id, row.result), _pack_value(run_id, row.archive))
+            for run_id, row in runs
         ],
         "blob_references": [(blob_id, run_id) for run_id, row in runs for blob_id in row.blob_ids],
         "tombstones": [(run_id, *indices) for run_id, indices in changes.tombstones.items()],
@@ -184,7 +194,7 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
 def _get_run_columns(row: RunRow) -> tuple[Any, ...]:
     info = row.info
     name = None if info.name is None else info.name.encode()
-    status, packed_info = info.status.value, _pack_value(row.encoded_info)
+    status, packed_info = info.status.value, _pack_value(info.id, row.encoded_info)
     return info.id, row.finished_index, info.user, status, name, info.submitted_at, packed_info
 
 
@@ -207,7 +217,20 @@ def read_run_indices(
         "SELECT finished_index, deleted_index FROM tombstones WHERE run_id = :run_id",
         {"run_id": run_id},
     ).fetchone()
+    if row is None:
+        _verify_absence(connection, run_id)
     return row
+
+
+def _verify_absence(connection: sqlite3.Connection, run_id: RunId) -> None:
+    """Require that two indices agree on `run_id`, since a damaged one omits rows silently."""
+    (is_consistent,) = connection.execute(
+        "SELECT EXISTS (SELECT 1 FROM runs WHERE run_id = :run_id) = "
+        "EXISTS (SELECT 1 FROM run_details WHERE run_id = :run_id)",
+        {"run_id": run_id},
+    ).fetchone()
+    if not is_consistent:
+        raise CorruptStateError(f"only one of two indices has run_id={run_id}")
 
 
 def read_keyed_run_id(
@@ -225,7 +248,10 @@ def read_detail(
 ) -> bytes | None:
     statement = f"SELECT {column} FROM run_details WHERE run_id = ?"
     row = connection.execute(statement, (run_id,)).fetchone()
-    return None if row is None else _unpack_value(row[0])
+    if row is None:
+        _verify_absence(connection, run_id)
+        return None
+    return _unpack_value(run_id, row[0])
 
 
 def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) -> list[bytes]:
@@ -251,12 +277,12 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
         if excess_match is None:
             index_suffix = "name"
     rows = connection.execute(
-        f"SELECT info FROM runs WHERE rowid IN (SELECT rowid FROM runs "
+        f"SELECT run_id, info FROM runs WHERE rowid IN (SELECT rowid FROM runs "
         f"INDEXED BY runs_by_{index_suffix} WHERE {' AND '.join(conditions)} "
         "ORDER BY submitted_at DESC LIMIT :limit)",
         parameters,
     ).fetchall()
-    return [_unpack_value(value) for (value,) in rows]
+    return [_unpack_value(run_id, value) for run_id, value in rows]
 
 
 def read_run_blob_ids(connection: sqlite3.Connection, run_id: RunId) -> set[BlobId]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import itertools
 import logging
 import sqlite3
@@ -20,6 +21,7 @@ from caravel.raft.background import abort_process
 from caravel.raft.directory import sync_path
 from caravel.store.history import database
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
+from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error
 
 logger = logging.getLogger(__name__)
 
@@ -63,8 +65,8 @@ class RunHistory:
         self.close()
         try:
             self._written_index = database.prepare_database(self._path)
-        except sqlite3.DatabaseError as error:
-            if database.is_corruption_error(error):
+        except SQLITE_ERRORS as error:
+            if is_corruption_error(error):
                 raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
             raise
         if self._written_index < min_index:
@@ -235,7 +237,7 @@ class RunHistory:
                 )
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
-                abort_process(error)
+                abort_process(OSError(errno.EIO, f"cannot write {self._path}: {error}"))
             logger.warning("the disk of %s is full; the write will be retried", self._path)
             return False
         return True
@@ -244,9 +246,9 @@ class RunHistory:
     def _abort_on_corruption(self) -> Iterator[None]:
         try:
             yield
-        except (sqlite3.DatabaseError, CorruptStateError) as error:
-            if not database.is_corruption_error(error):
+        except SQLITE_ERRORS as error:
+            if not is_corruption_error(error):
                 raise
             # Without the file, the next start catches up from the other replicas.
             self._path.replace(self._path.with_suffix(".corrupt"))
-            abort_process(error)
+            abort_process(CorruptStateError(f"{self._path} is corrupt: {error}"))

@@ -1,0 +1,30 @@
+"""Recognizes damage in a SQLite file, which has no checksums of its own."""
+
+import contextlib
+import sqlite3
+
+from caravel.protocol.errors import CorruptStateError
+
+# `sqlite3` raises `UnicodeDecodeError` if SQLite's own error message quotes damaged text.
+SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError, CorruptStateError)
+
+_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+# A damaged file header or record header. These errors have no code of their own.
+_CORRUPTION_MESSAGES = ("unsupported file format", "Could not decode to UTF-8")
+_SCHEMA_QUERY = "SELECT type, name, tbl_name, sql FROM sqlite_master ORDER BY name"
+
+
+def is_corruption_error(error: Exception) -> bool:
+    return (
+        isinstance(error, CorruptStateError | UnicodeDecodeError)
+        or getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES
+        or str(error).startswith(_CORRUPTION_MESSAGES)
+    )
+
+
+def verify_schema(connection: sqlite3.Connection, creation_script: str) -> None:
+    """Raise `CorruptStateError` unless the schema is the one that `creation_script` creates."""
+    with contextlib.closing(sqlite3.connect(":memory:")) as reference:
+        expected = reference.executescript(creation_script).execute(_SCHEMA_QUERY).fetchall()
+    if connection.execute(_SCHEMA_QUERY).fetchall() != expected:
+        raise CorruptStateError("the stored schema differs from that of the file's version")
