@@ -42,6 +42,7 @@ class AdmissionControl:
         capacity: dict[str, int] = DEFAULT_CAPACITY,
     ) -> None:
         self.refusal_count = 0
+        self.on_disk_full: Callable[[], None] = lambda: None
         self._directory = directory
         self._get_unwritten_size = get_unwritten_size
         self._capacity = capacity
@@ -85,6 +86,7 @@ class AdmissionControl:
         disk = shutil.disk_usage(self._directory)
         min_free_size = min(limits.MIN_FREE_DISK_SIZE, disk.total // 10)
         if disk.free < min_free_size:
+            self.on_disk_full()
             raise self._record_refusal(
                 f"the store's disk has free_size={disk.free}, below {min_free_size=}; "
                 "free space with `caravel delete`",

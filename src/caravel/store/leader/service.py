@@ -1,6 +1,7 @@
 """One period of leadership: builds the leader's parts and routes effects to them."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,6 +12,9 @@ from caravel.store.leader.client_gateway import ClientGateway
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
 from caravel.store.state import BatchEffects, ShardState
+
+# Bounds the rate of elections when the disks of all replicas are full.
+FULL_DISK_TRANSFER_INTERVAL_S = 5.0
 
 
 class LeaderService:
@@ -25,6 +29,9 @@ class LeaderService:
         self.batcher = CommandBatcher(raft)
         self.workers = WorkerGateway(state, self.batcher, get_shards)
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
+        self.admission.on_disk_full = self._transfer_leadership
+        self._raft = raft
+        self._next_transfer_time = time.monotonic() + FULL_DISK_TRANSFER_INTERVAL_S
         for run_id, run in state.table.runs.items():
             self.admission.add_saved_run(run_id, run.record.header.user, run.record.plan)
         registry = self.workers.registry
@@ -51,6 +58,12 @@ class LeaderService:
         self._timer.cancel()
         self.batcher.close()
         self.clients.close()
+
+    def _transfer_leadership(self) -> None:
+        """Let another replica lead, so that one full disk does not refuse the shard's runs."""
+        if (now := time.monotonic()) >= self._next_transfer_time:
+            self._next_transfer_time = now + FULL_DISK_TRANSFER_INTERVAL_S
+            self._raft.transfer_leadership(None)
 
     def _schedule_tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._handle_tick)
