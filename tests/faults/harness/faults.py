@@ -8,24 +8,27 @@ import time
 
 from tests.faults.harness.network import CLIENT_HOST
 
-_DURATIONS_S = (
-    0.05,
-    0.3,
-    0.3,
-    1.0,
-    1.0,
-    3.5,
-    6.0,
-)  # Below and above each failure detector's timeout.
+# Below and above the timeout of each failure detector.
+_DURATIONS_S = (0.05, 0.3, 0.3, 1.0, 1.0, 3.5, 6.0)
 
 
 class FaultGenerator(random.Random):
-    """Draws the nodes and the duration of each fault."""
+    """Draws the nodes of each fault, which lasts until `wait_during_fault` returns."""
 
-    durations_s = _DURATIONS_S
+    def wait_during_fault(self):
+        time.sleep(self.choice(_DURATIONS_S))
 
-    def choose_duration(self):
-        return self.choice(self.durations_s)
+
+def create_fixed_generator(duration_s, before_recovery=lambda: None):
+    """Return a generator whose faults last for `duration_s` and a call of `before_recovery`."""
+
+    def wait_during_fault():
+        time.sleep(duration_s)
+        before_recovery()
+
+    generator = FaultGenerator(0)
+    generator.wait_during_fault = wait_during_fault
+    return generator
 
 
 def kill_worker(cluster, generator):
@@ -176,18 +179,18 @@ def _kill_nodes(cluster, generator, names, modify_stopped_node=None):
     cluster.stop_nodes(names)
     for name in names if modify_stopped_node else []:
         modify_stopped_node(name)
-    time.sleep(generator.choose_duration())
+    generator.wait_during_fault()
     cluster.start_nodes(names)
 
 
 def _pause_nodes(cluster, generator, names):
     with keep_paused(cluster, names):
-        time.sleep(generator.choose_duration())
+        generator.wait_during_fault()
 
 
 def _partition_hosts(cluster, generator, sources, destinations, is_one_way=False):
     with cluster.network.partition_hosts(sources, destinations, is_one_way):
-        time.sleep(generator.choose_duration())
+        generator.wait_during_fault()
 
 
 def _list_other_hosts(cluster, hosts):

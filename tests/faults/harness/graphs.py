@@ -24,6 +24,7 @@ class Task:
     function: str = "compute_deterministic"
     is_checkpoint: bool = False
     literal_size: int = 0
+    barrier: str | None = None  # The task returns once the record directory has this file.
 
 
 @dataclasses.dataclass
@@ -51,7 +52,7 @@ class Graph:
                 literals = [encode_value(compute_literal_token(self.key), [], task.literal_size)]
             settings = (str(record_directory), self.key, number, task.payload_size, task.duration_s)
             inputs = [nodes[index] for index in task.inputs]
-            nodes.append(functions[variant].bind(*settings, inputs, literals))
+            nodes.append(functions[variant].bind(*settings, task.barrier, inputs, literals))
         return [nodes[number] for number in self.list_outputs()]
 
     def build_record(self):
@@ -127,3 +128,8 @@ def generate_graph(generator, scale=1.0):
             task.is_checkpoint = graph.kind == "checkpointed"
             task.payload_size = 0 if graph.kind == "inline" else max(task.payload_size, 700)
     return graph
+
+
+def build_uniform_graph(shape, **task_options):
+    """Return a deterministic graph whose task number `n` has the inputs `shape[n]`."""
+    return Graph([Task(inputs, **task_options) for inputs in shape])

@@ -22,7 +22,9 @@ def raise_error(*arguments):
     raise ArithmeticError("this task always fails")
 
 
-def _execute_task(nonce, directory, key, number, payload_size, duration_s, inputs, literals):
+def _execute_task(
+    nonce, directory, key, number, payload_size, duration_s, barrier, inputs, literals
+):
     decoded_values = [decode_value(value) for value in inputs + literals]
     provenance = {entry for _, entries in decoded_values for entry in entries}
     if nonce is not None:
@@ -37,6 +39,8 @@ def _execute_task(nonce, directory, key, number, payload_size, duration_s, input
     }
     append_record(directory, "executions", key, record)
     time.sleep(duration_s)
+    while barrier and not os.path.exists(os.path.join(directory, barrier)):
+        time.sleep(0.02)
     return output
 
 

@@ -1,0 +1,135 @@
+"""Patches of node processes, for faults that must hit one exact step. Each returns a patch."""
+
+import asyncio
+import os
+import time
+from pathlib import Path
+from unittest.mock import patch
+
+from caravel.protocol.peer_messages import Delegate
+from caravel.raft import core
+from caravel.raft.directory import WalFile
+from caravel.worker.data.download import Download
+from caravel.worker.data.server import _ReaderConnection
+from caravel.worker.scheduling.dispatcher import Dispatcher
+from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.scheduler import Scheduler
+
+BLOCKED_SYNC_FILE_NAME = "blocked-sync"
+
+
+def build_patch_environment(directory, patch_functions):
+    """Return the variables that make the nodes of a cluster apply `patch_functions`."""
+    harness_directory = Path(__file__).parent
+    paths = [harness_directory / "site", harness_directory.parents[2], os.getenv("PYTHONPATH")]
+    return {
+        "PYTHONPATH": os.pathsep.join(str(path) for path in paths if path),
+        "FAULT_PATCHES": " ".join(f"{item.__module__}:{item.__name__}" for item in patch_functions),
+        "FAULT_DIRECTORY": str(directory),
+    }
+
+
+def enable_failpoint(directory, failpoint, signal_number):
+    """Make the next worker that reaches `failpoint` send itself `signal_number`."""
+    # A symbolic link appears atomically together with its contents.
+    (directory / failpoint.__name__).symlink_to(str(int(signal_number)))
+
+
+def find_triggered_pid(directory, failpoint):
+    return next((int(path.suffix[1:]) for path in directory.glob(f"{failpoint.__name__}.*")), None)
+
+
+def signal_after_return():
+    return _patch_method(signal_after_return, Dispatcher, "handle_task_success")
+
+
+def signal_after_commit():
+    return _patch_method(signal_after_commit, Dispatcher, "_handle_report_result")
+
+
+def signal_after_claim():
+    return _patch_method(signal_after_claim, Placer, "_handle_claim_result")
+
+
+def signal_during_restore():
+    def is_restore(spec, output):
+        return spec.expected_digest is not None
+
+    return _patch_method(signal_during_restore, Dispatcher, "handle_task_success", is_restore)
+
+
+def signal_delegation_receiver():
+    def is_delegation(peer_id, message):
+        return isinstance(message, Delegate)
+
+    return _patch_method(
+        signal_delegation_receiver, Scheduler, "handle_peer_message", is_delegation
+    )
+
+
+def signal_delegation_sender():
+    delegate_tickets = Placer.delegate_tickets
+
+    def delegate_and_signal(*arguments, **options):
+        delegate_tickets(*arguments, **options)
+        # Connections write at the end of the loop iteration.
+        asyncio.get_running_loop().call_soon(_trigger_failpoint, signal_delegation_sender)
+
+    return patch.object(Placer, "delegate_tickets", delegate_and_signal)
+
+
+def signal_transfer_receiver():
+    return _patch_method(signal_transfer_receiver, Download, "record_progress")
+
+
+def signal_transfer_sender():
+    send_frame = _ReaderConnection._send_frame
+
+    async def send_half_and_signal(connection, buffer, offset, available_size):
+        size = await send_frame(connection, buffer, offset, min(available_size, buffer.size // 2))
+        _trigger_failpoint(signal_transfer_sender)
+        return size
+
+    return patch.object(_ReaderConnection, "_send_frame", send_half_and_signal)
+
+
+def buffer_unsynced_wal_writes():
+    """Keep unsynced writes in the process, so that SIGKILL loses them as a power loss does."""
+    write, sync = WalFile.write, WalFile.sync
+
+    def buffer_write(wal_file, offset, data):
+        vars(wal_file).setdefault("unsynced_writes", []).append((offset, data))
+
+    def write_and_sync(wal_file):
+        while Path(os.environ["FAULT_DIRECTORY"], BLOCKED_SYNC_FILE_NAME).exists():
+            time.sleep(0.02)
+        while wal_file.unsynced_writes:
+            write(wal_file, *wal_file.unsynced_writes.pop(0))
+        sync(wal_file)
+
+    return patch.multiple(WalFile, write=buffer_write, sync=write_and_sync)
+
+
+def disable_quorum_timeout():
+    """A leader without a quorum never steps down, as if its clock had stopped."""
+    return patch.object(core, "QUORUM_TIMEOUT_S", float("inf"))
+
+
+def _patch_method(failpoint, owner, method_name, condition=lambda *arguments: True):
+    method = getattr(owner, method_name)
+
+    def signal_and_call(instance, *arguments):
+        if condition(*arguments):
+            _trigger_failpoint(failpoint)
+        return method(instance, *arguments)
+
+    return patch.object(owner, method_name, signal_and_call)
+
+
+def _trigger_failpoint(failpoint):
+    path = Path(os.environ["FAULT_DIRECTORY"], failpoint.__name__)
+    try:
+        triggered_path = path.rename(f"{path}.{os.getpid()}")
+    except FileNotFoundError:
+        return
+    os.kill(os.getpid(), int(os.readlink(triggered_path)))

@@ -1,0 +1,67 @@
+"""Short versions of the long campaigns, and sharing of a full cluster."""
+
+import dataclasses
+
+import pytest
+
+from tests.faults.harness import operations
+from tests.faults.harness.campaign import CampaignSettings, run_campaign
+from tests.faults.harness.graphs import build_fan_in, build_layers, build_uniform_graph
+from tests.faults.harness.scenario import LIGHT_LOAD, wait_for_progress
+
+
+def test_each_function_executes_once_without_faults(start_scenario):
+    scenario = start_scenario(shards=2)
+    with scenario.apply_load(dataclasses.replace(LIGHT_LOAD, rate=20)) as load:
+        wait_for_progress(load, run_count=60)
+    scenario.assert_promises(expects_single_execution=True)
+
+
+@pytest.mark.parametrize(
+    ("cluster_options", "scale"),
+    [
+        ({"shards": 2}, 1),
+        ({"uses_network": True}, 1),
+        ({"replicas": 5, "memory_limit": 16 << 20}, 8),
+    ],
+    ids=["two_shards", "partitions", "tight_memory"],
+)
+def test_mixed_faults(start_scenario, cluster_options, scale):
+    cluster = start_scenario(workers=6, **cluster_options).cluster
+    settings = CampaignSettings(duration_s=20, fault_count=20, seed=scale)
+    report, _ = run_campaign(cluster, settings, dataclasses.replace(LIGHT_LOAD, scale=scale))
+    assert not report.violations, str(report)
+    assert report.counts["faults"] == settings.fault_count
+
+
+def test_operations_under_load(start_scenario):
+    cluster = start_scenario().cluster
+    settings = CampaignSettings(duration_s=10, fault_count=0, has_operations=True)
+    report, growth_rows = run_campaign(cluster, settings, LIGHT_LOAD)
+    assert not report.violations, str(report)
+    for operation in operations.INITIAL_OPERATIONS + operations.REPEATED_OPERATIONS:
+        assert report.counts[f"operation {operation.__name__}"]
+    assert report.counts["deleted runs"]
+    assert {"heap_mib", "descriptors"} <= {row.metric for row in growth_rows}
+
+
+def test_small_run_takes_at_most_twice_its_idle_time_on_a_full_cluster(start_scenario):
+    slot_count, duration_s, depth = 16, 0.4, 5
+    scenario = start_scenario(workers=4, slots=slot_count // 4)
+    large_graph = build_uniform_graph(build_fan_in(8_000), duration_s=duration_s)
+    large_run = scenario.submit_graph(large_graph, user="heavy")
+    scenario.wait_for_commits(large_run, 5 * slot_count)
+
+    def count_large_run_commits():
+        return scenario.client.read_status(*large_run)["committed_count"]
+
+    initial_count = count_large_run_commits()
+    small_graph = build_uniform_graph(build_layers(6, depth), duration_s=duration_s)
+    assert scenario.wait_for_run(scenario.submit_graph(small_graph, user="light")) == "completed"
+    # Completed tasks measure the time, so that a slow machine does not lengthen it.
+    task_count = count_large_run_commits() - initial_count + len(small_graph.tasks)
+    slowdown = task_count / slot_count / depth
+    print(f"{slowdown=:.2f}")
+    assert slowdown <= 2
+    scenario.client.cancel_run(*large_run)
+    scenario.assert_promises()

@@ -1,0 +1,150 @@
+"""Each scenario keeps the promises, and violates one when its bug is patched into the nodes."""
+
+import contextlib
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
+
+import pytest
+
+from caravel.cluster.inspection import find_leaders, probe_replicas
+from caravel.raft.directory import WalFile
+from caravel.raft.quorum import Voter
+from tests.faults.harness import patches
+from tests.faults.harness.graphs import Graph, Task, build_fork_join, build_uniform_graph
+from tests.faults.harness.network import CLIENT_HOST
+from tests.faults.harness.recording_client import RecordingClient
+from tests.simulation import seeded_bugs
+from tests.support import wait_until
+
+# How long a scenario waits for an event that only the bug causes.
+OBSERVATION_TIMEOUT_S = 5
+
+
+def acknowledge_before_sync():
+    sync, executor = WalFile.sync, ThreadPoolExecutor(1)
+    return patch.object(WalFile, "sync", lambda wal_file: executor.submit(sync, wal_file))
+
+
+def count_unverified_votes():
+    return patch.object(Voter, "counts_as_verified", lambda voter, latest_nonces: True)
+
+
+def commit_a_join_input_twice(scenario):
+    patches.enable_failpoint(scenario.directory, patches.signal_after_return, signal.SIGSTOP)
+    inputs = [Task([], 0), Task([], 0, barrier="second"), Task([], 0, barrier="never")]
+    run = scenario.submit_graph(Graph([*inputs, Task([0, 1, 2])]))
+    scenario.wait_for_commits(run, 1)
+    scenario.cluster.signal_nodes(scenario.cluster.list_workers(), signal.SIGCONT)
+    scenario.wait_for_workers()
+    scenario.wait_for_run(scenario.submit_graph(build_uniform_graph(build_fork_join(16))))
+    scenario.release_barrier("second")
+    scenario.wait_for_commits(run, 2)
+    scenario.client.cancel_run(*run)
+
+
+def lose_power_during_a_sync(scenario):
+    cluster, graph = scenario.cluster, Graph([Task([], barrier="end")])
+    scenario.wait_for_run(scenario.submit_graph(Graph([Task([])])))
+    blocked_sync_file = scenario.directory / patches.BLOCKED_SYNC_FILE_NAME
+    blocked_sync_file.touch()
+    record = scenario.client.submit_graph(graph, timeout=OBSERVATION_TIMEOUT_S)
+    if "run_id" in record:
+        scenario.runs.append((graph.key, record["run_id"]))
+    cluster.stop_nodes(cluster.list_replicas())
+    for name in cluster.list_replicas():
+        cluster.remove_marker(name)
+    blocked_sync_file.unlink()
+    cluster.start_nodes(cluster.list_replicas())
+    scenario.release_barrier("end")
+
+
+def lose_a_nondeterministic_output(scenario):
+    source = Task([], 6_000, function="compute_nondeterministic")
+    tasks = [source, Task([0], 0), Task([1], 0, barrier="restart"), Task([0, 2])]
+    run = scenario.submit_graph(Graph(tasks, "memory"))
+    scenario.wait_for_commits(run, 2)
+    scenario.cluster.stop_nodes(scenario.cluster.list_workers())
+    scenario.cluster.start_nodes(scenario.cluster.list_workers())
+    scenario.release_barrier("restart")
+    if scenario.wait_for_run(run) == "failed":
+        assert "checkpoint=True" in scenario.client.read_result(*run)["message"]
+
+
+def read_from_a_deposed_leader(scenario):
+    cluster, network = scenario.cluster, scenario.cluster.network
+    run = scenario.submit_graph(Graph([Task([]), Task([0], barrier="never")]))
+    scenario.wait_for_commits(run, 1)
+    leader_hosts = {cluster.hosts[cluster.find_leader()]}
+    reader = threading.Thread(target=scenario.client.read_status, args=run)
+    with network.partition_hosts(leader_hosts, set(cluster.store_hosts) - leader_hosts):
+        with (
+            network.partition_hosts(leader_hosts, [CLIENT_HOST]),
+            contextlib.closing(RecordingClient(cluster.cluster_file, cluster.directory)) as client,
+        ):
+            assert "error" not in client.cancel_run(*run)
+        reader.start()  # Its connection still leads to the deposed leader.
+        reader.join(OBSERVATION_TIMEOUT_S)
+    reader.join()
+
+
+def restart_an_empty_and_an_outdated_replica(scenario):
+    cluster = scenario.cluster
+    outdated, empty, current = cluster.list_replicas()
+    scenario.wait_for_run(scenario.submit_graph(Graph([Task([])])))
+    cluster.stop_nodes([outdated])
+    scenario.submit_graph(Graph([Task([], barrier="end")]))
+    cluster.stop_nodes([empty, current])
+    shutil.rmtree(cluster.get_directory(empty))
+    cluster.start_nodes([outdated, empty])
+    cluster.wait_until_ready([outdated, empty])
+    deadline = time.monotonic() + OBSERVATION_TIMEOUT_S
+    config = cluster.load_config()
+    wait_until(lambda: find_leaders(probe_replicas(config)) or time.monotonic() > deadline)
+    cluster.start_nodes([current])
+    scenario.release_barrier("end")
+
+
+@pytest.mark.parametrize("has_bug", [False, True], ids=["correct", "seeded"])
+@pytest.mark.parametrize(
+    ("run_scenario", "scenario_patches", "bug", "promise"),
+    [
+        (
+            commit_a_join_input_twice,
+            [patches.signal_after_return],
+            seeded_bugs.decrement_counters_twice,
+            "P3",
+        ),
+        (
+            lose_power_during_a_sync,
+            [patches.buffer_unsynced_wal_writes],
+            acknowledge_before_sync,
+            "P1",
+        ),
+        (lose_a_nondeterministic_output, [], seeded_bugs.skip_restore_digest_check, "P2"),
+        (
+            read_from_a_deposed_leader,
+            [patches.disable_quorum_timeout],
+            seeded_bugs.read_without_quorum,
+            "P4",
+        ),
+        (restart_an_empty_and_an_outdated_replica, [], count_unverified_votes, "P1"),
+    ],
+    ids=["double_decrement", "early_acknowledgement", "restore_digest", "stale_read", "vote"],
+)
+def test_checker_reports_only_the_seeded_bug(
+    start_scenario, run_scenario, scenario_patches, bug, promise, has_bug
+):
+    scenario = start_scenario(
+        patches=scenario_patches + ([bug] if has_bug else []),
+        uses_network=run_scenario is read_from_a_deposed_leader,
+    )
+    run_scenario(scenario)
+    if has_bug:
+        report = scenario.build_report()
+        assert promise in report.violations, str(report)
+    else:
+        scenario.assert_promises()
