@@ -57,6 +57,8 @@ def run_node(
         set_process_name(spec.name)
         configure_logging(spec.name, get_log_file(cluster_directory, spec.name))
         if isinstance(spec, StoreSpec):
+            # Linux shares CPU time between sessions, so busy workers cannot starve the replica.
+            os.setsid()
             run_store_node(config, spec.shard_index, spec.replica_index, directory, report_ready)
         else:
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)

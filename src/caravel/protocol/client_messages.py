@@ -201,6 +201,9 @@ class DrainWorker(Message):
 class GetReplicaStatus(Message):
     """Returns `ReplicaStatus`. Any replica answers."""
 
+    # If set, a follower replies once it leads, or closes the connection after this long.
+    leadership_wait_s: float = 0.0
+
 
 class PingLeader(Message):
     """Returns None. Only the leader answers."""

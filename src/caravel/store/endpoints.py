@@ -1,5 +1,6 @@
 """A replica's client, worker and metrics channels."""
 
+import asyncio
 from functools import partial
 from weakref import WeakSet
 
@@ -25,6 +26,8 @@ class ReplicaEndpoints:
         self._replica = replica
         self._redirector = Redirector(replica.raft, replica.replica_index)
         self._served_connections: WeakSet[Connection] = WeakSet()
+        self._waiting_probes: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
+        replica.on_leadership_gain = self._answer_waiting_probes
         replica.on_leadership_loss = self._redirect_served_connections
 
     def add_channels(self, listener: Listener) -> None:
@@ -52,14 +55,28 @@ class ReplicaEndpoints:
         if principal.role != "node" and self._replica.state.is_revoked(principal.credential_id):
             connection.close()  # The next handshake reports the revocation.
         elif isinstance(request.body, GetReplicaStatus):
-            send_reply(connection, request.request_id, self._build_status())
+            self._handle_probe(connection, request.request_id, request.body.leadership_wait_s)
         elif (leader := self._replica.leader) is None:
             self._redirector.redirect_connection(connection)
         else:
             self._served_connections.add(connection)
             leader.clients.handle_request(connection, request)
 
+    def _handle_probe(self, connection: Connection, request_id: int, wait_s: float) -> None:
+        if wait_s > 0 and self._replica.leader is None and connection not in self._waiting_probes:
+            timer = asyncio.get_running_loop().call_later(wait_s, connection.close)
+            self._waiting_probes[connection] = request_id, timer
+        else:
+            send_reply(connection, request_id, self._build_status())
+
+    def _answer_waiting_probes(self) -> None:
+        status = self._build_status()
+        for connection, (request_id, _) in self._waiting_probes.items():
+            send_reply(connection, request_id, status)
+
     def _handle_client_close(self, connection: Connection) -> None:
+        if probe := self._waiting_probes.pop(connection, None):
+            probe[1].cancel()
         if (leader := self._replica.leader) is not None:
             leader.clients.cancel_watches(connection)
 

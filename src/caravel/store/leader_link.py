@@ -15,6 +15,8 @@ from caravel.transport.credentials import Credentials
 # After this much silence the link asks the other replicas whether one of them leads. It keeps the
 # connection meanwhile, because a busy leader takes a closed connection for a lost worker.
 PROBE_AFTER_SILENCE_S = 0.6
+# A probe waits at the follower. Polling by 1,000 workers would keep followers from voting.
+PROBE_WAIT_S = 4.0
 RECONNECT_AFTER_SILENCE_S = 10.0
 MIN_CONNECT_TIMEOUT_S = 0.7
 MAX_CONNECT_TIMEOUT_S = 5.0
@@ -190,6 +192,8 @@ class LeaderLink:
 
     async def _switch_if_leader(self, address: str) -> None:
         with contextlib.suppress(OSError, CaravelError):
-            status = await probe_replica(address, self._credentials)
+            status = await probe_replica(
+                address, self._credentials, MAX_CONNECT_TIMEOUT_S, PROBE_WAIT_S
+            )
             if status.is_leader and self._silent_since is not None:
                 self._switch_to(address)

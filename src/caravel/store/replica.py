@@ -36,6 +36,7 @@ class Replica:
         self.replica_index = replica_index
         self.leader: LeaderService | None = None
         self.on_leadership_loss: Callable[[], None] = lambda: None
+        self.on_leadership_gain: Callable[[], None] = lambda: None
         self._config = config
         self._directory = directory
         self._listener = listener
@@ -116,6 +117,7 @@ class Replica:
             self.leader = LeaderService(
                 self.shard_index, self._directory, self.state, self.raft, self.get_shards
             )
+            self.on_leadership_gain()
         elif self.leader is not None:
             self.leader.close()
             self.leader = None

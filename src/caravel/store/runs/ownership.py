@@ -15,6 +15,8 @@ class TaskOwnership:
         self._tasks_by_owner: defaultdict[WorkerId | None, set[int]] = defaultdict(set)
         for task_index, assignment in record.assignments.items():
             self._tasks_by_owner[assignment.owner].add(task_index)
+        for output in filter(None, record.outputs):
+            self.add_participant(output.holder)
 
     def assign_task(self, task_index: int, owner: WorkerId | None, deadline: float) -> Assignment:
         self._epochs[task_index] += 1
@@ -60,5 +62,10 @@ class TaskOwnership:
         task_indices = self._tasks_by_owner.get(owner)
         return [self.get_ticket(index) for index in sorted(task_indices)] if task_indices else []
 
+    def add_participant(self, worker_id: WorkerId | None) -> None:
+        if worker_id not in self._tasks_by_owner:
+            self._tasks_by_owner[worker_id] = set()
+
     def is_participant(self, worker_id: WorkerId) -> bool:
+        """Return True for every owner and holder, and possibly for former ones."""
         return worker_id in self._tasks_by_owner

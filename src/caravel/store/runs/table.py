@@ -74,6 +74,7 @@ class RunTable:
             result = CommandResult(command.request_id, [], [])
         else:
             self.worker_ids.add(command.worker_id)
+            run.ownership.add_participant(command.worker_id)
             if isinstance(command, CommitTask):
                 outputs = run.record.outputs
                 if (output := outputs[command.task_index]) is None:
@@ -95,8 +96,9 @@ class RunTable:
     def release_worker(self, worker_id: WorkerId) -> None:
         self.worker_ids.discard(worker_id)
         for run in list(self.runs.values()):
-            recovery.release_worker(run, worker_id)
-            self._remove_if_finished(run)
+            if run.ownership.is_participant(worker_id):
+                recovery.release_worker(run, worker_id)
+                self._remove_if_finished(run)
 
     def cancel_run(self, run_id: RunId, user: str) -> None:
         if run := self.runs.get(run_id):

@@ -15,7 +15,8 @@ from caravel.worker.scheduling.tasks import LocalRun
 
 HEARTBEAT_INTERVAL_S = 0.7
 IDLE_HEARTBEAT_INTERVAL_S = 9.0
-DELEGATION_TIMEOUT_S = 0.15
+MIN_DELEGATION_TIMEOUT_S = 0.15
+MAX_DELEGATION_TIMEOUT_S = 2.4
 # If this many delegated tasks were claimed between two heartbeats, the rest are still on the way.
 CLAIM_PROGRESS_COUNT = 256
 
@@ -23,7 +24,9 @@ CLAIM_PROGRESS_COUNT = 256
 @dataclass(slots=True)
 class _ShardState:
     last_sent_at: float = 0.0
-    unanswered_count: int = 0
+    is_awaiting_reply: bool = False
+    was_draining: bool = False  # When the last heartbeat was sent.
+    delegation_timeout_s: float = MIN_DELEGATION_TIMEOUT_S
     has_extra_heartbeat: bool = False
     is_drained: bool = False
 
@@ -65,8 +68,10 @@ class HeartbeatExchange:
 
     def send_heartbeat(self, shard_index: int) -> None:
         dispatcher, shard = self._dispatcher, self._shards[shard_index]
+        if shard.is_awaiting_reply:  # A second request would only slow a slow leader further.
+            return
         shard.last_sent_at = self._host.get_time()
-        shard.unanswered_count += 1
+        shard.is_awaiting_reply, shard.was_draining = True, dispatcher.is_draining
         heartbeat = Heartbeat(
             [run.run_id for run in self.list_runs(shard_index)],
             busy_slot_count=dispatcher.slots.count - dispatcher.slots.count_free(),
@@ -79,7 +84,7 @@ class HeartbeatExchange:
 
     def handle_ownership(self, shard_index: int, ownership: Ownership) -> None:
         dispatcher, shard = self._dispatcher, self._shards[shard_index]
-        shard.unanswered_count -= 1
+        shard.is_awaiting_reply = False
         for run_id in ownership.finished_run_ids:
             if run := dispatcher.runs.get(run_id):
                 dispatcher.release_run(run)
@@ -88,7 +93,7 @@ class HeartbeatExchange:
         for run_id, tickets in ownership.owned_tickets.items():
             run = dispatcher.runs.get(run_id)
             if run and (tickets or run.tasks or run.orphan_tickets):
-                self._reconcile_run(run, tickets)
+                self._reconcile_run(shard, run, tickets)
                 needs_extra_heartbeat |= bool(run.orphan_tickets)
         if self._neighbors:
             for run_id, outputs in ownership.needed_outputs.items():
@@ -96,21 +101,26 @@ class HeartbeatExchange:
                 peer_id = self._neighbors[int(run_id[-4:], 16) % len(self._neighbors)]
                 self._host.send_to_peer(peer_id, HandOver(run_id, outputs))
         shard.is_drained = (
-            dispatcher.is_draining
-            and shard.unanswered_count <= 0
+            shard.was_draining
             and not ownership.needed_outputs
             and not any(ownership.owned_tickets.values())
         )
-        if needs_extra_heartbeat and not shard.has_extra_heartbeat:
+        if not needs_extra_heartbeat:
+            shard.delegation_timeout_s = max(
+                0.8 * shard.delegation_timeout_s, MIN_DELEGATION_TIMEOUT_S
+            )
+        elif not shard.has_extra_heartbeat:
             shard.has_extra_heartbeat = True
             send_heartbeat = functools.partial(self._send_extra_heartbeat, shard_index)
-            self._host.call_later(DELEGATION_TIMEOUT_S, send_heartbeat)
+            self._host.call_later(shard.delegation_timeout_s, send_heartbeat)
 
     def _send_extra_heartbeat(self, shard_index: int) -> None:
         self._shards[shard_index].has_extra_heartbeat = False
         self.send_heartbeat(shard_index)
 
-    def _reconcile_run(self, run: LocalRun, owned_tickets: list[Ticket]) -> None:
+    def _reconcile_run(
+        self, shard: _ShardState, run: LocalRun, owned_tickets: list[Ticket]
+    ) -> None:
         orphans = {ticket for ticket in owned_tickets if not run.holds_task(ticket[1])}
         if len(owned_tickets) - len(orphans) < len(run.tasks):
             owned_indices = {ticket[1] for ticket in owned_tickets}
@@ -119,7 +129,14 @@ class HeartbeatExchange:
                     self._dispatcher.remove_task(task)
             self._dispatcher.queue.purge_removed_tasks()
         lost_tickets = orphans & run.orphan_tickets
+        now = self._host.get_time()
+        if lost_tickets and now < run.orphaned_at + shard.delegation_timeout_s:
+            return
         if lost_tickets and len(run.orphan_tickets) - len(lost_tickets) < CLAIM_PROGRESS_COUNT:
             orphans -= lost_tickets
             self._placer.place_tickets(run, sorted(lost_tickets))
-        run.orphan_tickets = orphans
+            # The tickets may only be slow, and then every repeat adds to the overload.
+            shard.delegation_timeout_s = min(
+                2 * shard.delegation_timeout_s, MAX_DELEGATION_TIMEOUT_S
+            )
+        run.orphan_tickets, run.orphaned_at = orphans, now

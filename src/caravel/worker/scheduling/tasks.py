@@ -28,6 +28,7 @@ class LocalRun:
     claiming_indices: set[int] = field(default_factory=set)
     # Tickets that the last heartbeat showed as owned although the worker does not hold them.
     orphan_tickets: set[Ticket] = field(default_factory=set)
+    orphaned_at: float = 0.0
     # For each unreachable output: the generation that was reported, and the tasks that wait.
     blocked_tasks: dict[int, tuple[int, list["LocalTask"]]] = field(default_factory=dict)
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
