@@ -113,6 +113,12 @@ class FakeRunner:
         blob_id = build_output_blob_id(spec.run_id, output.digest)
         upload_blob(self._system, self._worker.node, self._worker.process, blob_id, report_success)
 
+    def export_outputs(self, run_id, keys):
+        return [(*key, key[1]) for key in keys if (run_id, *key) in self.objects]
+
+    def import_outputs(self, run_id, outputs):
+        self.objects.update((run_id, task_index, digest) for task_index, digest, _ in outputs)
+
     def discard_output(self, run_id, task_index, digest):
         self.objects.discard((run_id, task_index, digest))
 

@@ -83,6 +83,13 @@ class ObjectStore:
         self._add_object(StoredObject(key, data, is_primary))
         return True
 
+    def cache_bytes(self, key: ObjectKey, data: bytes) -> None:
+        """Store small `data` as an evictable copy, unless memory is full."""
+        if self._reserve_memory(len(data)):
+            stored = StoredObject(key, data, is_primary=False)
+            stored.is_awaited = False
+            self._add_object(stored)
+
     async def add_data(
         self, key: ObjectKey, data: bytes | memoryview, is_primary: bool = True
     ) -> None:
@@ -105,6 +112,12 @@ class ObjectStore:
     def get_object(self, key: ObjectKey) -> StoredObject | None:
         run = self._runs.get(key[0])
         return None if run is None else run.by_key.get(key)
+
+    def get_heap_data(self, key: ObjectKey) -> bytes | None:
+        """Return the content of `key` if it is on the heap, where it needs no pin."""
+        run = self._runs.get(key[0])
+        stored = None if run is None else run.by_key.get(key)
+        return stored.content if stored and isinstance(stored.content, bytes) else None
 
     def mark_awaited(self, key: ObjectKey) -> bool:
         """Return whether `key` is stored, and if so prevent its eviction until it is pinned.

@@ -9,7 +9,13 @@ from typing import Any
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.executor_messages import DataSource, FileRange, TaskSucceeded
-from caravel.protocol.identifiers import RunId, WorkerId, build_output_blob_id, get_shard_index
+from caravel.protocol.identifiers import (
+    RunId,
+    WorkerId,
+    build_output_blob_id,
+    compute_digest,
+    get_shard_index,
+)
 from caravel.protocol.limits import MAX_INLINE_DURABLE_OUTPUT_SIZE, MAX_INLINE_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.store.blobs.client import BlobClient
@@ -105,6 +111,25 @@ class TaskRunner:
             for reference in references
             if self._store.mark_primary((run_id, reference.task_index, reference.digest))
         ]
+
+    def export_outputs(
+        self, run_id: RunId, keys: list[tuple[int, bytes]]
+    ) -> list[tuple[int, bytes, bytes]]:
+        outputs = []
+        for task_index, digest in keys:
+            if data := self._store.get_heap_data((run_id, task_index, digest)):
+                outputs.append((task_index, digest, data))
+                self.data_plane.counters.sent_bytes += len(data)
+        return outputs
+
+    def import_outputs(self, run_id: RunId, outputs: list[tuple[int, bytes, bytes]]) -> None:
+        counters = self.data_plane.counters
+        for task_index, digest, data in outputs:
+            counters.received_bytes += len(data)
+            if compute_digest(data) == digest:
+                self._store.cache_bytes((run_id, task_index, digest), data)
+            else:
+                counters.digest_mismatches += 1
 
     def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None:
         self._store.discard_object((run_id, task_index, digest))

@@ -36,6 +36,14 @@ class Runner(Protocol):
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         """Upload a durable output again. Success or interruption follows."""
 
+    def export_outputs(
+        self, run_id: RunId, keys: list[tuple[int, bytes]]
+    ) -> list[tuple[int, bytes, bytes]]:
+        """Return `(task_index, digest, data)` for those of `keys` that are small and held here."""
+
+    def import_outputs(self, run_id: RunId, outputs: list[tuple[int, bytes, bytes]]) -> None:
+        """Store evictable copies of the exported `outputs` whose data matches their digest."""
+
     def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None: ...
 
     def mark_consumed(self, run_id: RunId, task_indices: list[int]) -> None: ...
