@@ -292,7 +292,11 @@ async def test_hint_that_joins_the_tree_late_is_not_reported_as_failed(tmp_path)
         for relay in relays:
             await relay.fetch_and_verify([reference])
         hint = relays[-1]
-        hint.store.get_object = lambda _: delattr(hint.store, "get_object")  # Absent once.
+        get_object = hint.store.get_object
+        # The hint lacks the object until the reader has connected to the holder too.
+        hint.store.get_object = lambda key: (
+            get_object(key) if reader.counters.opened_connections > 1 else None
+        )
         await reader.fetch_and_verify([reference], hint=hint.worker_id)
         assert holder.counters.sent_bytes == MAX_DIRECT_READER_COUNT * MIB
 
