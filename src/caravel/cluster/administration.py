@@ -126,25 +126,33 @@ def issue_user_file(
 
 
 def choose_leaders(reports: list[ReplicaReport]) -> list[ReplicaReport]:
-    """Return for each shard a verified replica on the host with the fewest leaders so far."""
-    current_leaders = find_leaders(reports)
-    leader_counts: Counter[str] = Counter()
-    chosen = []
-    for shard_index in sorted(
-        report.shard_index for report in reports if report.name in current_leaders
-    ):
-        candidates = [report for report in reports if report.shard_index == shard_index]
-        leader = min(
-            candidates,
-            key=lambda report: (
-                not report.is_verified,
-                leader_counts[report.host],
-                report.name not in current_leaders,
-            ),
-        )
-        leader_counts[leader.host] += 1
-        chosen.append(leader)
-    return chosen
+    """Return for each shard a verified replica, so that the hosts' leader counts are most even."""
+    current_names = find_leaders(reports)
+    leaders = {report.shard_index: report for report in reports if report.name in current_names}
+    candidates = [report for report in reports if report.is_verified]
+    while transfers := _find_transfer_chain(leaders, candidates):
+        leaders |= {report.shard_index: report for report in transfers}
+    return [leaders[shard_index] for shard_index in sorted(leaders)]
+
+
+def _find_transfer_chain(
+    leaders: dict[int, ReplicaReport], candidates: list[ReplicaReport]
+) -> list[ReplicaReport]:
+    """Return new leaders that move one leadership to a host with at least two fewer, if any."""
+    leader_counts = Counter(leader.host for leader in leaders.values())
+    for source_host, source_count in leader_counts.most_common():
+        # A breadth-first search. The hosts inside a chain gain one leader and lose one.
+        chains: dict[str, list[ReplicaReport]] = {source_host: []}
+        queue = [source_host]
+        for host in queue:
+            if leader_counts[host] <= source_count - 2:
+                return chains[host]
+            for candidate in candidates:
+                leader = leaders.get(candidate.shard_index)
+                if leader and leader.host == host and candidate.host not in chains:
+                    chains[candidate.host] = [*chains[host], candidate]
+                    queue.append(candidate.host)
+    return []
 
 
 def balance_leaders(config: ClusterConfig) -> None:
