@@ -129,3 +129,7 @@ MAX_TOTAL_INLINE_BLOB_SIZE = 256 * KIB
 MAX_RETRY_COUNT = 100
 # Entries in each of the client's caches of local modules and class definitions.
 MAX_CODE_CACHE_ENTRY_COUNT = 4096
+
+# Per heartbeat interval, a worker polls this many shards in turn, besides those that need a
+# heartbeat now. Polling every shard would make the cost per task grow with the shard count.
+POLLED_SHARD_COUNT = 2

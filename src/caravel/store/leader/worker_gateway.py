@@ -1,11 +1,12 @@
 """Serves the workers' connections and detects their failures."""
 
 import logging
+import math
 import time
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT
+from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.worker_messages import (
     Heartbeat,
     Membership,
@@ -124,14 +125,22 @@ class WorkerGateway:
     def _close_silent_connections(self) -> None:
         for worker_id, session in self.registry.sessions.items():
             session.silent_tick_count += 1
-            if session.silent_tick_count % ACTIVE_SILENCE_TICK_COUNT == 0 and (
-                session.silent_tick_count >= IDLE_SILENCE_TICK_COUNT
-                or self._state.table.is_participant(worker_id)
+            if session.silent_tick_count % ACTIVE_SILENCE_TICK_COUNT == 0 and self._is_overdue(
+                worker_id, session.silent_tick_count
             ):
                 self.suspicion_count += 1
                 silence_s = session.silent_tick_count * TICK_INTERVAL_S
                 logger.warning("suspecting worker_id=%s after silence_s=%.0f", worker_id, silence_s)
                 session.connection.close()
+
+    def _is_overdue(self, worker_id: WorkerId, silent_tick_count: int) -> bool:
+        if silent_tick_count >= IDLE_SILENCE_TICK_COUNT:
+            return True
+        # A worker that only holds outputs polls the shards in turn.
+        turn_count = math.ceil(len(self._shards) / POLLED_SHARD_COUNT)
+        if silent_tick_count >= turn_count * ACTIVE_SILENCE_TICK_COUNT:
+            return self._state.table.is_participant(worker_id)
+        return self._state.table.is_owner(worker_id)
 
     def _release_absent_workers(self) -> None:
         table = self._state.table

@@ -62,6 +62,9 @@ class TaskOwnership:
         task_indices = self._tasks_by_owner.get(owner)
         return [self.get_ticket(index) for index in sorted(task_indices)] if task_indices else []
 
+    def is_owner(self, worker_id: WorkerId) -> bool:
+        return bool(self._tasks_by_owner.get(worker_id))
+
     def add_participant(self, worker_id: WorkerId | None) -> None:
         if worker_id not in self._tasks_by_owner:
             self._tasks_by_owner[worker_id] = set()

@@ -123,6 +123,9 @@ class RunTable:
         """Return whether the worker has owned a task of an unfinished run. Not replicated."""
         return any(run.ownership.is_participant(worker_id) for run in self.runs.values())
 
+    def is_owner(self, worker_id: WorkerId) -> bool:
+        return any(run.ownership.is_owner(worker_id) for run in self.runs.values())
+
     def list_unowned_tickets(self, run_id: RunId) -> list[Ticket]:
         run = self.runs.get(run_id)
         return run.ownership.list_tickets(None) if run else []

@@ -7,7 +7,7 @@ from typing import Any
 
 from caravel.protocol.identifiers import get_shard_index
 from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT
-from caravel.protocol.worker_messages import AnyTaskCommand, ClaimTasks, CommandResult
+from caravel.protocol.worker_messages import AnyTaskCommand, ClaimTasks, CommandResult, CommitTask
 from caravel.worker.scheduling.host import SchedulerHost
 
 ResultHandler = Callable[[Any, CommandResult], None]
@@ -17,6 +17,9 @@ class CommandSender:
     def __init__(self, host: SchedulerHost) -> None:
         self.generate_request_id = itertools.count().__next__
         self.pending: dict[int, tuple[int, AnyTaskCommand, ResultHandler, Any]] = {}
+        # Per shard: the tasks that results granted, less those that were committed.
+        self.owned_task_counts: defaultdict[int, int] = defaultdict(int)
+        self.last_send_times: defaultdict[int, float] = defaultdict(float)
         self._host = host
         self._full_claims: defaultdict[int, deque[tuple[ClaimTasks, ResultHandler, Any]]] = (
             defaultdict(deque)
@@ -26,6 +29,7 @@ class CommandSender:
         """Send `command`, and call `handler(argument, result)` once."""
         shard_index = get_shard_index(command.run_id)
         self.pending[command.request_id] = shard_index, command, handler, argument
+        self.last_send_times[shard_index] = self._host.get_time()
         self._host.send_to_store(shard_index, command)
 
     def send_claim(self, command: ClaimTasks, handler: ResultHandler, argument: Any) -> None:
@@ -48,7 +52,10 @@ class CommandSender:
 
     def handle_result(self, result: CommandResult) -> None:
         if entry := self.pending.pop(result.request_id, None):
-            entry[2](entry[3], result)
+            shard_index, command, handler, argument = entry
+            granted_count = len(result.specs) + len(result.tickets)
+            self.owned_task_counts[shard_index] += granted_count - (type(command) is CommitTask)
+            handler(argument, result)
 
     def resend_commands(self, shard_index: int) -> None:
         for command_shard_index, command, _, _ in self.pending.values():

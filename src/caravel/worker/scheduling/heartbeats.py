@@ -1,12 +1,15 @@
 """Compares what each shard records with what the worker holds. This repairs every lost message."""
 
 import functools
+from collections import Counter
 from dataclasses import dataclass
 
 from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.limits import POLLED_SHARD_COUNT
 from caravel.protocol.peer_messages import HandOver
 from caravel.protocol.tasks import Ticket
 from caravel.protocol.worker_messages import Heartbeat, Ownership
+from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.placement import Placer
@@ -15,6 +18,8 @@ from caravel.worker.scheduling.tasks import LocalRun
 
 HEARTBEAT_INTERVAL_S = 0.7
 IDLE_HEARTBEAT_INTERVAL_S = 9.0
+# A command this recent shows the leader that the worker is alive, as a heartbeat would.
+RECENT_COMMAND_AGE_S = 0.5
 MIN_DELEGATION_TIMEOUT_S = 0.15
 MAX_DELEGATION_TIMEOUT_S = 2.4
 # If this many delegated tasks were claimed between two heartbeats, the rest are still on the way.
@@ -27,6 +32,7 @@ class _ShardState:
     is_awaiting_reply: bool = False
     was_draining: bool = False  # When the last heartbeat was sent.
     delegation_timeout_s: float = MIN_DELEGATION_TIMEOUT_S
+    has_stale_report: bool = False  # Of resources. It is corrected once the worker has no run.
     has_extra_heartbeat: bool = False
     is_drained: bool = False
 
@@ -36,12 +42,14 @@ class HeartbeatExchange:
         self,
         host: SchedulerHost,
         runner: Runner,
+        commands: CommandSender,
         dispatcher: Dispatcher,
         placer: Placer,
         neighbors: list[WorkerId],
     ) -> None:
         self._host = host
         self._runner = runner
+        self._commands = commands
         self._dispatcher = dispatcher
         self._placer = placer
         self._neighbors = neighbors
@@ -60,17 +68,38 @@ class HeartbeatExchange:
 
     def send_due_heartbeats(self) -> None:
         active_indices = {run.shard_index for run in self._dispatcher.runs.values()}
-        is_urgent = self._dispatcher.is_draining or self._host.needs_peers()
+        if self._host.needs_peers():
+            active_indices.update(self._shards)
+        polling_order = sorted(
+            (index for index in self._shards if index in active_indices),
+            key=lambda index: self._shards[index].last_sent_at,
+        )
+        due_indices = self._find_urgent_shards().union(polling_order[:POLLED_SHARD_COUNT])
+        is_draining = self._dispatcher.is_draining
         idle_before = self._host.get_time() - IDLE_HEARTBEAT_INTERVAL_S
         for shard_index, shard in self._shards.items():
-            if is_urgent or shard_index in active_indices or shard.last_sent_at < idle_before:
+            if is_draining or shard_index in due_indices or shard.last_sent_at < idle_before:
                 self.send_heartbeat(shard_index)
+
+    def _find_urgent_shards(self) -> set[int]:
+        """Return the shards with an unconfirmed delegation, or that could suspect this worker."""
+        held_counts: Counter[int] = Counter()
+        for run in self._dispatcher.runs.values():
+            if run.tasks:
+                held_counts[run.shard_index] += len(run.tasks)
+        silent_before = self._host.get_time() - RECENT_COMMAND_AGE_S
+        return {
+            index
+            for index, owned_count in self._commands.owned_task_counts.items()
+            if owned_count != held_counts[index]
+            or (owned_count and self._commands.last_send_times[index] < silent_before)
+        }
 
     def send_heartbeat(self, shard_index: int) -> None:
         dispatcher, shard = self._dispatcher, self._shards[shard_index]
         if shard.is_awaiting_reply:  # A second request would only slow a slow leader further.
             return
-        shard.last_sent_at = self._host.get_time()
+        shard.last_sent_at, shard.has_stale_report = self._host.get_time(), False
         shard.is_awaiting_reply, shard.was_draining = True, dispatcher.is_draining
         heartbeat = Heartbeat(
             [run.run_id for run in self.list_runs(shard_index)],
@@ -85,10 +114,17 @@ class HeartbeatExchange:
     def handle_ownership(self, shard_index: int, ownership: Ownership) -> None:
         dispatcher, shard = self._dispatcher, self._shards[shard_index]
         shard.is_awaiting_reply = False
+        owned_count = sum(map(len, ownership.owned_tickets.values()))
+        self._commands.owned_task_counts[shard_index] = owned_count
         for run_id in ownership.finished_run_ids:
             if run := dispatcher.runs.get(run_id):
                 dispatcher.release_run(run)
-                shard.last_sent_at = -IDLE_HEARTBEAT_INTERVAL_S  # Report the freed resources.
+        if ownership.finished_run_ids and not ownership.owned_tickets:
+            shard.has_stale_report = True
+        if not dispatcher.runs:
+            for other_shard in self._shards.values():
+                if other_shard.has_stale_report:
+                    other_shard.last_sent_at = -IDLE_HEARTBEAT_INTERVAL_S
         needs_extra_heartbeat = dispatcher.is_draining
         for run_id, tickets in ownership.owned_tickets.items():
             run = dispatcher.runs.get(run_id)

@@ -55,7 +55,7 @@ class Scheduler:
         )
         self._stealer = WorkStealer(worker_id, host, self.dispatcher, self._neighbors)
         self._heartbeats = HeartbeatExchange(
-            host, runner, self.dispatcher, self.placer, self._neighbors
+            host, runner, self._commands, self.dispatcher, self.placer, self._neighbors
         )
 
     def handle_store_connect(self, shard_index: int) -> None:

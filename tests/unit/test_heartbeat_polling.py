@@ -1,0 +1,65 @@
+"""Which of many shards a worker sends heartbeats to."""
+
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+
+from caravel.protocol.identifiers import generate_run_id
+from caravel.protocol.limits import POLLED_SHARD_COUNT
+from caravel.protocol.worker_messages import CommandResult, Heartbeat, Ownership
+from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
+from caravel.worker.scheduling.scheduler import Scheduler
+
+SHARD_COUNT = 16
+
+
+class PollingWorker:
+    """A scheduler that takes part in one run on each shard, and holds no task at first."""
+
+    def __init__(self):
+        self.time_s = 0.0
+        self.host = Mock(get_time=lambda: self.time_s, needs_peers=lambda: False)
+        self.scheduler = Scheduler("local:1/a", 1, self.host, Mock(), Random(0))
+        self.runs = [self.scheduler.track_run(generate_run_id(i)) for i in range(SHARD_COUNT)]
+        for shard_index in range(SHARD_COUNT):
+            self.scheduler.handle_store_connect(shard_index)
+        self.answer_heartbeats()
+
+    def answer_heartbeats(self):
+        calls = self.host.send_to_store.call_args_list
+        shard_indices = [call.args[0] for call in calls if isinstance(call.args[1], Heartbeat)]
+        self.host.send_to_store.reset_mock()
+        for run in map(self.runs.__getitem__, shard_indices):
+            ownership = Ownership({run.run_id: [(0.0, index, 1) for index in run.tasks]}, [], {})
+            self.scheduler.handle_store_message(run.shard_index, ownership)
+        return shard_indices
+
+    def run_tick(self):
+        self.time_s += HEARTBEAT_INTERVAL_S
+        self.scheduler.handle_tick()
+        return self.answer_heartbeats()
+
+
+@pytest.fixture
+def worker():
+    return PollingWorker()
+
+
+def test_shards_without_owned_tasks_are_polled_in_turn(worker):
+    ticks = [worker.run_tick() for _ in range(SHARD_COUNT // POLLED_SHARD_COUNT)]
+    assert sorted(index for tick in ticks for index in tick) == list(range(SHARD_COUNT))
+
+
+def test_shard_of_a_long_task_gets_every_heartbeat(worker):
+    worker.runs[-1].tasks[0] = Mock()
+    assert all(SHARD_COUNT - 1 in worker.run_tick() for _ in range(20))
+
+
+def test_owned_task_that_is_not_held_is_checked_at_the_next_tick(worker):
+    worker.scheduler.adopt_outputs(worker.runs[-1].run_id, [])
+    shard_index, command = worker.host.send_to_store.call_args.args
+    result = CommandResult(command.request_id, [], [(0.0, 0, 1)])
+    worker.scheduler.handle_store_message(shard_index, result)
+    assert shard_index in worker.run_tick()
+    assert shard_index not in worker.run_tick()
