@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import fcntl
 import functools
 import itertools
 import os
@@ -90,16 +91,21 @@ class Client(EngineClient):
             _node_ip_address="127.0.0.1",
         )
         self._ray = ray
-        self._get_remote_function = functools.cache(ray.remote)
+        self._get_remote_function = functools.cache(ray.remote(enable_task_events=False))
         self._lock = threading.Lock() if options.submission_lock else contextlib.nullcontext()
         self._actor_methods = None
         if options.engine == "ray-actors":
             self._actor_methods = itertools.cycle(self._start_actors(options))
         else:
-            self._start_workers(options.workers * options.slots)
+            # Each client has its own worker processes, and needs every CPU to start them all.
+            with Path(os.environ["RAY_TMPDIR"], "start.lock").open("w") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+                self._start_workers(options.workers * options.slots)
 
     def _start_actors(self, options: argparse.Namespace) -> list[Any]:
-        actor_class = self._ray.remote(num_cpus=1, max_concurrency=options.slots)(SlotActor)
+        actor_class = self._ray.remote(
+            num_cpus=1, max_concurrency=options.slots, enable_task_events=False
+        )(SlotActor)
         methods = [
             actor_class.options(name=f"slots-{index}", get_if_exists=True, lifetime="detached")
             .remote()

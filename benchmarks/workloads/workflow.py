@@ -11,6 +11,8 @@ from benchmarks.workloads.shapes import Shape
 
 Graph = dict[tuple[str, int], tuple[Any, ...]]
 
+HASH_BLOCK_SIZE = 128 * 1024
+
 
 @dataclass(frozen=True)
 class Workflow:
@@ -32,13 +34,17 @@ class Workflow:
         return graph
 
     def compute_expected_checksum(self) -> int:
-        """Evaluate the tasks sequentially, without their sleeps."""
-        last_readers = {item: index for index, inputs in enumerate(self.shape) for item in inputs}
-        values: dict[int, bytes] = {}
+        """Evaluate the tasks sequentially, without their sleeps.
+
+        A payload repeats one 8-byte word. Only that is kept: a full-size layer can exceed memory.
+        """
+        words: list[int] = []
         for index, inputs in enumerate(self.shape):
-            payloads = [values.pop(i) if last_readers[i] == index else values[i] for i in inputs]
-            values[index] = compute_payload(self.sizes[index], self.seed + index, *payloads)
-        return compute_checksum(values[len(self.shape) - 1])
+            word = self.seed + index
+            for input_index in inputs:
+                word = hash_repeated_word(words[input_index], self.sizes[input_index], word)
+            words.append(word)
+        return hash_repeated_word(words[-1], self.sizes[-1], 0)
 
     def compute_critical_path_s(self) -> float:
         finish_times: list[float] = []
@@ -55,6 +61,16 @@ def generate_keys(task_count: int) -> list[tuple[str, int]]:
 
 def compute_checksum(payload: bytes) -> int:
     return xxhash.xxh3_64_intdigest(payload)
+
+
+def hash_repeated_word(word: int, size: int, seed: int) -> int:
+    """Hash the payload of `size` bytes that repeats `word`, one cache-sized block at a time."""
+    block = compute_payload(min(size, HASH_BLOCK_SIZE), word)
+    block_count, remainder_size = divmod(8 * max(size // 8, 1), len(block))
+    hasher = xxhash.xxh3_64(block[:remainder_size], seed)
+    for _ in range(block_count):
+        hasher.update(block)
+    return hasher.intdigest()
 
 
 def create_noop_workflow(shape: Shape, seed: int) -> Workflow:
