@@ -4,10 +4,10 @@ from array import array
 from collections.abc import Iterable, Sequence
 
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.structs import Record
+from caravel.protocol.structs import FrozenRecord, Record
 
 
-class TaskTemplate(Record, frozen=True):
+class TaskTemplate(FrozenRecord):
     """What the tasks of one function with one set of options have in common."""
 
     name: str

@@ -7,5 +7,9 @@ class Record(msgspec.Struct, array_like=True, gc=False):
     """Encoded by position: a new field goes last and has a default."""
 
 
+class FrozenRecord(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """A hashable record."""
+
+
 class Message(Record, tag=True):
     """A record tagged with its class name, so that it can be a member of a union."""

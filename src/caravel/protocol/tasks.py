@@ -4,13 +4,13 @@ from typing import Literal
 
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.structs import Record
+from caravel.protocol.structs import FrozenRecord, Record
 
 Ticket = tuple[float, int, int]
 """`(deadline, task_index, epoch)`: the right to claim a task while its epoch is unchanged."""
 
 
-class BlobReceipt(Record, frozen=True):
+class BlobReceipt(FrozenRecord):
     """A replica's statement that it synced a set of blobs."""
 
     replica_index: int
