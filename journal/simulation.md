@@ -66,3 +66,10 @@ The early acknowledgement was first caught by 3 of 2,000 seeds, since a commit h
 Aiming faults at the holders of a fresh commit did not help (3 of 2,000 again). Checking the cause
 did: a majority must have synced an entry when it commits. Counting a superseded nonce is caught by
 only 2 of 2,000 seeds, so it has a scripted case instead.
+
+## Long runs
+
+| Scenario | Seeds | Violations |
+|---|---|---|
+| `raft`, before keep-alives were added | 10,000 | 0 |
+| `system`, with both placement fixes | 25,000 | 0 |
