@@ -7,7 +7,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.structs import FrozenRecord, Record
 
 
-class TaskTemplate(FrozenRecord):
+class TaskTemplate(FrozenRecord, frozen=True):
     """What the tasks of one function with one set of options have in common."""
 
     name: str

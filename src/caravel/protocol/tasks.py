@@ -10,7 +10,7 @@ Ticket = tuple[float, int, int]
 """`(deadline, task_index, epoch)`: the right to claim a task while its epoch is unchanged."""
 
 
-class BlobReceipt(FrozenRecord):
+class BlobReceipt(FrozenRecord, frozen=True):
     """A replica's statement that it synced a set of blobs."""
 
     replica_index: int
