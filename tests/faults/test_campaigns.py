@@ -1,12 +1,20 @@
 """Short versions of the long campaigns, and sharing of a full cluster."""
 
 import dataclasses
+import random
 
 import pytest
 
 from tests.faults.harness import operations
 from tests.faults.harness.campaign import CampaignSettings, run_campaign
-from tests.faults.harness.graphs import build_fan_in, build_layers, build_uniform_graph
+from tests.faults.harness.graphs import (
+    build_chain,
+    build_fan_in,
+    build_fork_join,
+    build_layers,
+    build_uniform_graph,
+)
+from tests.faults.harness.patches import FREQUENT_MAINTENANCE
 from tests.faults.harness.scenario import LIGHT_LOAD, wait_for_progress
 
 
@@ -23,8 +31,9 @@ def test_each_function_executes_once_without_faults(start_scenario):
         ({"shards": 2}, 1),
         ({"uses_network": True}, 1),
         ({"replicas": 5, "memory_limit": 16 << 20}, 8),
+        ({"patches": FREQUENT_MAINTENANCE}, 2),
     ],
-    ids=["two_shards", "partitions", "tight_memory"],
+    ids=["two_shards", "partitions", "tight_memory", "frequent_maintenance"],
 )
 def test_mixed_faults(start_scenario, cluster_options, scale):
     cluster = start_scenario(workers=6, **cluster_options).cluster
@@ -45,8 +54,19 @@ def test_operations_under_load(start_scenario):
     assert {"heap_mib", "descriptors"} <= {row.metric for row in growth_rows}
 
 
-def test_small_run_takes_at_most_twice_its_idle_time_on_a_full_cluster(start_scenario):
-    slot_count, duration_s, depth = 16, 0.4, 5
+@pytest.mark.parametrize(
+    ("shape", "task_duration_s", "idle_duration_s"),
+    [
+        (build_layers(6, 5, random.Random(0)), 0.4, 2.0),
+        (build_chain(30), 0.1, 3.0),
+        (build_fork_join(28), 0.4, 1.6),
+    ],
+    ids=["layers", "chain", "fork_join"],
+)
+def test_small_run_takes_at_most_twice_its_idle_time_on_a_full_cluster(
+    start_scenario, shape, task_duration_s, idle_duration_s
+):
+    slot_count, duration_s = 16, 0.4
     scenario = start_scenario(workers=4, slots=slot_count // 4)
     large_graph = build_uniform_graph(build_fan_in(8_000), duration_s=duration_s)
     large_run = scenario.submit_graph(large_graph, user="heavy")
@@ -56,11 +76,11 @@ def test_small_run_takes_at_most_twice_its_idle_time_on_a_full_cluster(start_sce
         return scenario.client.read_status(*large_run)["committed_count"]
 
     initial_count = count_large_run_commits()
-    small_graph = build_uniform_graph(build_layers(6, depth), duration_s=duration_s)
+    small_graph = build_uniform_graph(shape, duration_s=task_duration_s)
     assert scenario.wait_for_run(scenario.submit_graph(small_graph, user="light")) == "completed"
     # Completed tasks measure the time, so that a slow machine does not lengthen it.
-    task_count = count_large_run_commits() - initial_count + len(small_graph.tasks)
-    slowdown = task_count / slot_count / depth
+    work_s = (count_large_run_commits() - initial_count) * duration_s + len(shape) * task_duration_s
+    slowdown = round(work_s / slot_count / idle_duration_s, 3)
     print(f"{slowdown=:.2f}")
     assert slowdown <= 2
     scenario.client.cancel_run(*large_run)

@@ -11,6 +11,7 @@ from tests.faults.harness.campaign import CampaignSettings, run_campaign
 from tests.faults.harness.checker import check_history
 from tests.faults.harness.cluster import DEFAULT_MEMORY_LIMIT, FaultCluster
 from tests.faults.harness.load import Load, LoadSettings
+from tests.faults.harness.patches import FREQUENT_MAINTENANCE, build_patch_environment
 
 
 def parse_arguments():
@@ -38,6 +39,9 @@ def parse_arguments():
     campaign.add_argument("--fault-count", type=int, default=CampaignSettings.fault_count)
     campaign.add_argument("--partitions", action="store_true", help="needs root, ip and nft")
     campaign.add_argument("--operations", action="store_true", help="also operate the cluster")
+    campaign.add_argument(
+        "--frequent-maintenance", action="store_true", help="snapshot and collect blobs often"
+    )
 
     for command in (load, campaign):
         command.add_argument("--duration", type=float, default=60, help="seconds")
@@ -82,7 +86,10 @@ def run_campaign_command(arguments):
         arguments.duration, arguments.fault_count, arguments.operations, arguments.seed
     )
     sizes = (arguments.workers, arguments.slots, arguments.shards, arguments.replicas)
-    with FaultCluster(directory, *sizes, arguments.memory_limit, arguments.partitions) as cluster:
+    patches = FREQUENT_MAINTENANCE if arguments.frequent_maintenance else ()
+    environment = build_patch_environment(directory, patches)
+    options = (arguments.memory_limit, arguments.partitions, environment)
+    with FaultCluster(directory, *sizes, *options) as cluster:
         report, growth_rows = run_campaign(cluster, settings, build_load_settings(arguments))
     if arguments.operations:
         print(*growth_rows, sep="\n")

@@ -7,8 +7,9 @@ from pathlib import Path
 from unittest.mock import patch
 
 from caravel.protocol.peer_messages import Delegate
-from caravel.raft import core
+from caravel.raft import compaction, core
 from caravel.raft.directory import WalFile
+from caravel.store.blobs import collector
 from caravel.worker.data.download import Download
 from caravel.worker.data.server import _ReaderConnection
 from caravel.worker.scheduling.dispatcher import Dispatcher
@@ -20,6 +21,8 @@ BLOCKED_SYNC_FILE_NAME = "blocked-sync"
 
 def build_patch_environment(directory, patch_functions):
     """Return the variables that make the nodes of a cluster apply `patch_functions`."""
+    if not patch_functions:
+        return {}
     harness_directory = Path(__file__).parent
     paths = [harness_directory / "site", harness_directory.parents[2], os.getenv("PYTHONPATH")]
     return {
@@ -113,6 +116,21 @@ def buffer_unsynced_wal_writes():
 def disable_quorum_timeout():
     """A leader without a quorum never steps down, as if its clock had stopped."""
     return patch.object(core, "QUORUM_TIMEOUT_S", float("inf"))
+
+
+def take_frequent_snapshots():
+    return patch.multiple(
+        compaction, RAFT_SNAPSHOT_INTERVAL_BYTES=128 << 10, RAFT_RETAINED_LOG_BYTES=16 << 10
+    )
+
+
+def collect_orphan_blobs_early():
+    """Uploads can then be collected before the entry that references them commits."""
+    return patch.object(collector, "ORPHAN_DELAY_S", 1.0)
+
+
+# These make a short campaign reach code that otherwise runs only after many minutes.
+FREQUENT_MAINTENANCE = (take_frequent_snapshots, collect_orphan_blobs_early)
 
 
 def _patch_method(failpoint, owner, method_name, condition=lambda *arguments: True):

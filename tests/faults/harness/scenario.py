@@ -17,7 +17,7 @@ LIGHT_LOAD = LoadSettings(concurrency=6, rate=8, run_timeout_s=RUN_TIMEOUT_S)
 
 @contextlib.contextmanager
 def open_scenario(directory, patches=(), **cluster_options):
-    environment = build_patch_environment(directory, patches) if patches else None
+    environment = build_patch_environment(directory, patches)
     with (
         FaultCluster(directory, environment=environment, **cluster_options) as cluster,
         contextlib.closing(RecordingClient(cluster.cluster_file, directory)) as client,
