@@ -100,6 +100,7 @@ MAX_LISTED_RUN_COUNT = 10_000  # Per request.
 # An object up to this size is fetched in one UDP datagram.
 MAX_DATAGRAM_OBJECT_SIZE = 65_000
 MAX_DATAGRAM_WINDOW_SIZE = 1 * MIB
+MAX_PENDING_DATAGRAM_COUNT = 128
 MAX_RESOLVED_HOST_COUNT = 16_384
 
 # Durable blobs move in chunks of this size, with this many chunks of one transfer in flight.

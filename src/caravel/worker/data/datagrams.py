@@ -9,14 +9,16 @@ Anything but a complete answer makes the reader use TCP, which alone can report 
 """
 
 import asyncio
-import contextlib
 import functools
 import hmac
+import itertools
 import logging
 import os
 import socket
+import struct
 import time
 from collections import deque
+from collections.abc import Callable
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -26,12 +28,12 @@ from caravel.protocol.identifiers import WorkerId, get_worker_address
 from caravel.protocol.limits import (
     MAX_DATAGRAM_OBJECT_SIZE,
     MAX_DATAGRAM_WINDOW_SIZE,
+    MAX_PENDING_DATAGRAM_COUNT,
     MAX_SMALL_FETCH_COUNT,
 )
 from caravel.transport.addresses import split_address
 from caravel.transport.handshake import PROTOCOL_VERSION
 from caravel.worker.data.counters import DataCounters
-from caravel.worker.data.download import Download, Outcome
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
 from caravel.worker.data.resolver import HostResolver
@@ -50,13 +52,22 @@ _REQUEST = b"Q"
 _ANSWER = b"A"
 _NONCE_SIZE = 12
 _EPOCH_SIZE = 4
-# Random nonces allow 2**32 messages per key. A source accepts any epoch, so clocks may differ.
+# Bounds the messages per key. A source accepts any epoch, so clocks may differ.
 _EPOCH_DURATION_S = 600
-_HEADER_SIZE = 1 + _NONCE_SIZE
+_HEADER = struct.Struct(f"c{_NONCE_SIZE}s")
+_HEADER_SIZE = _HEADER.size
 _MAX_DATAGRAM_SIZE = 65_535
 _MAX_READ_COUNT = 16  # Per event loop iteration.
+# With fewer pending requests a further read usually fails, which costs more than another poll.
+_MIN_READ_AHEAD_COUNT = 4
 _DATAGRAM_OVERHEAD_SIZE = 1024  # The kernel's bookkeeping counts toward the receive buffer.
+_MIN_CHARGED_SIZE = MAX_DATAGRAM_WINDOW_SIZE // MAX_PENDING_DATAGRAM_COUNT
+_encode_key = msgspec.msgpack.Encoder().encode
 _decode_key = msgspec.msgpack.Decoder(ObjectKey).decode
+
+_Address = tuple[str, int]
+_Request = tuple[ObjectKey, _Address, int]
+"""`(key, source address, bytes charged to the window)`."""
 
 
 @functools.lru_cache(maxsize=4)
@@ -71,6 +82,9 @@ def _encode_address(address: tuple[str, int]) -> bytes:
 class DatagramEndpoint:
     """Both ends of the exchange, on the UDP port with the number of the worker's TCP port."""
 
+    on_result: Callable[[ObjectKey, bytes], None]
+    """Receives the object, whose digest is not verified yet, or no bytes if TCP must be tried."""
+
     def __init__(
         self, worker_id: WorkerId, secret: bytes, store: ObjectStore, counters: DataCounters
     ) -> None:
@@ -78,8 +92,11 @@ class DatagramEndpoint:
         self._store = store
         self._counters = counters
         self._loop = asyncio.get_running_loop()
-        self._queue: deque[tuple[Download, tuple[str, int]]] = deque()
-        self._pending: dict[bytes, tuple[Download, AESGCM, float]] = {}  # By nonce, oldest first.
+        self._queue: deque[_Request] = deque()
+        self._pending: dict[bytes, tuple[_Request, AESGCM, float]] = {}  # By nonce, oldest first.
+        # Ranges with random starts overlap no more often than random nonces collide.
+        self._nonces = itertools.count(int.from_bytes(os.urandom(_NONCE_SIZE)) >> 1)
+        self._receive_buffer = memoryview(bytearray(_MAX_DATAGRAM_SIZE))
         self._expired_nonces: deque[bytes] = deque(maxlen=MAX_SMALL_FETCH_COUNT)
         self._timer: asyncio.TimerHandle | None = None
         self._answer_timeout_s = MIN_ANSWER_TIMEOUT_S
@@ -101,19 +118,21 @@ class DatagramEndpoint:
         self._own_address = _encode_address(self._socket.getsockname())
         self._loop.add_reader(self._socket.fileno(), self._read_datagrams)
 
-    def start_download(self, download: Download) -> bool:
-        """Return False if `download` needs a connection."""
-        if (
-            download.size > MAX_DATAGRAM_OBJECT_SIZE
-            or self._loop.time() < self._suspension_deadline
-        ):
+    def request_object(self, key: ObjectKey, source: WorkerId, size: int) -> bool:
+        """Return False if the object needs a connection. Otherwise `on_result` is called later."""
+        if size > MAX_DATAGRAM_OBJECT_SIZE:
             return False
-        host, port = split_address(get_worker_address(download.source))
+        if self._suspension_deadline and self._loop.time() < self._suspension_deadline:
+            return False
+        host, port = split_address(get_worker_address(source))
         ip_address = self._resolver.get_ip_address(host)
         if ip_address is None:
             return False
-        self._queue.append((download, (ip_address, port)))
-        self._send_requests()
+        request = key, (ip_address, port), max(size + _DATAGRAM_OVERHEAD_SIZE, _MIN_CHARGED_SIZE)
+        if self._free_window_size > 0:  # Implies an empty queue.
+            self._send_request(request)
+        else:
+            self._queue.append(request)
         return True
 
     def close(self) -> None:
@@ -122,91 +141,101 @@ class DatagramEndpoint:
         self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
 
-    def _send_requests(self) -> None:
+    def _send_request(self, request: _Request) -> None:
+        key, address, charged_size = request
+        self._free_window_size -= charged_size
+        epoch = int(time.time() / _EPOCH_DURATION_S).to_bytes(_EPOCH_SIZE)
+        cipher = _derive_cipher(self._secret, epoch)
+        nonce = next(self._nonces).to_bytes(_NONCE_SIZE)
+        self._pending[nonce] = request, cipher, self._loop.time() + self._answer_timeout_s
+        if self._timer is None:
+            self._timer = self._loop.call_later(MIN_ANSWER_TIMEOUT_S, self._expire_requests)
+        sealed = cipher.encrypt(nonce, _encode_key(key), self._own_address)
+        self._send_datagram(_REQUEST + nonce + epoch + sealed, address)
+
+    def _send_queued_requests(self) -> None:
         while self._queue and self._free_window_size > 0:
-            download, address = self._queue.popleft()
-            self._free_window_size -= download.size + _DATAGRAM_OVERHEAD_SIZE
-            epoch = int(time.time() / _EPOCH_DURATION_S).to_bytes(_EPOCH_SIZE)
-            cipher = _derive_cipher(self._secret, epoch)
-            nonce = os.urandom(_NONCE_SIZE)
-            self._pending[nonce] = download, cipher, self._loop.time() + self._answer_timeout_s
-            key = msgspec.msgpack.encode(download.request.key)
-            sealed = cipher.encrypt(nonce, key, self._own_address)
-            self._send_datagram(_REQUEST + nonce + epoch + sealed, address)
-        if self._pending and self._timer is None:
-            self._timer = self._loop.call_later(MIN_ANSWER_TIMEOUT_S / 3, self._expire_requests)
-        elif not self._pending and self._timer is not None:
-            self._timer.cancel()
-            self._timer = None
+            self._send_request(self._queue.popleft())
 
-    def _send_datagram(self, data: bytes, address: tuple[str, int]) -> None:
-        with contextlib.suppress(OSError):  # Equivalent to a loss in the network.
+    def _send_datagram(self, data: bytes, address: _Address) -> None:
+        try:
             self._socket.sendto(data, address)
+        except OSError as error:  # Equivalent to a loss in the network.
+            logger.debug("cannot send a datagram to peer=%s: %s", address, error)
 
-    def _read_datagrams(self) -> bool:
+    def _read_datagrams(self, min_pending_count: int = _MIN_READ_AHEAD_COUNT) -> bool:
         """Handle a bounded number of datagrams. Return whether more answers may be waiting."""
-        for _ in range(_MAX_READ_COUNT):
+        buffer, read_count = self._receive_buffer, 0
+        while read_count < _MAX_READ_COUNT:
+            read_count += 1
             try:
-                data, address = self._socket.recvfrom(_MAX_DATAGRAM_SIZE)
+                size, address = self._socket.recvfrom_into(buffer)
             except BlockingIOError:
                 return False
-            kind, nonce, body = data[:1], data[1:_HEADER_SIZE], memoryview(data)[_HEADER_SIZE:]
+            kind, nonce = _HEADER.unpack_from(buffer)
+            body = buffer[_HEADER_SIZE:size]
             try:
                 if kind == _REQUEST:
                     self._answer_request(nonce, body, address)
                 elif kind == _ANSWER and nonce in self._pending:
                     self._handle_answer(nonce, body)
-                elif kind == _ANSWER and nonce in self._expired_nonces:
+                elif kind == _ANSWER and body and nonce in self._expired_nonces:
                     self._timeout_count = 0
                     self._suspension_deadline = 0.0
                     self._answer_timeout_s = min(2 * self._answer_timeout_s, MAX_ANSWER_TIMEOUT_S)
             except (InvalidTag, ValueError):  # A truncated nonce raises ValueError.
                 logger.debug("ignoring an unauthenticated datagram from peer=%s", address)
-            if not self._pending:
+            if len(self._pending) < min_pending_count:
                 return False
         return True
 
-    def _answer_request(self, nonce: bytes, body: memoryview, address: tuple[str, int]) -> None:
-        cipher = _derive_cipher(self._secret, bytes(body[:_EPOCH_SIZE]))
+    def _answer_request(self, nonce: bytes, body: memoryview, address: _Address) -> None:
+        cipher = _derive_cipher(self._secret, body[:_EPOCH_SIZE].tobytes())
         key = _decode_key(cipher.decrypt(nonce, body[_EPOCH_SIZE:], _encode_address(address)))
-        stored = self._store.get_object(key)
-        data = stored.content if stored and isinstance(stored.content, bytes) else b""
-        answer_nonce = os.urandom(_NONCE_SIZE)
-        sealed = cipher.encrypt(answer_nonce, data, _ANSWER + nonce)
-        self._send_datagram(_ANSWER + nonce + answer_nonce + sealed, address)
+        data = self._store.get_heap_data(key) or b""
+        answer_nonce = next(self._nonces).to_bytes(_NONCE_SIZE)
+        header = _ANSWER + nonce
+        sealed = cipher.encrypt(answer_nonce, data, header)
         self._counters.sent_bytes += len(data)
+        self._send_datagram(header + answer_nonce + sealed, address)
 
     def _handle_answer(self, nonce: bytes, body: memoryview) -> None:
-        download, cipher, _ = self._pending[nonce]
+        (key, _, charged_size), cipher, _ = self._pending[nonce]
         data = cipher.decrypt(body[:_NONCE_SIZE], body[_NONCE_SIZE:], _ANSWER + nonce)
         self._timeout_count = 0
-        self._answer_timeout_s = max(_TIMEOUT_DECAY * self._answer_timeout_s, MIN_ANSWER_TIMEOUT_S)
-        self._remove_request(nonce)
-        self._send_requests()
-        download.append_data(data)
-        download.set_outcome(download.verify_digest() if data else Outcome.INTERRUPTED)
-
-    def _remove_request(self, nonce: bytes) -> Download:
-        download = self._pending.pop(nonce)[0]
-        self._free_window_size += download.size + _DATAGRAM_OVERHEAD_SIZE
-        return download
+        if self._answer_timeout_s > MIN_ANSWER_TIMEOUT_S:
+            timeout_s = _TIMEOUT_DECAY * self._answer_timeout_s
+            self._answer_timeout_s = max(timeout_s, MIN_ANSWER_TIMEOUT_S)
+        del self._pending[nonce]
+        self._free_window_size += charged_size
+        if self._queue:
+            self._send_queued_requests()
+        self.on_result(key, data)
+        if not self._pending and self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
 
     def _expire_requests(self) -> None:
         self._timer = None
         # After a stall of this process, the answers may be waiting in the socket.
-        now = 0.0 if self._read_datagrams() else self._loop.time()
+        now = 0.0 if self._read_datagrams(min_pending_count=1) else self._loop.time()
         nonces = [nonce for nonce, (_, _, deadline) in self._pending.items() if deadline <= now]
-        expired = [self._remove_request(nonce) for nonce in nonces]
-        if silent_sources := {download.source for download in expired}:
-            expired += [entry[0] for entry in self._queue if entry[0].source in silent_sources]
+        expired = [self._pending.pop(nonce)[0] for nonce in nonces]
+        if silent_sources := {address for _, address, _ in expired}:
+            self._free_window_size += sum(charged_size for _, _, charged_size in expired)
+            expired += [request for request in self._queue if request[1] in silent_sources]
             self._queue = deque(
-                entry for entry in self._queue if entry[0].source not in silent_sources
+                request for request in self._queue if request[1] not in silent_sources
             )
             self._counters.datagram_timeouts += len(nonces)
             self._expired_nonces.extend(nonces)
             self._timeout_count += 1
             if self._timeout_count >= MAX_TIMEOUT_COUNT:
                 self._suspension_deadline = now + _SUSPENSION_DURATION_S
-        self._send_requests()
-        for download in expired:
-            download.set_outcome(Outcome.INTERRUPTED)
+                expired += self._queue
+                self._queue.clear()
+        if self._pending and self._timer is None:
+            self._timer = self._loop.call_later(MIN_ANSWER_TIMEOUT_S / 3, self._expire_requests)
+        self._send_queued_requests()
+        for key, _, _ in expired:
+            self.on_result(key, b"")

@@ -8,7 +8,13 @@ from typing import Any, Protocol
 
 from caravel.protocol import limits
 from caravel.protocol.errors import CaravelError, StorageFullError
-from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
+from caravel.protocol.identifiers import (
+    BlobId,
+    RunId,
+    WorkerId,
+    build_output_blob_id,
+    compute_digest,
+)
 from caravel.protocol.tasks import OutputReference
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters
@@ -43,13 +49,19 @@ class BlobReader(Protocol):
 class _Waiter:
     """One call of `fetch_inputs`."""
 
-    __slots__ = ("error", "missing", "on_done", "remaining_count")
+    __slots__ = ("error", "missing", "on_done", "remaining_count", "source_hint")
 
-    def __init__(self, on_done: FetchCallback) -> None:
+    def __init__(self, on_done: FetchCallback, source_hint: WorkerId | None) -> None:
+        self.source_hint = source_hint
         self.on_done = on_done
         self.remaining_count = 0
         self.missing: list[OutputReference] = []
         self.error: StorageFullError | None = None
+
+    def finish_input(self) -> None:
+        self.remaining_count -= 1
+        if not self.remaining_count:
+            self.on_done([] if self.error else self.missing, self.error)
 
 
 class _Fetch:
@@ -61,6 +73,7 @@ class _Fetch:
         "is_cancelled",
         "key",
         "sources",
+        "unstored_data",
         "waiters",
         "window",
         "window_holder",
@@ -76,6 +89,7 @@ class _Fetch:
         self.waiters: list[tuple[_Waiter, OutputReference]] = []
         self.buffer: Buffer | None = None
         self.download: Download | None = None
+        self.unstored_data = b""  # Arrived in a datagram while memory was full.
         self.is_cancelled = False
 
 
@@ -97,6 +111,9 @@ class Fetcher:
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._fetches: dict[ObjectKey, _Fetch] = {}
+        # Most fetches end with one datagram from the holder, and never get a `_Fetch`.
+        self._datagram_waiters: dict[ObjectKey, list[tuple[_Waiter, OutputReference]]] = {}
+        datagrams.on_result = self._handle_datagram_result
         self._small_window = FetchWindow[_Fetch](
             limits.MAX_SMALL_FETCH_COUNT, limits.MAX_SMALL_FETCH_COUNT_PER_HOLDER
         )
@@ -122,18 +139,22 @@ class Fetcher:
             key = run_id, reference.task_index, reference.digest
             if reference.inline_data is not None or self._store.mark_awaited(key):
                 continue
-            fetch = self._fetches.get(key)
-            if fetch is None:
-                window = self._bulk_window if is_bulk_size(reference.size) else self._small_window
-                sources = SourceSelector(self._worker_id, reference, source_hint)
-                fetch = self._fetches[key] = _Fetch(key, sources, window)
-                window.add_item(fetch.window_holder, fetch)
-                self._schedule_start()
-            else:
-                fetch.sources.update_reference(reference)
-            waiter = waiter or _Waiter(on_done)
+            if waiter is None:
+                waiter = _Waiter(on_done, source_hint)
             waiter.remaining_count += 1
-            fetch.waiters.append((waiter, reference))
+            holder = reference.holder
+            if key in self._datagram_waiters:
+                self._datagram_waiters[key].append((waiter, reference))
+            elif (
+                key not in self._fetches
+                and holder is not None
+                and holder != self._worker_id
+                and not self._pool.is_suspected(holder)
+                and self._datagrams.request_object(key, holder, reference.size)
+            ):
+                self._datagram_waiters[key] = [(waiter, reference)]
+            else:
+                self._join_fetch(key, waiter, reference)
         return waiter is None
 
     def get_download(self, key: ObjectKey) -> Download | None:
@@ -141,18 +162,51 @@ class Fetcher:
         return None if fetch is None else fetch.download
 
     def count_fetches(self) -> int:
-        return len(self._fetches)
+        return len(self._fetches) + len(self._datagram_waiters)
 
     def release_run(self, run_id: RunId) -> None:
         """Cancel the run's fetches, with no callback. Downloads in flight are discarded later."""
         for key in [key for key in self._fetches if key[0] == run_id]:
             self._fetches.pop(key).is_cancelled = True
+        for key in [key for key in self._datagram_waiters if key[0] == run_id]:
+            del self._datagram_waiters[key]
 
     def close(self) -> None:
+        self._datagram_waiters.clear()
         while self._fetches:
             self._fetches.popitem()[1].is_cancelled = True
         for task in self._tasks:
             task.cancel()
+
+    def _handle_datagram_result(self, key: ObjectKey, data: bytes) -> None:
+        self._counters.received_bytes += len(data)
+        waiters = self._datagram_waiters.pop(key, None)
+        if waiters is None:  # The run was released.
+            return
+        is_intact = compute_digest(data) == key[2]
+        if is_intact and self._store.add_input(key, data, waiters[0][1].reader_count > 1):
+            self._counters.fetches += 1
+            for waiter, _ in waiters:
+                waiter.finish_input()
+            return
+        for waiter, reference in waiters:
+            self._join_fetch(key, waiter, reference)
+        if is_intact:
+            self._fetches[key].unstored_data = data
+        elif data:
+            self._counters.digest_mismatches += 1
+
+    def _join_fetch(self, key: ObjectKey, waiter: _Waiter, reference: OutputReference) -> None:
+        fetch = self._fetches.get(key)
+        if fetch is None:
+            window = self._bulk_window if is_bulk_size(reference.size) else self._small_window
+            sources = SourceSelector(self._worker_id, reference, waiter.source_hint)
+            fetch = self._fetches[key] = _Fetch(key, sources, window)
+            window.add_item(fetch.window_holder, fetch)
+            self._schedule_start()
+        else:
+            fetch.sources.update_reference(reference)
+        fetch.waiters.append((waiter, reference))
 
     def _schedule_start(self) -> None:
         if not self._is_start_scheduled:
@@ -172,6 +226,9 @@ class Fetcher:
     def _start_fetch(self, fetch: _Fetch) -> None:
         if fetch.is_cancelled or all(waiter.error for waiter, _ in fetch.waiters):
             self._finish_fetch(fetch)
+            return
+        if fetch.unstored_data:
+            self._store_object(fetch, fetch.unstored_data)
             return
         if fetch.window is self._bulk_window:
             fetch.buffer = self._store.try_allocate(fetch.sources.reference.size)
@@ -193,8 +250,7 @@ class Fetcher:
             else:
                 download = FileDownload(source, request, fetch.buffer, self._store.spill, on_end)
             fetch.download = download
-            if sources.attempt_count > 1 or not self._datagrams.start_download(download):
-                self._pool.start_download(download)
+            self._pool.start_download(download)
         elif sources.reference.is_stored:
             self._start_task(fetch, self._read_stored_output(fetch))
         else:
@@ -242,9 +298,7 @@ class Fetcher:
             waiter.error = waiter.error or error
             if stored is None:
                 waiter.missing.append(reference)
-            waiter.remaining_count -= 1
-            if not waiter.remaining_count:
-                waiter.on_done([] if waiter.error else waiter.missing, waiter.error)
+            waiter.finish_input()
 
     def _start_task(self, fetch: _Fetch, step: Coroutine[Any, Any, None]) -> None:
         task = self._loop.create_task(step)

@@ -15,6 +15,7 @@ from caravel.executor.outputs import write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.tasks import OutputReference
 from caravel.worker.data.arena import Arena, round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters
@@ -81,6 +82,15 @@ class ObjectStore:
         if not self._reserve_memory(len(data)):
             return False
         self._add_object(StoredObject(key, data, is_primary))
+        return True
+
+    def add_input(self, key: ObjectKey, data: bytes, is_cacheable: bool) -> bool:
+        """Store small `data` that a local task awaits. Return False if memory is full."""
+        if not self._reserve_memory(len(data)):
+            return False
+        stored = StoredObject(key, data, False)
+        stored.is_cacheable = is_cacheable
+        self._add_object(stored)
         return True
 
     def cache_bytes(self, key: ObjectKey, data: bytes) -> None:
@@ -155,6 +165,26 @@ class ObjectStore:
             stored.is_awaited = False
             stored.leave_queue()
         return objects
+
+    def read_heap_inputs(
+        self, run_id: RunId, references: list[OutputReference]
+    ) -> list[bytes] | None:
+        """Like a pin, a read and an unpin. Return None unless all are inline or on the heap."""
+        objects, contents = [], []
+        for reference in references:
+            if reference.inline_data is not None:
+                contents.append(reference.inline_data)
+                continue
+            stored = self.get_object((run_id, reference.task_index, reference.digest))
+            if stored is None or type(stored.content) is not bytes:
+                return None
+            objects.append(stored)
+            contents.append(stored.content)
+        for stored in objects:
+            stored.is_awaited = False
+            if not stored.is_primary:
+                self._requeue_object(stored)
+        return contents
 
     def unpin_objects(self, objects: Iterable[StoredObject]) -> None:
         for stored in objects:
@@ -270,10 +300,10 @@ class ObjectStore:
             self._release_content(stored.content)
 
     def _release_content(self, content: bytes | Buffer) -> None:
-        if isinstance(content, Buffer):
-            content.release()
-        else:
+        if isinstance(content, bytes):
             self.memory_size -= len(content)
+        else:
+            content.release()
 
     def _free_extent(self, buffer: Buffer) -> None:
         self.memory_size -= round_to_pages(buffer.size)

@@ -52,10 +52,10 @@ class StoredObject:
     def __init__(self, key: ObjectKey, content: bytes | Buffer, is_primary: bool) -> None:
         self.key = key
         self.content = content
-        if isinstance(content, Buffer):
-            self.size, self.is_spilled = content.size, content.path is not None
-        else:
+        if isinstance(content, bytes):
             self.size, self.is_spilled = len(content), False
+        else:
+            self.size, self.is_spilled = content.size, content.path is not None
         # Either flag prevents eviction: the object is spilled instead.
         self.is_primary = is_primary  # Produced here, and not consumed yet.
         self.is_awaited = not is_primary  # The input of a local task that has not started.

@@ -20,6 +20,8 @@ class HostResolver:
 
     def get_ip_address(self, host: str) -> str | None:
         """Return the IP address of `host`, or None until a background lookup has succeeded."""
+        if self._ip_addresses.get(host) == host:  # A literal address cannot become stale.
+            return host
         now = self._loop.time()
         if now > self._expiry_time or len(self._ip_addresses) > MAX_RESOLVED_HOST_COUNT:
             self._ip_addresses.clear()

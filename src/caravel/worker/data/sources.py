@@ -16,7 +16,7 @@ from caravel.worker.data.wire import SILENCE_TIMEOUT_S, FetchRequest
 # Short, because two workers may be each other's hint.
 _HINT_WAIT_S = 0.02
 _RELAY_WAIT_S = SILENCE_TIMEOUT_S / 2
-# Allows for a lost datagram, a stale pooled connection and one reset.
+# Allows for a stale pooled connection and two resets.
 _MAX_INTERRUPTION_COUNT = 3
 
 

@@ -10,6 +10,7 @@ from caravel.protocol.limits import (
     MAX_CODE_CACHE_SIZE,
     MAX_CONCURRENT_BLOB_READS,
 )
+from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskSpec
 from caravel.store.blobs.client import BlobClient
 from caravel.worker.data.object_store import ObjectStore
@@ -37,7 +38,25 @@ class BlobCache:
             self._code.move_to_end(blob_id)
         return data
 
-    def list_missing_blobs(self, spec: TaskSpec) -> list[BlobId]:
+    def get_template_code(self, template: TaskTemplate) -> tuple[bytes, bytes | None] | None:
+        """Return the function and the environment, or None unless both are on the heap."""
+        function = self.get_code(template.function_blob_id)
+        if function is None:
+            return None
+        if template.environment_blob_id is None:
+            return function, None
+        environment = self.get_code(template.environment_blob_id)
+        return None if environment is None else (function, environment)
+
+    def has_blobs(self, spec: TaskSpec) -> bool:
+        environment_id = spec.template.environment_blob_id
+        return (
+            not spec.literal_blob_ids
+            and spec.template.function_blob_id in self._code
+            and (environment_id is None or environment_id in self._code)
+        ) or not self._list_missing_blobs(spec)
+
+    def _list_missing_blobs(self, spec: TaskSpec) -> list[BlobId]:
         template = spec.template
         blob_ids = (template.function_blob_id, template.environment_blob_id, *spec.literal_blob_ids)
         return [
@@ -54,7 +73,7 @@ class BlobCache:
         The tasks of a run share reads, so cancel the calls for a run only all together.
         """
         reads = []
-        for blob_id in self.list_missing_blobs(spec):
+        for blob_id in self._list_missing_blobs(spec):
             key = build_blob_key(spec.run_id, blob_id)
             reads.append(self._reads.get(key) or self._start_read(spec, blob_id, key))
         await asyncio.gather(*reads)

@@ -4,7 +4,10 @@ import asyncio
 import logging
 import signal
 from collections import deque
+from collections.abc import Sequence
 from typing import Generic, Protocol, TypeVar
+
+import msgspec
 
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.fork_server import ForkServer, start_fork_server
@@ -38,24 +41,16 @@ _SPAWN_RETRY_DELAY_S = 0.5
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
 
-class Execution:
+class Execution(msgspec.Struct):
     """One attempt to run a task whose code and inputs are local."""
 
+    spec: TaskSpec
+    function: DataSource
+    environment: DataSource | None
+    inputs: Sequence[DataSource]  # The outputs of other tasks, then the literals.
     executor: ExecutorConnection | None = None
     timer: TaskTimer | None = None
     abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
-
-    def __init__(
-        self,
-        spec: TaskSpec,
-        function: DataSource,
-        environment: DataSource | None,
-        inputs: list[DataSource],
-    ) -> None:
-        self.spec = spec
-        self.function = function
-        self.environment = environment
-        self.inputs = inputs  # The outputs of other tasks, then the literals.
 
 
 ExecutionT = TypeVar("ExecutionT", bound=Execution)
@@ -153,7 +148,7 @@ class ExecutorPool(Generic[ExecutionT]):
             code = FunctionCode(execution.function, execution.environment, is_cache_full)
             executor.function_keys.add(key)
             executor.sent_function_count += 1
-        inputs = execution.inputs
+        inputs, execution.inputs = list(execution.inputs), ()
         while len(inputs) > _INPUTS_PER_MESSAGE:
             executor.send(AddInputs(inputs[:_INPUTS_PER_MESSAGE]))
             inputs = inputs[_INPUTS_PER_MESSAGE:]

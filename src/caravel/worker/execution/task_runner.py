@@ -3,7 +3,8 @@
 import asyncio
 import functools
 import time
-from collections.abc import Coroutine
+from collections import defaultdict
+from collections.abc import Coroutine, Sequence
 from typing import Any
 
 from caravel.configuration.worker_settings import WorkerSettings
@@ -36,7 +37,7 @@ _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 class _PinnedExecution(Execution):
     """An execution, and the storage that must not be recycled until it ends."""
 
-    pinned_objects: list[StoredObject]
+    pinned_objects: Sequence[StoredObject] = ()
     output_buffer: Buffer | None = None
 
 
@@ -63,7 +64,7 @@ class TaskRunner:
             settings, self._store.arena_descriptor, self
         )
         self._coroutines = CoroutineGroups()
-        self._fetch_durations: dict[RunId, dict[int, float]] = {}
+        self._fetch_durations: defaultdict[RunId, dict[int, float]] = defaultdict(dict)
 
     async def start(self) -> None:
         await self._pool.start()
@@ -74,15 +75,16 @@ class TaskRunner:
         self.data_plane.close()
 
     def fetch_inputs(self, spec: TaskSpec, source_hint: WorkerId | None) -> bool:
-        references = [reference for reference in spec.inputs if reference.inline_data is None]
-        fetch = self._start_fetch(spec.run_id, references, source_hint) if references else None
-        if fetch is None and not self._blobs.list_missing_blobs(spec):
-            return True
-        self._start_coroutine(spec, self._complete_fetch(spec, fetch, time.monotonic()))
-        return False
+        start = time.monotonic()
+        if not self._blobs.has_blobs(spec):
+            fetch = self._start_fetch(spec.run_id, spec.inputs, source_hint)
+            self._start_coroutine(spec, self._complete_fetch(spec, fetch, start))
+            return False
+        on_done = functools.partial(self._handle_fetch_end, spec, start)
+        return self.data_plane.fetcher.fetch_inputs(spec.run_id, spec.inputs, source_hint, on_done)
 
     def execute_task(self, spec: TaskSpec) -> None:
-        execution = self._pin_execution(spec)
+        execution = self._build_heap_execution(spec) or self._pin_execution(spec)
         if execution is None:
             self._start_coroutine(spec, self._report_interruption(spec))
         elif execution.pinned_objects and any(
@@ -159,7 +161,8 @@ class TaskRunner:
     def handle_execution_success(
         self, execution: _PinnedExecution, reply: TaskSucceeded, log_text: str
     ) -> None:
-        self._store.unpin_objects(execution.pinned_objects)
+        if execution.pinned_objects:
+            self._store.unpin_objects(execution.pinned_objects)
         spec, data = execution.spec, reply.data
         output = TaskOutput(
             reply.digest, reply.size, None, reply.started_at, reply.duration_s, None, log_text
@@ -213,15 +216,34 @@ class TaskRunner:
     ) -> None:
         try:
             await self._blobs.fetch_blobs(spec)
-            missing, fetch_error = ([], None) if fetch is None else await fetch
-            if fetch_error is not None:
-                raise fetch_error
         except StorageFullError as error:
+            self._handle_fetch_end(spec, start, [], error)
+            return
+        missing, fetch_error = ([], None) if fetch is None else await fetch
+        self._handle_fetch_end(spec, start, missing, fetch_error)
+
+    def _handle_fetch_end(
+        self,
+        spec: TaskSpec,
+        start: float,
+        missing: list[OutputReference],
+        error: StorageFullError | None,
+    ) -> None:
+        if error is not None:
             self.events.handle_task_failure(spec, _build_storage_failure(error))
             return
-        durations = self._fetch_durations.setdefault(spec.run_id, {})
-        durations[spec.task_index] = time.monotonic() - start
+        self._fetch_durations[spec.run_id][spec.task_index] = time.monotonic() - start
         self.events.handle_inputs_fetched(spec, missing)
+
+    def _build_heap_execution(self, spec: TaskSpec) -> _PinnedExecution | None:
+        """Handle the common case: all that `spec` reads is on the heap, and so needs no pin."""
+        code = self._blobs.get_template_code(spec.template)
+        if code is None or spec.literal_blob_ids:
+            return None
+        inputs = self._store.read_heap_inputs(spec.run_id, spec.inputs)
+        if inputs is None:
+            return None
+        return _PinnedExecution(spec, code[0], code[1], inputs)
 
     def _pin_execution(self, spec: TaskSpec) -> _PinnedExecution | None:
         """Pin all that `spec` reads from the object store, or nothing if some of it is absent."""
