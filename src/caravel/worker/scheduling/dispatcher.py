@@ -15,8 +15,6 @@ from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskQueue, Task
 
 FETCH_RESERVATION_S = 0.5
 COMMIT_RESERVATION_S = 0.1
-# A task that is this far ahead of the whole queue passes its slot to its successor.
-URGENCY_MARGIN_S = 5.0
 DURATION_SMOOTHING = 0.1
 
 
@@ -178,8 +176,7 @@ class Dispatcher:
             max(self.count_spare_slots(), 1),
         )
         self._commands.send_command(command, self._handle_report_result, task)
-        entries = self.queue.entries
-        is_most_urgent = not entries or spec.deadline + URGENCY_MARGIN_S < entries[0][0]
+        is_most_urgent = not self.queue.entries or self.queue.is_urgent_deadline(spec.deadline)
         if (is_most_urgent or output.size >= LARGE_OUTPUT_SIZE) and self.slots.count_free():
             # Keep the slot for the successor, which would otherwise wait or leave its input.
             self.slots.occupy(task, self._host.get_time() + COMMIT_RESERVATION_S)

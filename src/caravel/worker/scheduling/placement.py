@@ -75,6 +75,9 @@ class Placer:
             share_count = math.ceil(len(tickets) / max(self.worker_count, len(self._neighbors) + 1))
         if dispatcher.is_draining:
             keep_count = 0
+        elif not keep_count and self._is_urgent_range(tickets):
+            # Its tasks take the first free slot of several workers, not several slots of one.
+            keep_count, forward_count = share_count, 0
         elif not self._neighbors or (
             forward_count > MAX_FORWARD_COUNT and len(tickets) <= max(slot_count, share_count)
         ):
@@ -87,6 +90,11 @@ class Placer:
             keep_count = slot_count
         self.claim_tickets(run, tickets[:keep_count], sender)
         self.delegate_tickets(run, tickets[keep_count:], forward_count, share_count)
+
+    def _is_urgent_range(self, tickets: list[Ticket]) -> bool:
+        dispatcher = self._dispatcher
+        can_spread = bool(tickets and self._neighbors) and not dispatcher.claiming_count
+        return can_spread and dispatcher.queue.is_urgent_deadline(tickets[0][0])
 
     def delegate_tickets(
         self, run: LocalRun, tickets: list[Ticket], forward_count: int = 0, share_count: int = 0

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec, Ticket
 
+URGENCY_MARGIN_S = 5.0
+
 
 class TaskState(enum.Enum):
     QUEUED = enum.auto()
@@ -78,6 +80,10 @@ class TaskQueue:
         task.state = TaskState.QUEUED
         spec = task.spec
         heapq.heappush(self.entries, (spec.deadline, spec.task_index, next(self._sequence), task))
+
+    def is_urgent_deadline(self, deadline: float) -> bool:
+        """Return whether `deadline` is far ahead of a backlog, as that of a small run is."""
+        return bool(self.entries) and deadline + URGENCY_MARGIN_S < self.entries[0][0]
 
     def peek(self) -> LocalTask:
         return self.entries[0][3]
