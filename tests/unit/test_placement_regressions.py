@@ -37,5 +37,5 @@ def test_forwarding_between_two_full_workers_ends():
 def test_repeated_commit_does_not_delegate_a_held_task():
     scheduler, host = create_full_scheduler()
     result = CommandResult(0, [], [(0.0, 0, 2), (0.0, 1, 1)])
-    scheduler.placer.accept_result(scheduler.track_run(RUN_ID), result)
+    scheduler.placer.accept_result(Mock(run=scheduler.track_run(RUN_ID)), result)
     assert [call.args[1].tickets for call in host.send_to_peer.call_args_list] == [[(0.0, 1, 1)]]

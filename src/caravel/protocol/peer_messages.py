@@ -26,6 +26,7 @@ class Backlog(Message):
     """The sender has queued tasks, of which the most urgent has `deadline`."""
 
     deadline: float
+    lifetime_s: float
 
 
 class Pull(Message):
@@ -34,7 +35,7 @@ class Pull(Message):
 
 class PullReply(Message):
     delegations: list[Delegate]
-    backlog_deadline: float | None
+    backlog: Backlog | None
 
 
 class HandOver(Message):

@@ -9,6 +9,9 @@ from caravel.protocol.structs import FrozenRecord, Record
 Ticket = tuple[float, int, int]
 """`(deadline, task_index, epoch)`: the right to claim a task while its epoch is unchanged."""
 
+Attachment = tuple[int, bytes, bytes]
+"""`(task_index, digest, data)`: a small input that travels with tickets, to save a fetch."""
+
 
 class BlobReceipt(FrozenRecord, frozen=True):
     """A replica's statement that it synced a set of blobs."""

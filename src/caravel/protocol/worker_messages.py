@@ -3,7 +3,14 @@
 from caravel.protocol.client_messages import Redirect
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.structs import Message
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec, Ticket
+from caravel.protocol.tasks import (
+    Attachment,
+    OutputReference,
+    TaskFailure,
+    TaskOutput,
+    TaskSpec,
+    Ticket,
+)
 
 WORKER_CHANNEL = "worker"
 
@@ -119,6 +126,7 @@ class Delegate(Message):
     tickets: list[Ticket]
     forward_count: int = 0  # Full workers that have passed the tickets on.
     share_count: int = 0  # The whole fan-out's size per worker; 0 at its origin.
+    attachments: list[Attachment] = []
 
 
 StoreToWorker = (

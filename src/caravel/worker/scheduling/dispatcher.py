@@ -176,7 +176,7 @@ class Dispatcher:
             max(self.count_spare_slots(), 1),
         )
         self._commands.send_command(command, self._handle_report_result, task)
-        is_most_urgent = not self.queue.entries or self.queue.is_urgent_deadline(spec.deadline)
+        is_most_urgent = not self.queue.entries or spec.deadline < self.queue.entries[0][0]
         if (is_most_urgent or output.size >= LARGE_OUTPUT_SIZE) and self.slots.count_free():
             # Keep the slot for the successor, which would otherwise wait or leave its input.
             self.slots.occupy(task, self._host.get_time() + COMMIT_RESERVATION_S)
@@ -204,4 +204,4 @@ class Dispatcher:
         if result.is_output_rejected and task.output:
             self._runner.discard_output(task.run.run_id, task.spec.task_index, task.output.digest)
         self.remove_task(task)
-        self._accept_result(task.run, result)
+        self._accept_result(task, result)

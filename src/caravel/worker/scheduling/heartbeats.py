@@ -8,7 +8,7 @@ from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import POLLED_SHARD_COUNT
 from caravel.protocol.peer_messages import HandOver
 from caravel.protocol.tasks import Ticket
-from caravel.protocol.worker_messages import Heartbeat, Ownership
+from caravel.protocol.worker_messages import Delegate, Heartbeat, Ownership
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
@@ -170,7 +170,7 @@ class HeartbeatExchange:
             return
         if lost_tickets and len(run.orphan_tickets) - len(lost_tickets) < CLAIM_PROGRESS_COUNT:
             orphans -= lost_tickets
-            self._placer.place_tickets(run, sorted(lost_tickets))
+            self._placer.place_delegation(run, Delegate(run.run_id, sorted(lost_tickets)))
             # The tickets may only be slow, and then every repeat adds to the overload.
             shard.delegation_timeout_s = min(
                 2 * shard.delegation_timeout_s, MAX_DELEGATION_TIMEOUT_S

@@ -5,6 +5,8 @@ import math
 import random
 from collections import Counter
 
+from msgspec.structs import replace
+
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MIB
 from caravel.protocol.tasks import TaskSpec, Ticket
@@ -12,6 +14,7 @@ from caravel.protocol.worker_messages import ClaimTasks, CommandResult, Delegate
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
 TREE_ARITY = 8
@@ -24,6 +27,7 @@ class Placer:
         self,
         worker_id: WorkerId,
         host: SchedulerHost,
+        runner: Runner,
         generator: random.Random,
         commands: CommandSender,
         dispatcher: Dispatcher,
@@ -33,15 +37,15 @@ class Placer:
         self.delegation_count = 0
         self._worker_id = worker_id
         self._host = host
+        self._runner = runner
         self._generator = generator
         self._commands = commands
         self._dispatcher = dispatcher
         self._neighbors = neighbors
 
-    def accept_result(self, run: LocalRun, result: CommandResult) -> None:
-        """Place the tasks that a commit, a failure or a restore made this worker's own."""
-        if run.is_released:
-            return
+    def accept_result(self, task: LocalTask, result: CommandResult) -> None:
+        """Place the tasks that the commit or the failure of `task` made this worker's own."""
+        run = task.run
         for spec in result.specs:
             if len(spec.inputs) > 1 and not result.retry_delay_s and self._move_join(run, spec):
                 continue
@@ -49,28 +53,26 @@ class Placer:
         if result.tickets:
             # A repeated commit also lists tasks held here. A peer that claimed one would repeat it.
             tickets = [ticket for ticket in result.tickets if not run.holds_task(ticket[1])]
-            self.place_tickets(run, tickets)
+            keys = [(task.spec.task_index, task.output.digest)] if task.output else []
+            attachments = self._runner.export_outputs(run.run_id, keys)
+            self.place_delegation(run, Delegate(run.run_id, tickets, attachments=attachments))
 
     def accept_restores(self, run: LocalRun, result: CommandResult) -> None:
         """Restores run on their reporter, where no partition can hide the result."""
         if not run.is_released:
             keep_count = self._dispatcher.slots.count
             self.claim_tickets(run, result.tickets[:keep_count], None)
-            self.place_tickets(run, result.tickets[keep_count:])
+            self.place_delegation(run, Delegate(run.run_id, result.tickets[keep_count:]))
 
-    def place_tickets(
-        self,
-        run: LocalRun,
-        tickets: list[Ticket],
-        sender: WorkerId | None = None,
-        forward_count: int = 0,
-        share_count: int = 0,
+    def place_delegation(
+        self, run: LocalRun, delegation: Delegate, sender: WorkerId | None = None
     ) -> None:
         """Claim the tickets that this worker will run, and delegate the rest."""
         dispatcher = self._dispatcher
         slot_count = dispatcher.slots.count
+        tickets, share_count = delegation.tickets, delegation.share_count
         keep_count = max(dispatcher.count_spare_slots(), 0)
-        forward_count = forward_count + 1 if not keep_count else forward_count
+        forward_count = delegation.forward_count + (keep_count == 0)
         if not share_count:
             share_count = math.ceil(len(tickets) / max(self.worker_count, len(self._neighbors) + 1))
         if dispatcher.is_draining:
@@ -88,24 +90,29 @@ class Placer:
         elif forward_count > MAX_FORWARD_COUNT and len(self._neighbors) == 1:
             # A range cannot be split over one neighbor, so it would be forwarded forever.
             keep_count = slot_count
-        self.claim_tickets(run, tickets[:keep_count], sender)
-        self.delegate_tickets(run, tickets[keep_count:], forward_count, share_count)
+        attachments = delegation.attachments
+        if keep_count:
+            if attachments and sender:
+                self._runner.import_outputs(run.run_id, attachments)
+            self.claim_tickets(run, tickets[:keep_count], sender)
+        if surplus := tickets[keep_count:]:
+            self._send_ranges(
+                Delegate(run.run_id, surplus, forward_count, share_count, attachments)
+            )
 
     def _is_urgent_range(self, tickets: list[Ticket]) -> bool:
         dispatcher = self._dispatcher
         can_spread = bool(tickets and self._neighbors) and not dispatcher.claiming_count
         return can_spread and dispatcher.queue.is_urgent_deadline(tickets[0][0])
 
-    def delegate_tickets(
-        self, run: LocalRun, tickets: list[Ticket], forward_count: int = 0, share_count: int = 0
-    ) -> None:
-        """Send contiguous ranges of `tickets`, which keep siblings together, to neighbors."""
-        range_size = max(self._dispatcher.slots.count, share_count)
+    def _send_ranges(self, delegation: Delegate) -> None:
+        """Send contiguous ranges of the tickets, which keep siblings together, to neighbors."""
+        tickets = delegation.tickets
+        range_size = max(self._dispatcher.slots.count, delegation.share_count)
         range_count = min(TREE_ARITY, len(self._neighbors), math.ceil(len(tickets) / range_size))
         for rank, peer_id in enumerate(self._generator.sample(self._neighbors, range_count)):
             start, stop = (len(tickets) * edge // range_count for edge in (rank, rank + 1))
-            message = Delegate(run.run_id, tickets[start:stop], forward_count, share_count)
-            self._host.send_to_peer(peer_id, message)
+            self._host.send_to_peer(peer_id, replace(delegation, tickets=tickets[start:stop]))
         self.delegation_count += range_count
 
     def claim_tickets(self, run: LocalRun, tickets: list[Ticket], sender: WorkerId | None) -> None:
@@ -165,5 +172,5 @@ class Placer:
             for task in run.list_waiting_tasks():
                 tickets.append(task.get_ticket())
                 self._dispatcher.remove_task(task)
-            self.delegate_tickets(run, tickets)
+            self._send_ranges(Delegate(run.run_id, tickets))
         self._dispatcher.queue.purge_removed_tasks()

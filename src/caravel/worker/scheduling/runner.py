@@ -3,7 +3,7 @@
 from typing import Protocol
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.tasks import Attachment, OutputReference, TaskFailure, TaskOutput, TaskSpec
 
 
 class RunnerListener(Protocol):
@@ -36,12 +36,10 @@ class Runner(Protocol):
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         """Upload a durable output again. Success or interruption follows."""
 
-    def export_outputs(
-        self, run_id: RunId, keys: list[tuple[int, bytes]]
-    ) -> list[tuple[int, bytes, bytes]]:
+    def export_outputs(self, run_id: RunId, keys: list[tuple[int, bytes]]) -> list[Attachment]:
         """Return `(task_index, digest, data)` for those of `keys` that are small and held here."""
 
-    def import_outputs(self, run_id: RunId, outputs: list[tuple[int, bytes, bytes]]) -> None:
+    def import_outputs(self, run_id: RunId, outputs: list[Attachment]) -> None:
         """Store evictable copies of the exported `outputs` whose data matches their digest."""
 
     def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None: ...

@@ -46,14 +46,14 @@ class Scheduler:
             host,
             runner,
             self._commands,
-            accept_result=lambda run, result: self.placer.accept_result(run, result),
+            accept_result=lambda task, result: self.placer.accept_result(task, result),
             accept_restores=lambda run, result: self.placer.accept_restores(run, result),
             on_change=self._advance,
         )
         self.placer: Placer = Placer(
-            worker_id, host, generator, self._commands, self.dispatcher, self._neighbors
+            worker_id, host, runner, generator, self._commands, self.dispatcher, self._neighbors
         )
-        self._stealer = WorkStealer(worker_id, host, self.dispatcher, self._neighbors)
+        self._stealer = WorkStealer(worker_id, host, runner, self.dispatcher, self._neighbors)
         self._heartbeats = HeartbeatExchange(
             host, runner, self._commands, self.dispatcher, self.placer, self._neighbors
         )
@@ -69,7 +69,7 @@ class Scheduler:
         elif isinstance(message, Ownership):
             self._heartbeats.handle_ownership(shard_index, message)
         elif isinstance(message, Delegate):
-            self.placer.place_tickets(self.track_run(message.run_id), message.tickets)
+            self.placer.place_delegation(self.track_run(message.run_id), message)
         elif isinstance(message, OutputsConsumed):
             self._runner.mark_consumed(message.run_id, message.task_indices)
         elif isinstance(message, OutputsMoved):
@@ -81,18 +81,17 @@ class Scheduler:
 
     def handle_peer_message(self, peer_id: WorkerId, message: PlacementMessage) -> None:
         if isinstance(message, Backlog):
-            self._stealer.handle_backlog(peer_id, message.deadline)
+            self._stealer.handle_backlog(peer_id, message)
         elif isinstance(message, Pull):
             self._stealer.handle_pull(peer_id, message.task_count)
         elif isinstance(message, Delegate):
             run = self.track_run(message.run_id)
-            self.placer.place_tickets(
-                run, message.tickets, peer_id, message.forward_count, message.share_count
-            )
+            self.placer.place_delegation(run, message, peer_id)
         else:
             self._stealer.handle_pull_reply(peer_id, message)
             for delegation in message.delegations:
                 run = self.track_run(delegation.run_id)
+                self._runner.import_outputs(run.run_id, delegation.attachments)
                 self.placer.claim_tickets(run, delegation.tickets, peer_id)
         self._advance()
 
@@ -103,7 +102,6 @@ class Scheduler:
 
     def add_neighbor(self, peer_id: WorkerId) -> None:
         self._neighbors.append(peer_id)
-        self._stealer.add_neighbor(peer_id)
         self._advance()
 
     def remove_neighbor(self, peer_id: WorkerId) -> None:
@@ -122,7 +120,7 @@ class Scheduler:
         generations = [(output.task_index, output.generation) for output in outputs]
         request_id = self._commands.generate_request_id()
         command = AdoptOutputs(self._worker_id, request_id, run_id, generations)
-        self._commands.send_command(command, self.placer.accept_result, self.track_run(run_id))
+        self._commands.send_command(command, lambda *_: None, self.track_run(run_id))
 
     def start_drain(self) -> None:
         self.dispatcher.is_draining = True

@@ -1,15 +1,23 @@
 """Moves queued tasks to neighbors with free slots. An idle cluster sends nothing."""
 
+from collections import defaultdict
+
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.limits import MAX_ATTACHMENT_COUNT
 from caravel.protocol.peer_messages import Backlog, Pull, PullReply
 from caravel.protocol.worker_messages import Delegate
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.runner import Runner
+from caravel.worker.scheduling.tasks import LocalTask
 
 PULL_TIMEOUT_S = 0.1
 NOMINAL_BYTES_PER_S = 1e9
 # A long queue gives away this fraction at once, so that short tasks need few pulls.
 QUEUE_SHARE_DIVISOR = 8
+# An announcement lapses when the queue should be empty, because a later pull would find nothing.
+MIN_LIFETIME_S = 0.02
+MAX_LIFETIME_S = 2.0
 
 
 class WorkStealer:
@@ -17,76 +25,95 @@ class WorkStealer:
         self,
         worker_id: WorkerId,
         host: SchedulerHost,
+        runner: Runner,
         dispatcher: Dispatcher,
         neighbors: list[WorkerId],
     ) -> None:
         self._worker_id = worker_id
         self._host = host
+        self._runner = runner
         self._dispatcher = dispatcher
         self._queue = dispatcher.queue
         self._neighbors = neighbors
-        self._uninformed_peers: dict[WorkerId, None] = {}  # An ordered set.
-        self._backlog_deadlines: dict[WorkerId, float] = {}
+        # This worker's announcement: how many neighbors have it, and when it lapses.
+        self._informed_count = 0
+        self._announcement_expiry_time = 0.0
+        self._next_neighbor_index = 0
+        # The neighbors' announcements, as (deadline, expiry time).
+        self._backlogs: dict[WorkerId, tuple[float, float]] = {}
         self._pull_expiry_time = 0.0
 
-    def add_neighbor(self, peer_id: WorkerId) -> None:
-        self._uninformed_peers[peer_id] = None
+    def balance_backlog(self) -> None:
+        if self._queue.entries:
+            self._announce_backlog()
+            return
+        self._informed_count = 0
+        if self._backlogs and (spare_count := self._dispatcher.count_spare_slots()) > 0:
+            self._pull_tasks(spare_count)
+
+    def _announce_backlog(self) -> None:
+        """Inform one neighbor per queued task, and twice as many whenever the backlog persists."""
+        now, neighbors = self._host.get_time(), self._neighbors
+        target_count = len(self._queue.entries)
+        if now > self._announcement_expiry_time:
+            target_count = max(target_count, 2 * self._informed_count)
+            self._informed_count = 0
+        target_count = min(target_count, len(neighbors))
+        if target_count <= self._informed_count or not (backlog := self._describe_backlog()):
+            return
+        for _ in range(target_count - self._informed_count):
+            self._next_neighbor_index = (self._next_neighbor_index + 1) % len(neighbors)
+            self._host.send_to_peer(neighbors[self._next_neighbor_index], backlog)
+        self._informed_count = target_count
+        self._announcement_expiry_time = now + backlog.lifetime_s
+
+    def _pull_tasks(self, task_count: int) -> None:
+        """Pull from the neighbor with the most urgent backlog."""
+        now, backlogs = self._host.get_time(), self._backlogs
+        while backlogs and now >= self._pull_expiry_time:
+            peer_id = min(backlogs, key=backlogs.__getitem__)
+            if backlogs.pop(peer_id)[1] >= now:
+                self._pull_expiry_time = now + PULL_TIMEOUT_S
+                self._host.send_to_peer(peer_id, Pull(task_count))
 
     def remove_neighbor(self, peer_id: WorkerId) -> None:
-        self._uninformed_peers.pop(peer_id, None)
-        self._backlog_deadlines.pop(peer_id, None)
+        self._backlogs.pop(peer_id, None)
 
-    def balance_backlog(self) -> None:
-        """Announce a backlog once to each neighbor, or pull from the most urgent one."""
-        if self._queue.entries:
-            if self._uninformed_peers and (deadline := self._get_backlog_deadline()) is not None:
-                for peer_id in self._uninformed_peers:
-                    self._host.send_to_peer(peer_id, Backlog(deadline))
-                self._uninformed_peers.clear()
-        elif self._backlog_deadlines and (spare_count := self._dispatcher.count_spare_slots()) > 0:
-            now = self._host.get_time()
-            if now >= self._pull_expiry_time:
-                self._pull_expiry_time = now + PULL_TIMEOUT_S
-                peer_id = min(self._backlog_deadlines, key=self._backlog_deadlines.__getitem__)
-                del self._backlog_deadlines[peer_id]
-                self._host.send_to_peer(peer_id, Pull(spare_count))
-
-    def handle_backlog(self, peer_id: WorkerId, deadline: float) -> None:
-        self._backlog_deadlines[peer_id] = deadline
+    def handle_backlog(self, peer_id: WorkerId, backlog: Backlog) -> None:
+        self._backlogs[peer_id] = backlog.deadline, self._host.get_time() + backlog.lifetime_s
 
     def handle_pull(self, peer_id: WorkerId, task_count: int) -> None:
-        delegations: dict[RunId, Delegate] = {}
+        tasks_by_run: defaultdict[RunId, list[LocalTask]] = defaultdict(list)
         for _ in range(max(task_count, len(self._queue.entries) // QUEUE_SHARE_DIVISOR)):
-            if self._get_backlog_deadline() is None:
+            if not self._describe_backlog():
                 break
             task = self._queue.pop()
             task.remove()
-            run_id = task.run.run_id
-            if run_id not in delegations:
-                delegations[run_id] = Delegate(run_id, [])
-            delegations[run_id].tickets.append(task.get_ticket())
-        deadline = self._get_backlog_deadline()
-        if deadline is None and peer_id in self._neighbors:
-            self._uninformed_peers[peer_id] = None
-        self._host.send_to_peer(peer_id, PullReply(list(delegations.values()), deadline))
+            tasks_by_run[task.run.run_id].append(task)
+        delegations = [self._build_delegation(*item) for item in tasks_by_run.items()]
+        self._host.send_to_peer(peer_id, PullReply(delegations, self._describe_backlog()))
+
+    def _build_delegation(self, run_id: RunId, tasks: list[LocalTask]) -> Delegate:
+        digests = {item.task_index: item.digest for task in tasks for item in task.spec.inputs}
+        outputs = self._runner.export_outputs(run_id, list(digests.items())[:MAX_ATTACHMENT_COUNT])
+        return Delegate(run_id, [task.get_ticket() for task in tasks], attachments=outputs)
 
     def handle_pull_reply(self, peer_id: WorkerId, reply: PullReply) -> None:
         self._pull_expiry_time = 0.0
-        if reply.backlog_deadline is not None:
-            self.handle_backlog(peer_id, reply.backlog_deadline)
+        if reply.backlog is not None:
+            self.handle_backlog(peer_id, reply.backlog)
 
-    def _get_backlog_deadline(self) -> float | None:
-        """Return the first queued task's deadline, if moving it saves more than it costs."""
+    def _describe_backlog(self) -> Backlog | None:
+        """Return None unless moving the first queued task saves more time than it costs."""
         if not self._queue.entries:
             return None
         spec = self._queue.peek().spec
-        local_size = sum(
-            [
-                output.size // output.reader_count
-                for output in spec.inputs
-                if output.holder == self._worker_id
-            ]
-        )
+        local_size = 0
+        for output in spec.inputs:
+            if output.holder == self._worker_id:
+                local_size += output.size // output.reader_count
         dispatcher = self._dispatcher
         wait_s = len(self._queue.entries) * dispatcher.mean_duration_s / dispatcher.slots.count
-        return spec.deadline if local_size <= wait_s * NOMINAL_BYTES_PER_S else None
+        if local_size > wait_s * NOMINAL_BYTES_PER_S:
+            return None
+        return Backlog(spec.deadline, min(MIN_LIFETIME_S + wait_s, MAX_LIFETIME_S))
