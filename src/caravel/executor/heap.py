@@ -11,7 +11,7 @@ from caravel.protocol.limits import KIB, MAX_EXECUTOR_GROWTH_LIMIT, MIN_EXECUTOR
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_MAX = -4
-# Memory cannot grow much in this much execution time, so short tasks share one measurement.
+# Memory cannot grow much in this much CPU time, so light tasks share one measurement.
 _CHECK_INTERVAL_S = 0.002
 # Faulting 60 MB in again takes about 1% of this interval.
 TRIM_INTERVAL_S = 3.0
@@ -42,16 +42,16 @@ class HeapMonitor:
         )
         self._statm_file = io.FileIO("/proc/self/statm")
         self._size_limit: int | None = None
-        self._unchecked_s = _CHECK_INTERVAL_S
+        self._next_check_cpu_s = 0.0
         self._trimmed_size = self._measure_anonymous_size()
         self._next_trim_time = 0.0
 
-    def check_heap(self, duration_s: float) -> bool:
-        """Return whether memory is within its limit, after a task that ran for `duration_s`."""
-        self._unchecked_s += duration_s
-        if self._unchecked_s < _CHECK_INTERVAL_S:
+    def check_heap(self) -> bool:
+        """Return whether memory is within its limit."""
+        cpu_s = time.process_time()
+        if cpu_s < self._next_check_cpu_s:
             return True
-        self._unchecked_s = 0.0
+        self._next_check_cpu_s = cpu_s + _CHECK_INTERVAL_S
         size = self._measure_anonymous_size()
         if self._size_limit is None:
             # The first task's imports and caches are no leak: a replacement would repeat them.

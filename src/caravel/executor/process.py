@@ -86,10 +86,11 @@ class Executor:
     def serve_task(self) -> None:
         if self._heap.is_trim_pending and not self._channel.wait_for_request(TRIM_INTERVAL_S):
             self._heap.trim_heap()
-        task = self._receive_task()
-        start = time.monotonic()
+        task = self._channel.receive_request()
+        if type(task) is not ExecuteTask:
+            task = self._receive_wide_task(task)
         reply = self._execute_task(task)
-        if isinstance(reply, TaskFailed):
+        if type(reply) is TaskFailed:
             with contextlib.suppress(OSError):
                 set_arguments_text(reply.failure, self._describe_arguments(task))
         variable_tracker.end_task()
@@ -97,7 +98,7 @@ class Executor:
         if not self._reader.release_inputs():
             reply.should_retire = True
         task.inputs.clear()
-        if not self._heap.check_heap(time.monotonic() - start):
+        if not self._heap.check_heap():
             reply.should_retire = True
         sys.stdout, sys.stderr = self._standard_streams
         try:
@@ -107,13 +108,13 @@ class Executor:
             reply.should_retire = True  # The task closed a stream that later tasks need.
         self._channel.send_reply(reply)
 
-    def _receive_task(self) -> ExecuteTask:
+    def _receive_wide_task(self, request: ExecutorRequest) -> ExecuteTask:
         leading_inputs: list[DataSource] = []
-        while isinstance(request := self._channel.receive_request(), AddInputs):
+        while isinstance(request, AddInputs):
             leading_inputs += request.inputs
+            request = self._channel.receive_request()
         assert isinstance(request, ExecuteTask)
-        if leading_inputs:
-            request.inputs = leading_inputs + request.inputs
+        request.inputs[:0] = leading_inputs
         return request
 
     def _execute_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
@@ -125,9 +126,15 @@ class Executor:
             function = self._functions.prepare_function(task.function_key, task.code)
             variable_tracker.begin_task()
             error_prefix = "cannot load the arguments: "
-            buffers = list(map(read_input, task.inputs))
-            values = list(map(deserialize_value, buffers[:input_count]))
-            args, kwargs = load_arguments(task.arguments, values, buffers[input_count:])
+            values = []
+            for index in range(input_count):
+                # Each source is freed at once, so that a wide join needs memory for one copy only.
+                source, task.inputs[index] = task.inputs[index], b""
+                values.append(
+                    deserialize_value(source if type(source) is bytes else read_input(source))
+                )
+            literals = self._read_literals(task) if task.literal_count else []
+            args, kwargs = load_arguments(task.arguments, values, literals)
             error_prefix = ""
             started_at, start = time.time(), time.monotonic()
             result = function(*args, **kwargs)
@@ -149,10 +156,13 @@ class Executor:
             kind: FailureKind = "exception" if is_retryable else "serialization"
             return TaskFailed(build_failure(kind, error, error_prefix))
 
+    def _read_literals(self, task: ExecuteTask) -> list[memoryview]:
+        input_count = len(task.inputs) - task.literal_count
+        return list(map(self._reader.read_input, task.inputs[input_count:]))
+
     def _describe_arguments(self, task: ExecuteTask) -> str:
         input_count = len(task.inputs) - task.literal_count
-        literals = list(map(self._reader.read_input, task.inputs[input_count:]))
-        return describe_arguments(task.arguments, input_count, literals)
+        return describe_arguments(task.arguments, input_count, self._read_literals(task))
 
 
 def run_executor(connection: socket.socket, exit_socket_path: str) -> None:

@@ -34,6 +34,9 @@ class EnvironmentSpec(Record):
     variables: dict[str, str]
 
 
+_decode_spec = msgspec.msgpack.Decoder(EnvironmentSpec).decode
+
+
 class Environment:
     """One loaded `EnvironmentSpec`. While active, it is the finder and loader of its modules."""
 
@@ -122,7 +125,7 @@ def load_environment(data: bytes) -> Environment:
             f"environment_header={data[: len(_HEADER)].hex()} differs from {_HEADER.hex()}; "
             f"use the workers' versions of Caravel and Python ({sys.version.split()[0]})"
         )
-    return Environment(msgspec.msgpack.decode(data[len(_HEADER) :], type=EnvironmentSpec))
+    return Environment(_decode_spec(data[len(_HEADER) :]))
 
 
 def activate_environment(environment: Environment | None) -> None:

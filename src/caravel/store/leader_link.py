@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import time
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -72,8 +73,9 @@ class LeaderLink:
         if self._connection is None:
             return
         if self._silent_since is None:
-            self._silent_since = asyncio.get_running_loop().time()
-            self._schedule_silence_check(PROBE_AFTER_SILENCE_S)
+            self._silent_since = time.monotonic()
+            if self._silence_timer is None:
+                self._schedule_silence_check(PROBE_AFTER_SILENCE_S)
         self._connection.send(message)
 
     def flush(self) -> None:
@@ -166,15 +168,13 @@ class LeaderLink:
             await asyncio.sleep(backoff_s * random.uniform(0.5, 1.5))
 
     def _schedule_silence_check(self, delay_s: float) -> None:
-        if self._silence_timer is None:
-            loop = asyncio.get_running_loop()
-            self._silence_timer = loop.call_later(delay_s, self._check_silence)
+        self._silence_timer = asyncio.get_running_loop().call_later(delay_s, self._check_silence)
 
     def _check_silence(self) -> None:
         self._silence_timer = None
         if self._silent_since is None:
             return
-        remaining_s = self._silent_since + PROBE_AFTER_SILENCE_S - asyncio.get_running_loop().time()
+        remaining_s = self._silent_since + PROBE_AFTER_SILENCE_S - time.monotonic()
         if remaining_s <= 0 and self._task is not None and self._task.done():
             self._start_task(self._search_for_leader(self._silent_since))
         self._schedule_silence_check(max(remaining_s, MAX_BACKOFF_S))
@@ -186,7 +186,7 @@ class LeaderLink:
             return
         other_addresses = [address for address in self.addresses if address != self._address]
         await asyncio.gather(*map(self._switch_if_leader, other_addresses))
-        silence_s = asyncio.get_running_loop().time() - silent_since
+        silence_s = time.monotonic() - silent_since
         if self._silent_since == silent_since and silence_s > RECONNECT_AFTER_SILENCE_S:
             self._switch_to(self._get_next_address())
 

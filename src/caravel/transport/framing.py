@@ -19,6 +19,8 @@ _LENGTH = struct.Struct("!I")
 _LENGTH_SIZE = _LENGTH.size
 _HEADER = struct.Struct("!IBI")
 _MSGPACK_ARRAY32 = 0xDD
+_MAX_COPIED_FRAME_SIZE = 4096
+_unpack_length = _LENGTH.unpack_from
 _encode_into = msgspec.msgpack.Encoder().encode_into
 
 
@@ -78,6 +80,21 @@ class FrameDecoder:
 
     def decode_messages(self, data: bytes) -> list[Any]:
         """Return the messages that `data` completes. The stream is unusable after `FrameError`."""
+        try:
+            # Most reads are one short frame, for which a copy is cheaper than a memoryview.
+            if (
+                _LENGTH_SIZE < len(data) <= _MAX_COPIED_FRAME_SIZE
+                and not self._partial_frame
+                and _unpack_length(data)[0] == len(data) - _LENGTH_SIZE
+            ):
+                return self._decode(data[_LENGTH_SIZE:])
+            return self._decode_frames(data)
+        except FrameError:
+            raise
+        except (msgspec.DecodeError, ValueError, TypeError, RecursionError) as error:
+            raise FrameError(f"cannot decode a frame: {error}") from error
+
+    def _decode_frames(self, data: bytes) -> list[Any]:
         stream: bytes | bytearray = data
         if self._partial_frame:
             self._partial_frame += data
@@ -85,16 +102,13 @@ class FrameDecoder:
         messages: list[Any] = []
         offset, size = 0, len(stream)
         while size - offset >= _LENGTH_SIZE:
-            (body_size,) = _LENGTH.unpack_from(stream, offset)
+            (body_size,) = _unpack_length(stream, offset)
             if body_size > MAX_FRAME_SIZE + BATCH_SIZE:
                 raise FrameError(f"frame_size={body_size} exceeds max_frame_size={MAX_FRAME_SIZE}")
             end = offset + _LENGTH_SIZE + body_size
             if end > size:
                 break
-            try:
-                messages += self._decode(memoryview(stream)[offset + _LENGTH_SIZE : end])
-            except (msgspec.DecodeError, ValueError, TypeError, RecursionError) as error:
-                raise FrameError(f"cannot decode a frame: {error}") from error
+            messages += self._decode(memoryview(stream)[offset + _LENGTH_SIZE : end])
             offset = end
         # A decoded memoryview field refers to `stream`, so a consumed buffer is never reused.
         if stream is data:

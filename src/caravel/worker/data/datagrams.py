@@ -124,11 +124,13 @@ class DatagramEndpoint:
             return False
         if self._suspension_deadline and self._loop.time() < self._suspension_deadline:
             return False
-        host, port = split_address(get_worker_address(source))
-        ip_address = self._resolver.get_ip_address(host)
+        # The source validated its own address, so `split_address` and its regex are not needed.
+        host, _, port = get_worker_address(source).rpartition(":")
+        ip_address = self._resolver.get_ip_address(host.strip("[]"))
         if ip_address is None:
             return False
-        request = key, (ip_address, port), max(size + _DATAGRAM_OVERHEAD_SIZE, _MIN_CHARGED_SIZE)
+        charged_size = max(size + _DATAGRAM_OVERHEAD_SIZE, _MIN_CHARGED_SIZE)
+        request = key, (ip_address, int(port)), charged_size
         if self._free_window_size > 0:  # Implies an empty queue.
             self._send_request(request)
         else:

@@ -26,8 +26,6 @@ from caravel.protocol.executor_messages import (
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import (
     MAX_CACHED_FUNCTION_COUNT,
-    MAX_FRAME_SIZE,
-    MAX_HEAP_OBJECT_SIZE,
 )
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
@@ -36,7 +34,8 @@ from caravel.worker.execution.task_timer import TaskTimer
 
 logger = logging.getLogger(__name__)
 
-_INPUTS_PER_MESSAGE = MAX_FRAME_SIZE // 4 // MAX_HEAP_OBJECT_SIZE
+# Small, so that the executor reuses the memory of a wide join's frames instead of faulting in more.
+_INPUTS_PER_MESSAGE = 16
 _SPAWN_RETRY_DELAY_S = 0.5
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
@@ -149,9 +148,10 @@ class ExecutorPool(Generic[ExecutionT]):
             executor.function_keys.add(key)
             executor.sent_function_count += 1
         inputs, execution.inputs = list(execution.inputs), ()
-        while len(inputs) > _INPUTS_PER_MESSAGE:
-            executor.send(AddInputs(inputs[:_INPUTS_PER_MESSAGE]))
-            inputs = inputs[_INPUTS_PER_MESSAGE:]
+        if len(inputs) > _INPUTS_PER_MESSAGE:
+            for start in range(0, len(inputs), _INPUTS_PER_MESSAGE):
+                executor.send(AddInputs(inputs[start : start + _INPUTS_PER_MESSAGE]))
+            inputs = []
         executor.send(ExecuteTask(key, code, spec.arguments, inputs, len(spec.literal_blob_ids)))
         if template.timeout_s is not None:
             execution.timer = TaskTimer(template.timeout_s, lambda: self._handle_timeout(execution))
