@@ -18,3 +18,37 @@ three seeds) chose the first design.
 | Tree, forward | deadline | 1.15-1.57 | 3.0-4.3 | 0.2 |
 | Tree, forward, pull | FIFO | 1.01-1.07 | 1.77-1.79 | 1.4 |
 | Tree, forward, pull | deadline | 1.00-1.02 | 1.29-1.51 | 1.5 |
+
+## Fewer messages
+
+On the real cluster the policy above was too expensive, not too slow: each message wakes a process with
+cold caches, at about 130 µs for both ends. `experiments/placement/model.py` runs the production
+scheduler on a fake clock and counts events. One change per row, seed 2, 527 runs, ideal p99 1.10. With
+so few runs p99 moves by about 0.03 between equivalent policies.
+
+| Change from the first design | p50 | p99 | Announcements | Pulls | Delegations | Fetch rounds |
+|---|---|---|---|---|---|---|
+| None | 1.022 | 1.23 | 0.63 | 0.76 | 0.22 | 0.35 |
+| Announce to 2 neighbors per queued task | 1.024 | 1.24 | 0.44 | 0.57 | 0.22 | 0.35 |
+| Announce to 1 neighbor per queued task (kept) | 1.029 | 1.26 | 0.25 | 0.38 | 0.22 | 0.34 |
+| Hold the slot until the commit is answered (kept, if no queued task is as urgent) | 1.018 | 1.23 | 0.63 | 0.76 | 0.22 | 0.34 |
+| The same, and local successors get 1 s of priority | 1.017 | 1.26 | 0.63 | 0.76 | 0.22 | 0.33 |
+| Forward once, not 3 times | 1.025 | 1.22 | 0.78 | 0.93 | 0.12 | 0.35 |
+| Never forward | 1.023 | 1.27 | 0.90 | 1.07 | 0.09 | 0.35 |
+| Keep one task more than fits | 1.023 | 1.27 | 1.50 | 1.60 | 0.18 | 0.37 |
+| Double the slack for run size | 1.023 | 1.26 | 0.63 | 0.76 | 0.22 | 0.35 |
+| No slack for the user's backlog | 1.023 | 1.26 | 0.63 | 0.76 | 0.22 | 0.35 |
+
+Counts are per task, and a pull is two messages. The guess that queue order needed tuning was wrong:
+no weight mattered. What stood out was 0.76 pulls for 0.31 claims. Most pulls answered an announcement
+of a queue that had emptied long before.
+
+Two further changes followed from that:
+
+- **Announcements lapse** when the queue should be empty. Pulls fell from 0.38 to 0.27 and
+  announcements rose from 0.25 to 0.32. Lifetimes of a quarter, a half and twice the expected wait gave
+  1.64, 1.22 and 1.10 messages per task, against 1.08.
+- **Small inputs travel with their tickets.** Fetch rounds fell from 0.34 to 0.21, and fetched objects
+  from 0.83 to 0.62. This helps only outputs up to 64 KiB.
+
+Together: 2.37 to 1.08 messages per task, at p99 1.23 to 1.25.

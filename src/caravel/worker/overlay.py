@@ -15,7 +15,7 @@ from caravel.transport.listener import Listener
 MIN_NEIGHBOR_COUNT = 14
 MAX_NEIGHBOR_COUNT = 20
 # A delegation to a peer that has been silent this long asks for a reply.
-PING_AFTER_SILENCE_S = 1.0
+PING_AFTER_SILENCE_S = 3.0
 REPLY_TIMEOUT_S = 1.2
 CONNECT_TIMEOUT_S = 3.0
 MAX_UNSENT_MESSAGE_COUNT = 64
