@@ -6,10 +6,10 @@ import mmap
 import os
 import weakref
 
+from caravel.executor.mappings import AlignedMapping
 from caravel.protocol.executor_messages import DataSource, FileRange
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MIN_EXECUTOR_GROWTH_LIMIT
 
-_MAP_NORESERVE = 0x4000
 _PAGEMAP_ENTRY_SIZE = 8
 # The last byte of a pagemap entry has bits for present (0x80), swapped (0x40) and file-backed
 # (0x20). These values describe a page that is not a private copy.
@@ -20,14 +20,14 @@ class _PrivateMapping:
     """A copy-on-write mapping of a whole file, and the ranges of it that the task has in use."""
 
     def __init__(self, descriptor: int) -> None:
-        self._mapping = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE | _MAP_NORESERVE)
-        self.size = len(self._mapping)
+        self._mapping = AlignedMapping(descriptor, mmap.MAP_PRIVATE)
+        self.size = self._mapping.size
         self._exporter_type = ctypes.c_ubyte * self.size
         self._views: list[tuple[FileRange, weakref.ref[object]]] = []
 
     def create_view(self, source: FileRange) -> memoryview:
         # Every array or view derived from the result keeps `exporter` alive.
-        exporter = self._exporter_type.from_buffer(self._mapping)
+        exporter = self._exporter_type.from_buffer(self._mapping.view)
         self._views.append((source, weakref.ref(exporter)))
         return memoryview(exporter).cast("B")[source.offset : source.offset + source.size]
 
@@ -37,12 +37,12 @@ class _PrivateMapping:
     def detach_range(self, source: FileRange) -> None:
         """Copy every page of `source`, so that later writes to the file do not show through."""
         first_bytes = slice(source.offset, source.offset + source.size, mmap.PAGESIZE)
-        self._mapping[first_bytes] = self._mapping[first_bytes]
+        self._mapping.view[first_bytes] = self._mapping.view[first_bytes].tobytes()
 
     def revert_writes(self) -> None:
         """Drop the pages that the task modified. Unmodified ranges keep their page tables."""
         with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
-            address = ctypes.addressof(self._exporter_type.from_buffer(self._mapping))
+            address = self._mapping.address
             for source, _ in self._views:
                 entries = os.pread(
                     pagemap.fileno(),
@@ -51,7 +51,7 @@ class _PrivateMapping:
                 )
                 flags = entries[_PAGEMAP_ENTRY_SIZE - 1 :: _PAGEMAP_ENTRY_SIZE]
                 if flags.translate(None, _UNCOPIED_PAGE_FLAGS):
-                    self._mapping.madvise(mmap.MADV_DONTNEED, source.offset, source.size)
+                    self._mapping.advise_range(mmap.MADV_DONTNEED, source.offset, source.size)
         self._views.clear()
 
 

@@ -1,6 +1,5 @@
 """Writes a large output into the range that the worker allocated for it."""
 
-import contextlib
 import functools
 import mmap
 import os
@@ -8,6 +7,7 @@ from collections.abc import Callable, Sequence
 
 import xxhash
 
+from caravel.executor.mappings import AlignedMapping
 from caravel.protocol.executor_messages import FileRange
 from caravel.protocol.limits import KIB
 
@@ -19,32 +19,26 @@ _FAULT_AROUND_SIZE = 64 * KIB
 class OutputWriter:
     def __init__(self, arena_descriptor: int) -> None:
         self._arena_descriptor = arena_descriptor
-        self._arena_mapping: mmap.mmap | None = None
+        self._arena_mapping: AlignedMapping | None = None
 
     def write_output(self, segments: Sequence[bytes | memoryview], destination: FileRange) -> bytes:
         """Write the concatenation of `segments` and return its digest."""
         if destination.path is None:
-            return _write_segments(segments, destination.offset, self._write_to_arena)
+            if self._arena_mapping is None:
+                self._arena_mapping = AlignedMapping(self._arena_descriptor, mmap.MAP_SHARED)
+            self._arena_mapping.populate_range(destination.offset, destination.size)
+            write_chunk = functools.partial(_copy_chunk, self._arena_mapping.view)
+            return _write_segments(segments, destination.offset, write_chunk)
         with open(destination.path, "r+b", buffering=0) as file:
             write_chunk = functools.partial(write_fully, file.fileno())
             return _write_segments(segments, destination.offset, write_chunk)
 
-    def _write_to_arena(self, chunk: memoryview, offset: int) -> None:
-        # `pwrite` is 1.5 times faster into fresh pages, a mapping 3 times faster into reused ones.
-        if not self._is_resident(offset + len(chunk) - 1):
-            write_fully(self._arena_descriptor, chunk, offset)
-            return
-        if self._arena_mapping is None:
-            self._arena_mapping = mmap.mmap(self._arena_descriptor, 0)
-        end = offset + len(chunk)
-        # A read fault maps 16 pages and a write fault only one, so the range is read first.
-        _ = self._arena_mapping[offset:end:_FAULT_AROUND_SIZE] + self._arena_mapping[end - 1 : end]
-        self._arena_mapping[offset:end] = chunk
 
-    def _is_resident(self, offset: int) -> bool:
-        with contextlib.suppress(OSError):  # ENXIO: only a hole follows `offset`.
-            return os.lseek(self._arena_descriptor, offset, os.SEEK_DATA) == offset
-        return False
+def _copy_chunk(view: memoryview, chunk: memoryview, offset: int) -> None:
+    target = view[offset : offset + len(chunk)]
+    # A read fault maps 16 base pages and a write fault only one, so the range is read first.
+    target[::_FAULT_AROUND_SIZE].tobytes()
+    target[:] = chunk
 
 
 def write_fully(descriptor: int, data: bytes | memoryview, offset: int) -> None:

@@ -5,13 +5,12 @@ import mmap
 import os
 from bisect import bisect_left, bisect_right, insort
 
-from caravel.protocol.limits import KIB, MIB
+from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping
 
 # Pages that stay free for one to two intervals go back to the kernel.
 TRIM_INTERVAL_S = 5.0
 # The unit of trimming: one event loop iteration releases at most this many bytes.
-_REGION_SIZE = 2 * MIB
-_RESIDENCY_UNIT_SIZE = 64 * KIB
+_REGION_SIZE = HUGE_PAGE_SIZE
 
 
 def round_to_pages(size: int) -> int:
@@ -77,10 +76,9 @@ class Arena:
         capacity = round_to_pages(capacity)
         self.descriptor = os.memfd_create("caravel-arena")
         os.ftruncate(self.descriptor, capacity)
-        self._mapping = mmap.mmap(self.descriptor, capacity)
-        self.view = memoryview(self._mapping)
+        self.mapping = AlignedMapping(self.descriptor, mmap.MAP_SHARED)
+        self.view = self.mapping.view
         self._allocator = ExtentAllocator(capacity)
-        self._residency = bytearray(capacity // _RESIDENCY_UNIT_SIZE)
         self._recent_regions: set[int] = set()  # Had an extent freed in this interval.
         self._idle_regions: set[int] = set()  # Had one freed in the previous interval only.
         self._trim_timer: asyncio.Handle | None = None
@@ -98,13 +96,6 @@ class Arena:
         if self._trim_timer is None:
             self._start_interval()
 
-    def set_residency(self, offset: int, size: int, is_resident: bool) -> bool:
-        """Record whether a range has pages. Return an estimate of whether most of it had none."""
-        start, end = offset // _RESIDENCY_UNIT_SIZE, (offset + size) // _RESIDENCY_UNIT_SIZE
-        was_unpopulated = 2 * self._residency.count(0, start, end) > end - start
-        self._residency[start:end] = bytes([is_resident]) * (end - start)
-        return was_unpopulated
-
     def get_resident_size(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512
 
@@ -121,8 +112,7 @@ class Arena:
         if self._idle_regions:
             start = self._idle_regions.pop() * _REGION_SIZE
             for offset, size in self._allocator.list_free_extents(start, start + _REGION_SIZE):
-                self._mapping.madvise(mmap.MADV_REMOVE, offset, size)
-                self.set_residency(offset, size, is_resident=False)
+                self.mapping.advise_range(mmap.MADV_REMOVE, offset, size)
             self._trim_timer = asyncio.get_running_loop().call_soon(self._trim_region)
         elif self._recent_regions:
             self._idle_regions, self._recent_regions = self._recent_regions, set()

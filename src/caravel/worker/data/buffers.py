@@ -29,12 +29,11 @@ class Buffer:
         offset: int = 0,
         arena_view: memoryview | None = None,
         path: str | None = None,
-        has_fresh_pages: bool = True,
     ) -> None:
         self.size = size
         self.offset = offset
         self.path = path
-        self.has_fresh_pages = has_fresh_pages  # The first write causes page faults.
+        self.has_fresh_pages = False  # Populating it failed, so writes cause page faults.
         self._arena_view = arena_view
         self._on_free = on_free
         self._reference_count = 1

@@ -235,6 +235,9 @@ class Fetcher:
             if fetch.buffer is None:
                 self._start_task(fetch, self._allocate_file(fetch))
                 return
+            if self._store.has_fresh_pages(fetch.buffer):
+                self._start_task(fetch, self._populate_extent(fetch, fetch.buffer))
+                return
         self._start_download(fetch)
 
     def _start_download(self, fetch: _Fetch) -> None:
@@ -319,6 +322,10 @@ class Fetcher:
 
     async def _allocate_file(self, fetch: _Fetch) -> None:
         fetch.buffer = await self._store.allocate(fetch.sources.reference.size)
+        self._start_download(fetch)
+
+    async def _populate_extent(self, fetch: _Fetch, extent: Buffer) -> None:
+        await self._store.populate_extent(extent)
         self._start_download(fetch)
 
     async def _spill_small_object(self, fetch: _Fetch, data: bytes) -> None:

@@ -64,10 +64,15 @@ class ObjectStore:
                 return None
             self._evict_oldest(self._evictable)
         view = self.arena.view[offset : offset + size]
-        is_fresh = self.arena.set_residency(offset, size, is_resident=True)
-        return Buffer(
-            size, self._free_extent, offset=offset, arena_view=view, has_fresh_pages=is_fresh
-        )
+        return Buffer(size, self._free_extent, offset=offset, arena_view=view)
+
+    def has_fresh_pages(self, extent: Buffer) -> bool:
+        return bool(self.arena.mapping.list_missing_huge_pages(extent.offset, extent.size))
+
+    async def populate_extent(self, extent: Buffer) -> None:
+        """Allocate the pages of `extent` outside the event loop."""
+        await asyncio.to_thread(self.arena.mapping.populate_range, extent.offset, extent.size)
+        extent.has_fresh_pages = self.has_fresh_pages(extent)
 
     async def allocate(self, size: int) -> Buffer:
         """Return an arena extent or else a spill file. Raises `StorageFullError`."""

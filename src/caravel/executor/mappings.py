@@ -1,0 +1,72 @@
+"""File mappings that can use huge pages. See journal/full-payloads.md."""
+
+import contextlib
+import ctypes
+import mmap
+import os
+
+from caravel.protocol.limits import MIB
+
+HUGE_PAGE_SIZE = 2 * MIB
+
+_MAP_FIXED = 0x10
+_MAP_NORESERVE = 0x4000
+_MADV_COLLAPSE = 25
+
+# Unlike the methods of `mmap.mmap`, these take an address and release the GIL.
+_libc = ctypes.CDLL(None, use_errno=True)
+_mmap = _libc.mmap
+_mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
+_mmap.restype = ctypes.c_void_p
+madvise = _libc.madvise
+madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+
+
+class AlignedMapping:
+    """A writable mapping of a whole file. It lasts until `view` and its slices are dropped."""
+
+    def __init__(self, descriptor: int, flags: int) -> None:
+        self._descriptor = descriptor
+        self.size = size = os.fstat(descriptor).st_size
+        alignment = HUGE_PAGE_SIZE if size >= HUGE_PAGE_SIZE else mmap.PAGESIZE
+        reserved_size = size + alignment - mmap.PAGESIZE
+        # The file replaces a part of the reservation, whose destructor then unmaps both.
+        reservation = mmap.mmap(-1, reserved_size, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+        reservation_address = ctypes.addressof(ctypes.c_char.from_buffer(reservation))
+        padding_size = -reservation_address % alignment
+        self.address = reservation_address + padding_size
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        flags |= _MAP_FIXED | _MAP_NORESERVE
+        if _mmap(self.address, size, protection, flags, descriptor, 0) != self.address:
+            error_number = ctypes.get_errno()
+            raise OSError(error_number, f"cannot map size={size}: {os.strerror(error_number)}")
+        self.view = memoryview(reservation)[padding_size : padding_size + size]
+
+    def advise_range(self, advice: int, offset: int, size: int) -> None:
+        if madvise(self.address + offset, size, advice):
+            error_number = ctypes.get_errno()
+            raise OSError(error_number, f"madvise({advice}): {os.strerror(error_number)}")
+
+    def list_missing_huge_pages(self, offset: int, size: int) -> list[int]:
+        """Return the offsets of the huge pages that overlap the range and end in a hole."""
+        start = offset - offset % HUGE_PAGE_SIZE
+        stop = min(offset + size, self.size - HUGE_PAGE_SIZE + 1)
+        return [
+            page_offset
+            for page_offset in range(start, stop, HUGE_PAGE_SIZE)
+            if not self._is_resident(page_offset + HUGE_PAGE_SIZE - 1)
+        ]
+
+    def populate_range(self, offset: int, size: int) -> None:
+        """Back a range of a shared memfd with huge pages. Its content does not change."""
+        if page_offsets := self.list_missing_huge_pages(offset, size):
+            start, stop = page_offsets[0], page_offsets[-1] + HUGE_PAGE_SIZE
+            # The kernel collapses only a range that has a page.
+            self.view[start:stop:HUGE_PAGE_SIZE].tobytes()
+            # On failure (no huge page is free, or Linux is before 6.1), writes fault in base pages.
+            madvise(self.address + start, stop - start, _MADV_COLLAPSE)
+
+    def _is_resident(self, offset: int) -> bool:
+        with contextlib.suppress(OSError):  # ENXIO: only a hole follows `offset`.
+            return os.lseek(self._descriptor, offset, os.SEEK_DATA) == offset
+        return False
