@@ -7,10 +7,14 @@ import mmap
 import os
 import time
 
-from caravel.protocol.limits import KIB, MAX_EXECUTOR_GROWTH_LIMIT, MIN_EXECUTOR_GROWTH_LIMIT
+from caravel.executor.mappings import HUGE_PAGE_SIZE, madvise
+from caravel.protocol.limits import GIB, KIB, MAX_EXECUTOR_GROWTH_LIMIT, MIN_EXECUTOR_GROWTH_LIMIT
 
 _M_TRIM_THRESHOLD = -1
+_M_TOP_PAD = -2
 _M_MMAP_MAX = -4
+_DEFAULT_TOP_PAD_SIZE = 128 * KIB
+_MAX_TOP_PAD_SIZE = 2 * GIB - HUGE_PAGE_SIZE  # `mallopt` takes an int.
 # Memory cannot grow much in this much CPU time, so light tasks share one measurement.
 _CHECK_INTERVAL_S = 0.002
 # Faulting 60 MB in again takes about 1% of this interval.
@@ -20,6 +24,8 @@ _MIN_TRIM_SIZE = 512 * KIB
 _libc = ctypes.CDLL(None)
 _mallopt = _libc.mallopt
 _malloc_trim = _libc.malloc_trim
+_malloc = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_size_t)(("malloc", _libc))
+_free = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(("free", _libc))
 
 
 def configure_allocator(memory_share: int) -> None:
@@ -40,14 +46,36 @@ class HeapMonitor:
         self._growth_limit = min(
             max(memory_share, MIN_EXECUTOR_GROWTH_LIMIT), MAX_EXECUTOR_GROWTH_LIMIT
         )
+        self._retained_size = min(memory_share, MIN_EXECUTOR_GROWTH_LIMIT)
+        self._huge_range_size = 0
         self._statm_file = io.FileIO("/proc/self/statm")
         self._size_limit: int | None = None
         self._next_check_cpu_s = 0.0
         self._trimmed_size = self._measure_anonymous_size()
         self._next_trim_time = 0.0
 
+    def prepare_heap(self, payload_size: int) -> None:
+        """Let the next allocations use huge pages, if the task has `payload_size` bytes of values.
+
+        This reserves only addresses. It lasts until the next trim.
+        """
+        if payload_size < HUGE_PAGE_SIZE:
+            return
+        size = max(self._retained_size, payload_size + self._retained_size // 4)
+        size = min(size, _MAX_TOP_PAD_SIZE)
+        if size > self._huge_range_size and (address := _malloc(size)):
+            self._huge_range_size = size
+            # Without the padding, `free` would unmap the range, and the advice with it.
+            _mallopt(_M_TOP_PAD, size)
+            madvise(address - address % mmap.PAGESIZE, size, mmap.MADV_HUGEPAGE)
+            _free(address)
+
     def check_heap(self) -> bool:
         """Return whether memory is within its limit."""
+        if self._huge_range_size > self._retained_size:
+            self._huge_range_size = self._retained_size
+            _mallopt(_M_TOP_PAD, self._retained_size)
+            _malloc_trim(ctypes.c_size_t(self._retained_size))
         cpu_s = time.process_time()
         if cpu_s < self._next_check_cpu_s:
             return True
@@ -66,6 +94,9 @@ class HeapMonitor:
         return True
 
     def trim_heap(self) -> None:
+        if self._huge_range_size:
+            self._huge_range_size = 0
+            _mallopt(_M_TOP_PAD, _DEFAULT_TOP_PAD_SIZE)
         release_free_pages()
         self.is_trim_pending = False
         self._trimmed_size = self._measure_anonymous_size()

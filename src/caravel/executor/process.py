@@ -26,6 +26,7 @@ from caravel.protocol.executor_messages import (
     ExecutorReply,
     ExecutorRequest,
     ExecutorSettings,
+    FileRange,
     OutputAllocated,
     TaskFailed,
     TaskSucceeded,
@@ -82,6 +83,7 @@ class Executor:
         self._functions = FunctionCache(self._reader.copy_data)
         self._heap = HeapMonitor(settings.memory_share)
         self._standard_streams = sys.stdout, sys.stderr
+        self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
 
     def serve_task(self) -> None:
         if self._heap.is_trim_pending and not self._channel.wait_for_request(TRIM_INTERVAL_S):
@@ -126,6 +128,12 @@ class Executor:
             function = self._functions.prepare_function(task.function_key, task.code)
             variable_tracker.begin_task()
             error_prefix = "cannot load the arguments: "
+            payload_size, self._last_output_size = self._last_output_size, 0
+            for source in task.inputs:
+                if type(source) is FileRange:
+                    payload_size += source.size
+            if payload_size:
+                self._heap.prepare_heap(payload_size)
             values = []
             for index in range(input_count):
                 # Each source is freed at once, so that a wide join needs memory for one copy only.
@@ -146,6 +154,7 @@ class Executor:
                 data = b"".join(segments)
                 return TaskSucceeded(compute_digest(data), size, data, started_at, duration_s)
             error_prefix = f"cannot store the return value of size={size}: "
+            self._last_output_size = size
             self._channel.send_reply(AllocateOutput(size))
             response = self._channel.receive_request()
             assert isinstance(response, OutputAllocated)
