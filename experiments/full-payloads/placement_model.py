@@ -1,0 +1,204 @@
+"""Run the production scheduler and run table on the full-payload mix, with a simulated clock.
+
+A worker's downloads share one link. Functions take their nominal time and memory is unlimited, so
+the figures show placement alone. Run from the repository root with PYTHONPATH=. set.
+"""
+
+import argparse
+import functools
+import heapq
+import importlib
+import itertools
+import random
+import statistics
+from collections import Counter
+
+from benchmarks.harness.ideal import simulate_ideal_latencies
+from benchmarks.workloads.arrivals import generate_arrivals
+from caravel.graph.compiler import compile_keyed_graph
+from caravel.graph.metadata import get_task_keys
+from caravel.protocol.tasks import TaskOutput
+from caravel.protocol.worker_messages import Delegate, Heartbeat
+from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.record import RunHeader
+from caravel.store.runs.table import RunTable
+from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
+from caravel.worker.scheduling.scheduler import Scheduler
+
+MESSAGE_DELAY_S = 0.001
+LINK_BYTES_PER_S = 1.5e9
+NEIGHBOR_COUNT = 16
+
+
+class Worker:
+    """Implements `SchedulerHost` and `Runner`."""
+
+    def __init__(self, cluster, worker_id, slot_count):
+        self.cluster, self.worker_id = cluster, worker_id
+        self.scheduler = Scheduler(worker_id, slot_count, self, self, cluster.generator)
+        self.call_later = cluster.call_later
+        self.arrival_times, self.primary_sizes = {}, {}
+        self.link_free_time = self.primary_size = self.peak_primary_size = 0
+
+    def get_time(self):
+        return self.cluster.context.now
+
+    def needs_peers(self):
+        return False
+
+    def send_to_store(self, shard_index, message):
+        self.call_later(MESSAGE_DELAY_S, self.cluster.apply_message, self.worker_id, message)
+
+    def send_to_peer(self, peer_id, message):
+        handler = self.cluster.workers[peer_id].scheduler.handle_peer_message
+        self.call_later(MESSAGE_DELAY_S, handler, self.worker_id, message)
+
+    def handle_tick(self):
+        self.scheduler.handle_tick()
+        self.call_later(HEARTBEAT_INTERVAL_S, self.handle_tick)
+
+    def start_downloads(self, run_id, references):
+        """Return the time until all `references` are local."""
+        now = end_time = self.get_time()
+        for reference in references:
+            key = run_id, reference.task_index
+            if key not in self.arrival_times:
+                self.cluster.sizes["transferred"] += reference.size
+                start_time = max(self.link_free_time, now)
+                self.link_free_time = start_time + reference.size / LINK_BYTES_PER_S
+                self.arrival_times[key] = self.link_free_time
+            end_time = max(end_time, self.arrival_times[key])
+        return end_time - now
+
+    def fetch_inputs(self, spec, source_hint):
+        if delay_s := self.start_downloads(spec.run_id, spec.inputs):
+            self.call_later(delay_s, self.scheduler.dispatcher.handle_inputs_fetched, spec, [])
+        return not delay_s
+
+    def execute_task(self, spec):
+        duration_s, size = self.cluster.tasks[spec.run_id][spec.task_index]
+        for reference in spec.inputs:
+            self.cluster.sizes["edges"] += reference.size
+            self.cluster.sizes["local"] += reference.size * (reference.holder == self.worker_id)
+        self.call_later(duration_s, self.finish_task, spec, duration_s, size)
+
+    def finish_task(self, spec, duration_s, size):
+        key = spec.run_id, spec.task_index
+        self.arrival_times[key], self.primary_sizes[key] = 0, size
+        self.primary_size += size
+        self.peak_primary_size = max(self.peak_primary_size, self.primary_size)
+        output = TaskOutput(bytes(16), size, None, 0.0, duration_s)
+        self.scheduler.dispatcher.handle_task_success(spec, output)
+
+    def mark_consumed(self, run_id, task_indices):
+        self.primary_size -= sum(self.primary_sizes.pop((run_id, i)) for i in task_indices)
+
+    def export_outputs(self, run_id, keys):
+        return []
+
+    def release_run(self, run_id):
+        self.mark_consumed(run_id, [key[1] for key in self.primary_sizes if key[0] == run_id])
+
+    def is_memory_scarce(self):
+        return False
+
+    def get_memory_size(self):
+        return self.primary_size
+
+
+class Cluster:
+    def __init__(self, worker_count, slot_count, seed):
+        self.generator = random.Random(seed)
+        self.context = ApplyContext(lambda receipts, blob_ids: True)
+        self.table = RunTable(self.context)
+        self.events, self.sequence = [], itertools.count()
+        self.tasks, self.sizes = {}, Counter()
+        self.slot_count = worker_count * slot_count
+        worker_ids = [f"worker-{index}" for index in range(worker_count)]
+        self.workers = {name: Worker(self, name, slot_count) for name in worker_ids}
+        for first, second in itertools.combinations(self.workers.values(), 2):
+            if self.generator.random() < NEIGHBOR_COUNT / worker_count:
+                first.scheduler.add_neighbor(second.worker_id)
+                second.scheduler.add_neighbor(first.worker_id)
+        for worker in self.workers.values():
+            worker.scheduler.placer.worker_count = worker_count
+            worker.scheduler.handle_store_connect(0)
+            self.call_later(self.generator.random(), worker.handle_tick)
+
+    def call_later(self, delay_s, callback, *arguments):
+        event = self.context.now + delay_s, next(self.sequence), callback, arguments
+        heapq.heappush(self.events, event)
+
+    def send_to_worker(self, worker_id, message):
+        handler = self.workers[worker_id].scheduler.handle_store_message
+        self.call_later(MESSAGE_DELAY_S, handler, 0, message)
+
+    def apply_message(self, worker_id, message):
+        if isinstance(message, Heartbeat):
+            self.send_to_worker(worker_id, self.table.get_ownership(worker_id, message))
+            return
+        self.table.apply_command(message)
+        for recipient, reply in self.context.outbox:
+            self.send_to_worker(recipient, reply)
+        self.context.outbox.clear()
+
+    def submit_run(self, run_id, user, workflow):
+        graph = workflow.build_graph()
+        plan = compile_keyed_graph(graph, next(reversed(graph))).plan
+        indices = {str(key): key[1] for key in graph}
+        order = [indices[key] for key in get_task_keys(plan.metadata)]
+        self.tasks[run_id] = [(workflow.durations_s[i], workflow.sizes[i]) for i in order]
+        self.table.add_run(RunHeader(run_id, None, user, 0), plan, self.slot_count)
+        offer = Delegate(run_id, self.table.list_unowned_tickets(run_id))
+        self.send_to_worker(self.generator.choice(list(self.workers)), offer)
+
+
+def simulate_mix(options, seed):
+    arrivals = generate_arrivals(seed, options.rate, options.duration, 1.0)
+    workflows = [arrival.build_workflow() for arrival in arrivals]
+    cluster = Cluster(options.workers, options.slots, seed)
+    for index, (arrival, workflow) in enumerate(zip(arrivals, workflows, strict=True)):
+        run_id = f"{index:028x}"
+        cluster.call_later(arrival.time_s, cluster.submit_run, run_id, arrival.user, workflow)
+    records = cluster.context.finished_records
+    while len(records) < len(arrivals):
+        cluster.context.now, _, callback, arguments = heapq.heappop(cluster.events)
+        callback(*arguments)
+    records.sort(key=lambda record: record.header.run_id)
+    slowdowns, ideal_slowdowns = [], []
+    for index, ideal_s in enumerate(simulate_ideal_latencies(arrivals, cluster.slot_count)):
+        work_s = sum(workflows[index].durations_s) / cluster.slot_count
+        bound_s = max(workflows[index].compute_critical_path_s(), work_s)
+        slowdowns.append((records[index].finished_at - arrivals[index].time_s) / bound_s)
+        ideal_slowdowns.append(ideal_s / bound_s)
+    sizes = cluster.sizes
+    return {
+        "mean/ideal": statistics.mean(slowdowns) / statistics.mean(ideal_slowdowns),
+        "max/ideal": max(slowdowns) / max(ideal_slowdowns),
+        "same_worker": sizes["local"] / sizes["edges"],
+        "not_transferred": 1 - sizes["transferred"] / sizes["edges"],
+        "transferred_gb": sizes["transferred"] / 1e9,
+        "peak_primary_gb": max(item.peak_primary_size for item in cluster.workers.values()) / 1e9,
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, default=32)
+    parser.add_argument("--slots", type=int, default=8)
+    parser.add_argument("--rate", type=float, default=450)
+    parser.add_argument("--duration", type=float, default=30)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
+    parser.add_argument("overrides", nargs="*", metavar="MODULE.CONSTANT=INTEGER")
+    options = parser.parse_args()
+    for override in options.overrides:
+        path, _, value = override.partition("=")
+        module_name, _, name = path.rpartition(".")
+        setattr(importlib.import_module(f"caravel.{module_name}"), name, int(float(value)))
+    reports = list(map(functools.partial(simulate_mix, options), options.seeds))
+    means = {key: round(statistics.mean(item[key] for item in reports), 3) for key in reports[0]}
+    print(*options.overrides, means, [round(item["max/ideal"], 2) for item in reports])
+
+
+if __name__ == "__main__":
+    main()
