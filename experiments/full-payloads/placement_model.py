@@ -7,11 +7,13 @@ the figures show placement alone. Run from the repository root with PYTHONPATH=.
 import argparse
 import functools
 import heapq
-import importlib
 import itertools
 import random
 import statistics
+import sys
 from collections import Counter
+
+from placement_variants import VARIANTS
 
 from benchmarks.harness.ideal import simulate_ideal_latencies
 from benchmarks.workloads.arrivals import generate_arrivals
@@ -26,7 +28,6 @@ from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.scheduler import Scheduler
 
 MESSAGE_DELAY_S = 0.001
-LINK_BYTES_PER_S = 1.5e9
 NEIGHBOR_COUNT = 16
 
 
@@ -65,7 +66,7 @@ class Worker:
             if key not in self.arrival_times:
                 self.cluster.sizes["transferred"] += reference.size
                 start_time = max(self.link_free_time, now)
-                self.link_free_time = start_time + reference.size / LINK_BYTES_PER_S
+                self.link_free_time = start_time + reference.size / self.cluster.link_rate
                 self.arrival_times[key] = self.link_free_time
             end_time = max(end_time, self.arrival_times[key])
         return end_time - now
@@ -96,6 +97,9 @@ class Worker:
     def export_outputs(self, run_id, keys):
         return []
 
+    def import_outputs(self, run_id, outputs):
+        assert not outputs
+
     def release_run(self, run_id):
         self.mark_consumed(run_id, [key[1] for key in self.primary_sizes if key[0] == run_id])
 
@@ -107,7 +111,8 @@ class Worker:
 
 
 class Cluster:
-    def __init__(self, worker_count, slot_count, seed):
+    def __init__(self, worker_count, slot_count, link_rate, seed):
+        self.link_rate = link_rate
         self.generator = random.Random(seed)
         self.context = ApplyContext(lambda receipts, blob_ids: True)
         self.table = RunTable(self.context)
@@ -156,7 +161,7 @@ class Cluster:
 def simulate_mix(options, seed):
     arrivals = generate_arrivals(seed, options.rate, options.duration, 1.0)
     workflows = [arrival.build_workflow() for arrival in arrivals]
-    cluster = Cluster(options.workers, options.slots, seed)
+    cluster = Cluster(options.workers, options.slots, options.link_rate, seed)
     for index, (arrival, workflow) in enumerate(zip(arrivals, workflows, strict=True)):
         run_id = f"{index:028x}"
         cluster.call_later(arrival.time_s, cluster.submit_run, run_id, arrival.user, workflow)
@@ -188,16 +193,15 @@ def main():
     parser.add_argument("--slots", type=int, default=8)
     parser.add_argument("--rate", type=float, default=450)
     parser.add_argument("--duration", type=float, default=30)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
-    parser.add_argument("overrides", nargs="*", metavar="MODULE.CONSTANT=INTEGER")
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 11))
+    parser.add_argument("--link-rate", type=float, default=1.5e9, help="bytes per second")
+    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=[])
     options = parser.parse_args()
-    for override in options.overrides:
-        path, _, value = override.partition("=")
-        module_name, _, name = path.rpartition(".")
-        setattr(importlib.import_module(f"caravel.{module_name}"), name, int(float(value)))
+    for name in options.variants:
+        setattr(*VARIANTS[name])
     reports = list(map(functools.partial(simulate_mix, options), options.seeds))
     means = {key: round(statistics.mean(item[key] for item in reports), 3) for key in reports[0]}
-    print(*options.overrides, means, [round(item["max/ideal"], 2) for item in reports])
+    print(*sys.argv[1:], means, [round(item["max/ideal"], 2) for item in reports])
 
 
 if __name__ == "__main__":

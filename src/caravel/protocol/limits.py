@@ -53,6 +53,9 @@ MAX_LOG_FILE_SIZE = 16 * MIB
 MAX_RUN_LOG_SIZE = 4 * MIB
 # From this size on, an output affects queue order and placement.
 LARGE_OUTPUT_SIZE = 512 * KIB
+# Up to this many tasks that become ready together stay on one worker, if each reads this much.
+MAX_COLOCATED_TASK_COUNT = 16
+MIN_COLOCATED_INPUT_SIZE = 8 * MIB
 
 # Client.
 MAX_CONCURRENT_OUTPUT_READS = 16

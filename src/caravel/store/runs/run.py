@@ -155,7 +155,16 @@ class ActiveRun:
         record.pending_output_count -= is_run_output
         if is_run_output or record.failure is not None:
             self.finish_if_done()
-        return self._build_result(command.request_id, ready_indices, command.spec_count)
+        spec_count = command.spec_count
+        if output.size >= limits.LARGE_OUTPUT_SIZE and self._should_colocate(ready_indices):
+            spec_count = len(ready_indices)  # A ticket does not tell what moving its task costs.
+        return self._build_result(command.request_id, ready_indices, spec_count)
+
+    def _should_colocate(self, task_indices: list[int]) -> bool:
+        if not 1 < len(task_indices) <= limits.MAX_COLOCATED_TASK_COUNT:
+            return False
+        inputs = self.build_spec(task_indices[0]).inputs
+        return sum([output.size for output in inputs]) >= limits.MIN_COLOCATED_INPUT_SIZE
 
     def _mark_ready(self, task_index: int, owner: WorkerId | None, input_size: int) -> None:
         record = self.record

@@ -3,7 +3,11 @@
 from collections import defaultdict
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.limits import MAX_ATTACHMENT_COUNT
+from caravel.protocol.limits import (
+    LARGE_OUTPUT_SIZE,
+    MAX_ATTACHMENT_COUNT,
+    MAX_COLOCATED_TASK_COUNT,
+)
 from caravel.protocol.peer_messages import Backlog, Pull, PullReply
 from caravel.protocol.worker_messages import Delegate
 from caravel.worker.scheduling.dispatcher import Dispatcher
@@ -13,6 +17,8 @@ from caravel.worker.scheduling.tasks import LocalTask
 
 PULL_TIMEOUT_S = 0.1
 NOMINAL_BYTES_PER_S = 1e9
+CANDIDATE_COUNT = 16
+RECHECK_INTERVAL_S = 0.02
 # A long queue gives away this fraction at once, so that short tasks need few pulls.
 QUEUE_SHARE_DIVISOR = 8
 # An announcement lapses when the queue should be empty, because a later pull would find nothing.
@@ -42,6 +48,9 @@ class WorkStealer:
         # The neighbors' announcements, as (deadline, expiry time).
         self._backlogs: dict[WorkerId, tuple[float, float]] = {}
         self._pull_expiry_time = 0.0
+        self._is_recheck_scheduled = False
+        # The dispatcher's `executed_task_count`, and when that value was first seen.
+        self._progress = -1, 0.0
 
     def balance_backlog(self) -> None:
         if self._queue.entries:
@@ -85,9 +94,9 @@ class WorkStealer:
     def handle_pull(self, peer_id: WorkerId, task_count: int) -> None:
         tasks_by_run: defaultdict[RunId, list[LocalTask]] = defaultdict(list)
         for _ in range(max(task_count, len(self._queue.entries) // QUEUE_SHARE_DIVISOR)):
-            if not self._describe_backlog():
+            if (selection := self._select_task()) is None:
                 break
-            task = self._queue.pop()
+            task = self._queue.pop_at_rank(selection[0]) if selection[0] else self._queue.pop()
             task.remove()
             tasks_by_run[task.run.run_id].append(task)
         delegations = [self._build_delegation(*item) for item in tasks_by_run.items()]
@@ -104,16 +113,56 @@ class WorkStealer:
             self.handle_backlog(peer_id, reply.backlog)
 
     def _describe_backlog(self) -> Backlog | None:
-        """Return None unless moving the first queued task saves more time than it costs."""
-        if not self._queue.entries:
+        if (selection := self._select_task()) is None:
             return None
-        spec = self._queue.peek().spec
-        local_size = 0
-        for output in spec.inputs:
-            if output.holder == self._worker_id:
-                local_size += output.size // output.reader_count
         dispatcher = self._dispatcher
         wait_s = len(self._queue.entries) * dispatcher.mean_duration_s / dispatcher.slots.count
-        if local_size > wait_s * NOMINAL_BYTES_PER_S:
+        return Backlog(selection[1].spec.deadline, min(MIN_LIFETIME_S + wait_s, MAX_LIFETIME_S))
+
+    def _select_task(self) -> tuple[int, LocalTask] | None:
+        """Return the rank and task that is cheapest to move, if its wait exceeds its transfer."""
+        if not self._queue.entries:
             return None
-        return Backlog(spec.deadline, min(MIN_LIFETIME_S + wait_s, MAX_LIFETIME_S))
+        first_task = self._queue.peek()
+        if self._get_move_size(first_task) < LARGE_OUTPUT_SIZE:
+            return 0, first_task
+        tasks = self._queue.list_first_tasks(CANDIDATE_COUNT)
+        size_per_rank = self._estimate_start_interval() * NOMINAL_BYTES_PER_S
+        # Moving any candidate also shortens the wait of the tasks behind the candidates.
+        later_count = len(self._queue.entries) - len(tasks)
+        candidates = [
+            (size, rank)
+            for rank, task in enumerate(tasks)
+            if (size := self._get_move_size(task)) <= (rank + 1 + later_count) * size_per_rank
+        ]
+        if not candidates:
+            if not self._is_recheck_scheduled:
+                self._is_recheck_scheduled = True
+                self._host.call_later(RECHECK_INTERVAL_S, self._recheck_backlog)
+            return None
+        most_urgent_run = tasks[candidates[0][1]].run
+        _, rank = min(item for item in candidates if tasks[item[1]].run is most_urgent_run)
+        return rank, tasks[rank]
+
+    def _recheck_backlog(self) -> None:
+        self._is_recheck_scheduled = False
+        self.balance_backlog()
+
+    def _estimate_start_interval(self) -> float:
+        """Return the seconds between task starts. The estimate grows while no task finishes."""
+        dispatcher, now = self._dispatcher, self._host.get_time()
+        if self._progress[0] != dispatcher.executed_task_count:
+            self._progress = dispatcher.executed_task_count, now
+        return max(dispatcher.mean_duration_s, now - self._progress[1]) / dispatcher.slots.count
+
+    def _get_move_size(self, task: LocalTask) -> int:
+        if task.move_size is None:
+            # Siblings here fetch a shared input anyway. A widely shared one reaches the peer too.
+            task.move_size = sum(
+                [
+                    output.size // -(-output.reader_count // MAX_COLOCATED_TASK_COUNT)
+                    for output in task.spec.inputs
+                    if output.holder == self._worker_id or output.reader_count > 1
+                ]
+            )
+        return task.move_size

@@ -50,6 +50,7 @@ class LocalTask:
     spec: TaskSpec
     source_hint: WorkerId | None
     state: TaskState = TaskState.DELAYED
+    move_size: int | None = None  # Caches the bytes that moving the task would transfer.
     has_fetch: bool = False
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
@@ -69,11 +70,14 @@ class LocalTask:
         del self.run.tasks[self.spec.task_index]
 
 
+_QueueEntry = tuple[float, int, int, LocalTask]
+
+
 class TaskQueue:
     """Ordered by deadline, then by task index, which is depth-first within a run."""
 
     def __init__(self) -> None:
-        self.entries: list[tuple[float, int, int, LocalTask]] = []
+        self.entries: list[_QueueEntry] = []
         self._sequence = itertools.count()
 
     def push(self, task: LocalTask) -> None:
@@ -90,6 +94,24 @@ class TaskQueue:
 
     def pop(self) -> LocalTask:
         return heapq.heappop(self.entries)[3]
+
+    def list_first_tasks(self, count: int) -> list[LocalTask]:
+        entries = self._pop_entries(count)
+        self._push_entries(entries)
+        return [entry[3] for entry in entries]
+
+    def pop_at_rank(self, rank: int) -> LocalTask:
+        entries = self._pop_entries(rank)
+        task = self.pop()
+        self._push_entries(entries)
+        return task
+
+    def _pop_entries(self, count: int) -> list[_QueueEntry]:
+        return [heapq.heappop(self.entries) for _ in range(min(count, len(self.entries)))]
+
+    def _push_entries(self, entries: list[_QueueEntry]) -> None:
+        for entry in entries:
+            heapq.heappush(self.entries, entry)
 
     def purge_removed_tasks(self) -> None:
         self.entries[:] = [entry for entry in self.entries if entry[3].state is TaskState.QUEUED]

@@ -1,0 +1,48 @@
+"""Placement policies that lost. Each entry of `VARIANTS` is the arguments of one `setattr`."""
+
+from caravel.store.runs import deadlines
+from caravel.store.runs.run import ActiveRun
+from caravel.worker.scheduling.dispatcher import Dispatcher
+from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.stealing import NOMINAL_BYTES_PER_S, WorkStealer
+from caravel.worker.scheduling.tasks import TaskState
+
+start_tasks = Dispatcher.start_tasks
+
+
+def start_tasks_and_prefetch(dispatcher):
+    """Fetch the inputs of the next queued tasks while every slot is busy."""
+    start_tasks(dispatcher)
+    for task in dispatcher.queue.list_first_tasks(dispatcher.slots.count // 4):
+        if not task.has_fetch and not dispatcher._fetch_inputs(task):
+            task.move_size = sum(output.size for output in task.spec.inputs)
+
+
+def start_tasks_without_reservations(dispatcher):
+    """Give the slot of a fetching task to the next queued one."""
+    start_tasks(dispatcher)
+    for task in list(dispatcher.slots.expiry_times):
+        if task.state is TaskState.FETCHING and dispatcher.queue.entries:
+            dispatcher.slots.release(task)
+            start_tasks(dispatcher)
+
+
+def select_first_task(stealer):
+    """Offer only the head of the queue, and compare its transfer with the whole queue's wait."""
+    queue, dispatcher = stealer._queue, stealer._dispatcher
+    if not queue.entries:
+        return None
+    inputs = [item for item in queue.peek().spec.inputs if item.holder == stealer._worker_id]
+    size = sum(item.size // item.reader_count for item in inputs)
+    wait_s = len(queue.entries) * dispatcher.mean_duration_s / dispatcher.slots.count
+    return (0, queue.peek()) if size <= wait_s * NOMINAL_BYTES_PER_S else None
+
+
+VARIANTS = {
+    "prefetch": (Dispatcher, "start_tasks", start_tasks_and_prefetch),
+    "no-reservation": (Dispatcher, "start_tasks", start_tasks_without_reservations),
+    "steal-first": (WorkStealer, "_select_task", select_first_task),
+    "scatter-siblings": (ActiveRun, "_should_colocate", lambda *arguments: False),
+    "no-join-move": (Placer, "_move_join", lambda *arguments: False),
+    "breadth-first": (deadlines, "LARGE_OUTPUT_SIZE", float("inf")),
+}
