@@ -49,6 +49,10 @@ def arm_liveness_pipe(descriptor: int) -> None:
 def configure_libraries(memory_share: int) -> None:
     megabytes = max(1, int(memory_share * _GDAL_CACHE_FRACTION) // MIB)
     os.environ.setdefault("GDAL_CACHEMAX", str(min(megabytes, _MAX_GDAL_CACHE_MEGABYTES)))
+    reseed_numpy()
+
+
+def reseed_numpy() -> None:
     # Unlike `random`, NumPy does not reseed its global generator in a fork. Its `seed()` would
     # touch, and so copy, 0.3 MiB of shared pages.
     if numpy_random := sys.modules.get("numpy.random"):

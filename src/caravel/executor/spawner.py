@@ -18,7 +18,7 @@ from caravel.executor.heap import release_free_pages
 from caravel.executor.process import run_executor
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.variables import variable_tracker
-from caravel.executor.warm_up import execute_sample_tasks
+from caravel.executor.warm_up import warm_up_fork_server
 
 _DEFAULT_PRELOADS = ("numpy", "numpy.random", "rasterio")
 # A fork with GDAL loaded takes 4 ms, so several processes accept from the one socket.
@@ -130,7 +130,7 @@ def main() -> None:
     _preload_modules()
     configure_standard_streams()
     variable_tracker.track_assignments()
-    execute_sample_tasks()
+    warm_up_fork_server()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
     # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.

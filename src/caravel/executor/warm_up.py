@@ -1,34 +1,89 @@
-"""Prepares the fork server's memory so that executors copy few of its pages."""
+"""Prepares the fork server's memory so that executors copy few of its pages.
 
+The first calls of a function specialize its bytecode in place and fill the interpreter's caches.
+In an executor, each of those writes would copy a page. See journal/cold-cache-cost.md.
+"""
+
+import ctypes
+import marshal
+import os
 import pickle
+import signal
 import socket
 import sys
 
+from caravel.executor import process_setup
 from caravel.executor.process import Executor
+from caravel.executor.variables import variable_tracker
 from caravel.protocol.executor_messages import ExecuteTask, ExecutorSettings, FunctionCode
+from caravel.protocol.limits import KIB
 from caravel.serialization.calls import DIRECT_FORMAT
+from caravel.serialization.environment import (
+    Environment,
+    EnvironmentSpec,
+    ShippedModule,
+    serialize_environment,
+)
 from caravel.serialization.values import serialize_value
 from caravel.transport.framing import FrameEncoder
 
-# The interpreter specializes a function's bytecode in place during its first calls.
-_WARM_UP_TASK_COUNT = 40
+_REPETITION_COUNT = 16
 _NO_DESCRIPTOR = -1
+_MAX_REPLY_SIZE = 64 * KIB
+_SAMPLE_NAME = "caravel_warm_up_sample"
+_SAMPLE_SOURCE = "import time\ndef return_value(value): return value"
 
 
-def execute_sample_tasks() -> None:
-    """Do the lazy imports and cache fills of the task path once, instead of in every executor."""
-    values: list[object] = [0, {"key": (1.0, b"", "text")}]
+def warm_up_fork_server() -> None:
+    """Run the code of an executor's start and of its tasks. The process must have one thread."""
+    values: list[object] = [0, bytes(8 * KIB), {"key": (1.0, b"", "text")}]
     if numpy := sys.modules.get("numpy"):
         values += [numpy.zeros(8), numpy.zeros(1024), numpy.float64(0)]
-    code = FunctionCode(b"".join(serialize_value(lambda value: value)), None, False)
+    frames = _encode_sample_tasks(values)
+    for _ in range(_REPETITION_COUNT):
+        _run_setup_steps()
+        _execute_tasks(frames)
+
+
+def _run_setup_steps() -> None:
+    """Run those steps of an executor's start that have no lasting effect here."""
+    ctypes.pythonapi.PyOS_BeforeFork()
+    ctypes.pythonapi.PyOS_AfterFork_Child()
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        socket.send_fds(sender, [b"\0"], [sender.fileno()])
+        os.close(socket.recv_fds(receiver, 1, 1)[1][0])
+    os.environ.setdefault(_SAMPLE_NAME, "")
+    del os.environ[_SAMPLE_NAME]
+    process_setup.reseed_numpy()
+
+
+def _encode_sample_tasks(values: list[object]) -> list[bytearray]:
+    """Return a frame per value, for a task that passes it to a function of a shipped module."""
+    bytecode = marshal.dumps(compile(_SAMPLE_SOURCE, _SAMPLE_NAME, "exec"))
+    spec = EnvironmentSpec(
+        {_SAMPLE_NAME: ShippedModule(f"/{_SAMPLE_NAME}.py", None, bytecode, b"")}, b"", {}
+    )
+    variable_tracker.switch_environment(Environment(spec))
+    function = b"".join(serialize_value(__import__(_SAMPLE_NAME).return_value))
+    variable_tracker.switch_environment(None)
+    code = FunctionCode(function, serialize_environment(spec), False)
     arguments = pickle.dumps((DIRECT_FORMAT, [(0,)], ()))
-    encoder = FrameEncoder()
+    encoder, frames = FrameEncoder(), []
+    for value in values:
+        data = b"".join(serialize_value(value))
+        encoder.add_message(ExecuteTask((b"function", b"environment"), code, arguments, [data], 0))
+        frames.append(encoder.take_frame())
+    return frames
+
+
+def _execute_tasks(frames: list[bytearray]) -> None:
     executor_end, worker_end = socket.socketpair()
     with executor_end, worker_end:
         executor = Executor(executor_end, ExecutorSettings(0), _NO_DESCRIPTOR)
-        for value in values * _WARM_UP_TASK_COUNT:
-            data = b"".join(serialize_value(value))
-            encoder.add_message(ExecuteTask((b"", None), code, arguments, [data], 0))
-            worker_end.sendall(encoder.take_frame())
+        for frame in frames:
+            worker_end.sendall(frame)
             executor.serve_task()
-            worker_end.recv(len(data) + 64 * 1024)
+            worker_end.recv(_MAX_REPLY_SIZE)
+    variable_tracker.switch_environment(None)
