@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+import caravel
 from tests.faults.harness import operations
 from tests.faults.harness.campaign import CampaignSettings, run_campaign
 from tests.faults.harness.graphs import (
@@ -71,16 +72,23 @@ def test_small_run_takes_at_most_twice_its_idle_time_on_a_full_cluster(
     large_graph = build_uniform_graph(build_fan_in(8_000), duration_s=duration_s)
     large_run = scenario.submit_graph(large_graph, user="heavy")
     scenario.wait_for_commits(large_run, 5 * slot_count)
-
-    def count_large_run_commits():
-        return scenario.client.read_status(*large_run)["committed_count"]
-
-    initial_count = count_large_run_commits()
     small_graph = build_uniform_graph(shape, duration_s=task_duration_s)
-    assert scenario.wait_for_run(scenario.submit_graph(small_graph, user="light")) == "completed"
-    # Completed tasks measure the time, so that a slow machine does not lengthen it.
-    work_s = (count_large_run_commits() - initial_count) * duration_s + len(shape) * task_duration_s
-    slowdown = round(work_s / slot_count / idle_duration_s, 3)
+    small_run = scenario.submit_graph(small_graph, user="light")
+    assert scenario.wait_for_run(small_run) == "completed"
+    commit_count = scenario.client.read_status(*large_run)["committed_count"]
+    scenario.wait_for_commits(large_run, commit_count + 2 * slot_count)
+
+    # The work done during the small run measures its time, whatever the machine's speed.
+    with caravel.connect(scenario.cluster.cluster_file) as client:
+        info = client.get_run(small_run[1]).get_info()
+        large_run_tasks = client.get_run(large_run[1]).list_tasks()
+    work_s = len(shape) * task_duration_s
+    for task in (task for task in large_run_tasks if task.finished_at):
+        overlap_s = min(task.finished_at, info.finished_at) - max(
+            task.started_at, info.submitted_at
+        )
+        work_s += duration_s * max(overlap_s, 0) / (task.finished_at - task.started_at)
+    slowdown = work_s / slot_count / idle_duration_s
     print(f"{slowdown=:.2f}")
     assert slowdown <= 2
     scenario.client.cancel_run(*large_run)

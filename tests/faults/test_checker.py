@@ -1,0 +1,76 @@
+"""The checker reports each kind of violation when a real, correct history is modified."""
+
+import copy
+import json
+
+import pytest
+
+from tests.faults.harness.checker import check_history
+from tests.faults.harness.graphs import Graph, Task
+from tests.faults.harness.recording_client import RecordingClient
+from tests.faults.harness.records import append_record
+from tests.faults.harness.values import CORRUPT_TOKEN, decode_value, encode_value
+
+
+@pytest.fixture(scope="module")
+def correct_records(cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("records")
+    graph = Graph([Task([], 0, function="compute_nondeterministic"), Task([0])], "inline")
+    client = RecordingClient(cluster.cluster_file, directory)
+    client.read_final_state(graph.key, client.submit_graph(graph)["run_id"], timeout_s=60)
+    client.close()
+    lines = "".join(path.read_text() for path in directory.iterdir()).strip().splitlines()
+    return [json.loads(line.partition(" ")[2]) | {"key": graph.key} for line in lines]
+
+
+@pytest.mark.parametrize(
+    ("record_type", "changes", "expected_promises"),
+    [
+        ("status", {}, set()),
+        ("submit", {"run_id": "another"}, {"P1"}),
+        ("tasks", {"error": "RunNotFoundError", "message": ""}, {"P1"}),
+        ("tasks", {"error": "KeyError", "message": ""}, {"error"}),
+        ("tasks", {"type": "timeout", "request": {"type": "wait"}, "timeout_s": 1}, {"P1"}),
+        ("tasks", {"type": "timeout", "request": {"type": "result"}, "timeout_s": 1}, {"P4"}),
+        ("execution", {}, {"exactly-once"}),
+        ("execution", {"inputs": ["another"]}, {"P2", "P3", "exactly-once"}),
+        ("result", {"outputs": [["another", CORRUPT_TOKEN, []]]}, {"P2", "P3", "P4"}),
+        ("status", {"status": "running"}, {"P4"}),
+        ("status", {"committed_count": 1}, {"P4"}),
+        ("status", {"status": "failed", "failure": ["worker_loss", "", ""]}, {"P4", "failure"}),
+    ],
+)
+def test_modified_later_record(correct_records, tmp_path, record_type, changes, expected_promises):
+    original = [record for record in correct_records if record["type"] == record_type][-1]
+    later_record = original | {"start": 1e12, "end": 1e12 + 1} | changes
+    assert find_violations(tmp_path, [*correct_records, later_record]) == expected_promises
+
+
+def test_result_of_another_nonce(correct_records, tmp_path):
+    records = copy.deepcopy(correct_records)
+    ((_, _, provenance),) = next(item["outputs"] for item in records if item["type"] == "result")
+    provenance[0][1] += 1
+    assert find_violations(tmp_path, records) == {"P2"}
+
+
+def test_traceback_in_a_node_log(correct_records, tmp_path):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs" / "worker-0.log").write_text("Traceback (most recent call last):\n")
+    assert find_violations(tmp_path, correct_records) == {"traceback"}
+
+
+def test_empty_history_is_not_a_success(tmp_path):
+    assert find_violations(tmp_path, []) == {"harness"}
+
+
+def test_one_wrong_payload_byte_changes_the_token():
+    value = bytearray(encode_value("00" * 8, [(1, 2)], payload_size=10_000))
+    assert decode_value(bytes(value)) == ("00" * 8, [(1, 2)])
+    value[9_000] ^= 1
+    assert decode_value(bytes(value))[0] == CORRUPT_TOKEN
+
+
+def find_violations(directory, records):
+    for record in records:
+        append_record(directory, "clients", record["key"], record)
+    return set(check_history([directory], expects_single_execution=True).violations)
