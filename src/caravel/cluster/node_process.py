@@ -14,6 +14,7 @@ from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.process_control import set_process_name
 from caravel.configuration.worker_settings import WorkerSettings
+from caravel.protocol.blob_messages import BlobServerToClient
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.executor_messages import ExecutorReply
 from caravel.protocol.limits import MAX_ERROR_SIZE
@@ -30,7 +31,13 @@ logger = logging.getLogger(__name__)
 
 def initialize_shared_state() -> None:
     """Do in the launcher the lazy initialization that each worker would otherwise repeat."""
-    for message_type in (StoreToWorker, PeerMessage, ExecutorReply, ReaderMessage):
+    for message_type in (
+        StoreToWorker,
+        PeerMessage,
+        ExecutorReply,
+        ReaderMessage,
+        BlobServerToClient,
+    ):
         get_decoder(message_type)
     # The standard library and `cryptography` each load their own OpenSSL provider on first use.
     hmac.digest(bytes(SECRET_SIZE), b"", "sha256")

@@ -91,7 +91,7 @@ class Executor:
         task = self._channel.receive_request()
         if type(task) is not ExecuteTask:
             task = self._receive_wide_task(task)
-        reply = self._execute_task(task)
+        reply = self.execute_task(task)
         if type(reply) is TaskFailed:
             with contextlib.suppress(OSError):
                 set_arguments_text(reply.failure, self._describe_arguments(task))
@@ -119,7 +119,7 @@ class Executor:
         request.inputs[:0] = leading_inputs
         return request
 
-    def _execute_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
+    def execute_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Run `task`. Only this frame refers to the task's values, so they end with it."""
         read_input = self._reader.read_input
         input_count = len(task.inputs) - task.literal_count
@@ -174,7 +174,9 @@ class Executor:
         return describe_arguments(task.arguments, input_count, self._read_literals(task))
 
 
-def run_executor(connection: socket.socket, exit_socket_path: str) -> None:
+def run_executor(
+    connection: socket.socket, exit_socket_path: str, sample_task: ExecuteTask
+) -> None:
     """Serve the worker at the other end of `connection`. Raise `ConnectionError` when it closes."""
     connection.sendall(msgspec.msgpack.encode(ExecutorGreeting(os.getpid(), exit_socket_path)))
     data, descriptors, _, _ = socket.recv_fds(connection, 8 * KIB, 3)
@@ -192,5 +194,8 @@ def run_executor(connection: socket.socket, exit_socket_path: str) -> None:
     # The worker learns of a crash from the end of the stream, so no fork may keep it open.
     os.register_at_fork(after_in_child=connection.close)
     executor = Executor(connection, settings, arena_descriptor)
+    # A first task causes about 200 copy-on-write faults. This takes them before load arrives.
+    executor.execute_task(sample_task)
+    variable_tracker.end_task()
     while True:
         executor.serve_task()

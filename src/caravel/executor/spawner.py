@@ -18,7 +18,7 @@ from caravel.executor.heap import release_free_pages
 from caravel.executor.process import run_executor
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.variables import variable_tracker
-from caravel.executor.warm_up import warm_up_fork_server
+from caravel.executor.warm_up import build_sample_task, warm_up_fork_server
 
 _DEFAULT_PRELOADS = ("numpy", "numpy.random", "rasterio")
 # A fork with GDAL loaded takes 4 ms, so several processes accept from the one socket.
@@ -39,6 +39,7 @@ class Spawner:
         self._exit_listener.bind(self._exit_socket_path)
         self._exit_listener.listen(socket.SOMAXCONN)
         self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self._sample_task = build_sample_task(b"")
         self._executor_pids: set[int] = set()
         self._exit_codes: dict[int, int] = {}
 
@@ -80,7 +81,7 @@ class Spawner:
             os.close(self._signal_reader)
             os.close(self._signal_writer)
             with contextlib.suppress(ConnectionError):
-                run_executor(connection, self._exit_socket_path)
+                run_executor(connection, self._exit_socket_path, self._sample_task)
         except BaseException:
             traceback.print_exc()
         finally:

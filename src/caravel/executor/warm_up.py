@@ -39,10 +39,10 @@ def warm_up_fork_server() -> None:
     values: list[object] = [0, bytes(8 * KIB), {"key": (1.0, b"", "text")}]
     if numpy := sys.modules.get("numpy"):
         values += [numpy.zeros(8), numpy.zeros(1024), numpy.float64(0)]
-    frames = _encode_sample_tasks(values)
+    tasks = [build_sample_task(value) for value in values]
     for _ in range(_REPETITION_COUNT):
         _run_setup_steps()
-        _execute_tasks(frames)
+        _execute_tasks(tasks)
 
 
 def _run_setup_steps() -> None:
@@ -59,8 +59,8 @@ def _run_setup_steps() -> None:
     process_setup.reseed_numpy()
 
 
-def _encode_sample_tasks(values: list[object]) -> list[bytearray]:
-    """Return a frame per value, for a task that passes it to a function of a shipped module."""
+def build_sample_task(value: object) -> ExecuteTask:
+    """Return a task that passes `value` to a function of a shipped module."""
     bytecode = marshal.dumps(compile(_SAMPLE_SOURCE, _SAMPLE_NAME, "exec"))
     spec = EnvironmentSpec(
         {_SAMPLE_NAME: ShippedModule(f"/{_SAMPLE_NAME}.py", None, bytecode, b"")}, b"", {}
@@ -70,20 +70,18 @@ def _encode_sample_tasks(values: list[object]) -> list[bytearray]:
     variable_tracker.switch_environment(None)
     code = FunctionCode(function, serialize_environment(spec), False)
     arguments = pickle.dumps((DIRECT_FORMAT, [(0,)], ()))
-    encoder, frames = FrameEncoder(), []
-    for value in values:
-        data = b"".join(serialize_value(value))
-        encoder.add_message(ExecuteTask((b"function", b"environment"), code, arguments, [data], 0))
-        frames.append(encoder.take_frame())
-    return frames
+    data = b"".join(serialize_value(value))
+    return ExecuteTask((b"function", b"environment"), code, arguments, [data], 0)
 
 
-def _execute_tasks(frames: list[bytearray]) -> None:
+def _execute_tasks(tasks: list[ExecuteTask]) -> None:
+    encoder = FrameEncoder()
     executor_end, worker_end = socket.socketpair()
     with executor_end, worker_end:
         executor = Executor(executor_end, ExecutorSettings(0), _NO_DESCRIPTOR)
-        for frame in frames:
-            worker_end.sendall(frame)
+        for task in tasks:
+            encoder.add_message(task)
+            worker_end.sendall(encoder.take_frame())
             executor.serve_task()
             worker_end.recv(_MAX_REPLY_SIZE)
     variable_tracker.switch_environment(None)

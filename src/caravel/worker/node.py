@@ -14,6 +14,7 @@ from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
+from caravel.protocol.limits import MIB
 from caravel.protocol.peer_messages import HandOver, PeerMessage, PlacementMessage
 from caravel.protocol.worker_messages import DrainRequest, Membership, StoreToWorker
 from caravel.store.blobs.client import BlobClient
@@ -30,6 +31,7 @@ logger = logging.getLogger(__name__)
 DRAIN_TIMEOUT_S = 300.0
 DRAIN_POLL_INTERVAL_S = 0.05
 GC_THRESHOLD = 20_000
+MMAP_THRESHOLD_SIZE = 1 * MIB
 
 
 class WorkerNode:
@@ -147,4 +149,7 @@ def run_worker_node(
             listener.close()
 
     gc.set_threshold(GC_THRESHOLD)
+    # Freeing a mapped block raises malloc's dynamic mmap and trim thresholds (see mallopt(3)), so
+    # that the heap does not return pages that the next burst of small objects faults in again.
+    bytes(MMAP_THRESHOLD_SIZE)
     uvloop.run(run_node())

@@ -22,6 +22,7 @@ from caravel.worker.execution.task_log import TaskLog
 
 _BACKLOG_RETRY_DELAY_S = 0.05
 _EXIT_CODE_TIMEOUT_S = 2.0
+_decode_greeting = msgspec.msgpack.Decoder(ExecutorGreeting).decode
 
 
 class ExecutorConnection(asyncio.Protocol):
@@ -110,7 +111,7 @@ async def spawn_executor(
         data = await asyncio.get_running_loop().sock_recv(connection, 1024)
         if not data:
             raise ConnectionResetError(f"the fork server at {fork_server_path} could not fork")
-        greeting = msgspec.msgpack.decode(data, type=ExecutorGreeting)
+        greeting = _decode_greeting(data)
         log_reader, log_writer = os.pipe()
         worker_ends.callback(os.close, log_reader)
         executor_ends.callback(os.close, log_writer)
