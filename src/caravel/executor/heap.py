@@ -5,6 +5,7 @@ import gc
 import io
 import mmap
 import os
+import sys
 import time
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, madvise
@@ -20,6 +21,8 @@ _CHECK_INTERVAL_S = 0.002
 # Faulting 60 MB in again takes about 1% of this interval.
 TRIM_INTERVAL_S = 3.0
 _MIN_TRIM_SIZE = 512 * KIB
+# Total size by object size: one entry for malloc, and one for each size class of pymalloc.
+_FILLER_SIZES = {KIB: 2048 * KIB} | dict.fromkeys(range(8, 480, 16), 96 * KIB)
 
 _libc = ctypes.CDLL(None)
 _mallopt = _libc.mallopt
@@ -32,6 +35,19 @@ def configure_allocator(memory_share: int) -> None:
     """Keep freed blocks in the heap. By default, each large array faults in fresh pages."""
     _mallopt(_M_MMAP_MAX, 0)
     _mallopt(_M_TRIM_THRESHOLD, min(memory_share, MIN_EXECUTOR_GROWTH_LIMIT))
+
+
+def occupy_free_blocks() -> list[bytes]:
+    """Return objects, to be kept referenced, that fill the free blocks between live objects.
+
+    A fork's allocations then share new pages, instead of each copying an inherited page.
+    """
+    gc.collect()  # Also empties the interpreter's free lists.
+    return [
+        bytes(block_size)
+        for block_size, total_size in _FILLER_SIZES.items()
+        for _ in range(total_size // (block_size + sys.getsizeof(b"")))
+    ]
 
 
 def release_free_pages() -> None:

@@ -14,7 +14,7 @@ import traceback
 from typing import NoReturn
 
 from caravel.executor.fork_server import PRELOAD_VARIABLE
-from caravel.executor.heap import release_free_pages
+from caravel.executor.heap import occupy_free_blocks, release_free_pages
 from caravel.executor.process import run_executor
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.variables import variable_tracker
@@ -132,6 +132,7 @@ def main() -> None:
     configure_standard_streams()
     variable_tracker.track_assignments()
     warm_up_fork_server()
+    _fillers = occupy_free_blocks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
     # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
