@@ -2,13 +2,15 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections import deque
 
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MIB
-from caravel.raft.node import RaftNode
+from caravel.protocol.worker_messages import CommitTask
+from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
 from caravel.store.commands import (
     Batch,
     ClientCommand,
@@ -24,6 +26,10 @@ PIPELINED_COMMAND_COUNT = 128
 MAX_PIPELINE_DEPTH = 8
 MAX_BATCH_COMMAND_COUNT = 1024
 MAX_BATCH_SIZE = 4 * MIB
+# A round costs as much CPU as dozens of commands. A commit therefore waits for further commands,
+# for this fraction of its task's duration at most, counted from the start of the previous round.
+ROUND_INTERVAL_FRACTION = 0.03
+MAX_ROUND_INTERVAL_S = 0.005
 
 
 class CommandBatcher:
@@ -35,15 +41,32 @@ class CommandBatcher:
         self._request_ids = itertools.count()
         self._outcomes: dict[int, asyncio.Future[Outcome]] = {}
         self._is_closed = False
+        self._round_start_time = 0.0
+        self._command_interval_s = 0.0  # Other commands inherit it from the latest commit.
+        self._round_interval_s = math.inf  # The minimum over the queued commands.
+        self._timer: asyncio.Handle | None = None
 
     def add_command(self, command: Command) -> None:
         queue = self.queued_commands
         queue.append(command)
-        if len(queue) == 1:
+        if type(command) is CommitTask:
+            interval_s = command.output.duration_s * ROUND_INTERVAL_FRACTION
+            self._command_interval_s = min(MAX_ROUND_INTERVAL_S, interval_s)
+        if self._command_interval_s < self._round_interval_s:
+            self._round_interval_s = self._command_interval_s
             if not self.proposed_batches:
-                self._loop.call_soon(self.propose_batches)
-        elif len(queue) == PIPELINED_COMMAND_COUNT:
+                self._schedule_round(self._compute_round_delay_s())
+        if len(queue) == PIPELINED_COMMAND_COUNT:
             self.propose_batches()
+
+    def _compute_round_delay_s(self) -> float:
+        delay_s = self._round_start_time + self._round_interval_s - time.monotonic()
+        return delay_s if delay_s >= TIMER_RESOLUTION_S else 0.0
+
+    def _schedule_round(self, delay_s: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer = self._loop.call_later(delay_s, self.propose_batches)
 
     async def execute_operation(self, operation: ClientOperation) -> RunId | None:
         """Log `operation`, then return or raise its outcome."""
@@ -64,8 +87,12 @@ class CommandBatcher:
         """Propose what the pipeline has room for. Raft refuses during a leadership transfer."""
         queue, proposed = self.queued_commands, self.proposed_batches
         while not self._is_closed and len(proposed) < MAX_PIPELINE_DEPTH:
-            if len(queue) < (PIPELINED_COMMAND_COUNT if proposed else 1):
-                return
+            if len(queue) < PIPELINED_COMMAND_COUNT:
+                if proposed or not queue:
+                    return
+                if delay_s := self._compute_round_delay_s():
+                    self._schedule_round(delay_s)
+                    return
             batch = Batch(time.time(), queue[:MAX_BATCH_COMMAND_COUNT])
             while len(payload := encode_batch(batch)) > MAX_BATCH_SIZE and len(batch.commands) > 1:
                 del batch.commands[len(batch.commands) // 2 :]
@@ -73,6 +100,9 @@ class CommandBatcher:
                 return
             proposed.append(batch)
             del queue[: len(batch.commands)]
+            self._round_start_time = time.monotonic()
+            if not queue:
+                self._round_interval_s = math.inf
 
     def close(self) -> None:
         self._is_closed = True
