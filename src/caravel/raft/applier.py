@@ -15,6 +15,9 @@ from caravel.raft.state_machine import StateMachine
 
 # A long backlog is applied in slices, between which the event loop handles heartbeats.
 APPLY_SLICE_S = 0.02
+# A follower applies small entries in groups, because the first of a group finds cold CPU caches.
+MAX_DEFERRED_ENTRY_COUNT = 16
+MAX_DEFERRED_BYTES = 32 * 1024
 
 
 class _PendingRead(NamedTuple):
@@ -44,6 +47,14 @@ class Applier:
         raise NotLeaderError(
             f"replica_index={self._core.replica_index} does not lead its shard; "
             f"retry at leader_index={self._core.leader_index}"
+        )
+
+    def has_full_backlog(self) -> bool:
+        log = self._core.log
+        indices = range(log.applied_index + 1, log.commit_index + 1)
+        return (
+            len(indices) >= MAX_DEFERRED_ENTRY_COUNT
+            or sum(map(get_entry_size, map(log.get_entry, indices))) >= MAX_DEFERRED_BYTES
         )
 
     def apply_entries(self) -> None:

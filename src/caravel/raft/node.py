@@ -15,7 +15,7 @@ from caravel.raft.compaction import SnapshotManager, restore_state_machine
 from caravel.raft.core import RaftCore
 from caravel.raft.directory import RaftDirectory, TmpfsMarker, initialize_raft_directory
 from caravel.raft.election import ELECTION_TIMEOUT_S
-from caravel.raft.messages import Message, SnapshotRequest, Trust, WriteBatch
+from caravel.raft.messages import AppendRequest, Message, SnapshotRequest, Trust, WriteBatch
 from caravel.raft.peers import PeerCallbacks, PeerNetwork
 from caravel.raft.quorum import describe_missing_quorum
 from caravel.raft.snapshots import SnapshotStore
@@ -183,13 +183,14 @@ class RaftNode:
             self._core.handle_message(message, time.monotonic())
         except Exception as error:
             abort_process(error)
-        self._run_step()
+        # Applying earlier entries now would keep the GIL from the thread that syncs the new ones.
+        self._run_step(can_defer=type(message) is AppendRequest and bool(message.entries))
 
     def _handle_write_complete(self, batch: WriteBatch) -> None:
         self._core.handle_write_complete(time.monotonic())
         if batch.snapshot is not None and self._is_running:
             self._snapshots.handle_snapshot_durable(batch.snapshot)
-        self._run_step()
+        self._run_step(can_defer=not self._applier.has_full_backlog())
 
     def _handle_connect(self) -> None:
         self._core.handle_peer_connected(time.monotonic())
@@ -215,19 +216,24 @@ class RaftNode:
             self._is_step_pending = True
             self._loop.call_soon(self._run_step)
 
-    def _run_step(self) -> None:
+    def _run_step(self, can_defer: bool = False) -> None:
+        """With `can_defer`, a verified follower applies no entry. Its next timer tick will."""
         if not self._is_running:
             return
+        core = self._core
+        is_follower = core.replication is None and not self._applier.is_leader
         # Proposals made while entries are applied leave with the second flush.
         self._is_step_pending = True
         try:
             self._flush_effects()
+            if can_defer and is_follower and self.is_verified:
+                self._is_step_pending = False
+                return
             self._applier.apply_entries()
             self._flush_effects()
         except Exception as error:
             abort_process(error)
         self._is_step_pending = False
-        core = self._core
         if core.log.applied_index < core.log.commit_index or core.is_serving != self.is_leader:
             self._schedule_step()
         if not self._is_verifying and core.is_awaiting_verification:

@@ -1,0 +1,67 @@
+"""When the leader starts a Raft round, on a frozen clock."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+import uvloop
+
+from caravel.protocol.tasks import TaskOutput
+from caravel.protocol.worker_messages import CommitTask
+from caravel.store.commands import decode_batch
+from caravel.store.leader import batcher as batcher_module
+from caravel.store.leader.batcher import PIPELINED_COMMAND_COUNT, CommandBatcher
+
+
+class Leader:
+    def __init__(self, monkeypatch):
+        self.now = 100.0
+        self.entry_sizes = []
+        clock = SimpleNamespace(time=lambda: self.now, monotonic=lambda: self.now)
+        monkeypatch.setattr(batcher_module, "time", clock)
+        self.batcher = CommandBatcher(self)
+
+    def propose(self, payload):
+        self.entry_sizes.append(len(decode_batch(payload).commands))
+        return True
+
+    async def commit_tasks(self, durations_s):
+        for duration_s in durations_s:
+            output = TaskOutput(b"digest", 1, None, 0.0, duration_s)
+            self.batcher.add_command(CommitTask("worker", 0, "run", 0, output, False, 1))
+        await asyncio.sleep(0)
+
+    def complete_round(self):
+        self.batcher.proposed_batches.popleft()
+        self.batcher.propose_batches()
+
+
+@pytest.mark.parametrize(
+    ("durations_s", "is_delayed"),
+    [
+        ([0.0001], False),
+        ([60.0, 60.0], True),
+        ([60.0, 0.0001], False),
+        ([60.0] * PIPELINED_COMMAND_COUNT, False),
+    ],
+)
+@pytest.mark.parametrize("is_round_in_flight", [False, True])
+def test_only_a_partial_batch_of_long_tasks_is_delayed(
+    monkeypatch, durations_s, is_delayed, is_round_in_flight
+):
+    async def run_scenario():
+        leader = Leader(monkeypatch)
+        await leader.commit_tasks([60.0])
+        assert leader.entry_sizes == [1]
+        if not is_round_in_flight:
+            leader.complete_round()
+        await leader.commit_tasks(durations_s)
+        if is_round_in_flight:
+            leader.complete_round()
+        if is_delayed:
+            assert leader.entry_sizes == [1]
+            leader.now += batcher_module.MAX_ROUND_INTERVAL_S
+            await asyncio.sleep(2 * batcher_module.MAX_ROUND_INTERVAL_S)
+        assert leader.entry_sizes == [1, len(durations_s)]
+
+    uvloop.run(run_scenario())
