@@ -6,7 +6,7 @@ from random import Random
 from caravel.raft.quorum import Voter
 
 TICK_INTERVAL_S = 0.05
-ELECTION_TIMEOUT_S = 0.4
+ELECTION_TIMEOUT_S = 0.6
 STALL_THRESHOLD_S = 0.25
 CAMPAIGN_STAGGER_S = 0.03
 MAX_BACKOFF_FACTOR = 8

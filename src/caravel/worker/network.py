@@ -3,13 +3,13 @@
 import asyncio
 import functools
 import sys
+import time
 from collections.abc import Callable
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.peer_messages import PeerMessage
 from caravel.protocol.worker_messages import WORKER_CHANNEL, Register, StoreToWorker, WorkerToStore
 from caravel.store.leader_link import LeaderLink
 from caravel.worker.overlay import Overlay
@@ -26,6 +26,9 @@ class WorkerNetwork:
         self._credentials = config.credentials
         self._overlay = overlay
         self._loop = asyncio.get_running_loop()
+        self.get_time = time.monotonic
+        self.send_to_peer = overlay.send_message
+        self.needs_peers = overlay.needs_peers
         self._links: list[LeaderLink] = []
         python_version = "{}.{}".format(*sys.version_info)
         self._registration = Register(worker_id, settings.name, settings.slots, python_version)
@@ -59,9 +62,6 @@ class WorkerNetwork:
         for link in self._links:
             link.close()
 
-    def get_time(self) -> float:
-        return self._loop.time()
-
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay_s, callback)
 
@@ -69,9 +69,3 @@ class WorkerNetwork:
         # A neighbor can learn of a new shard, and delegate its tasks, before this worker does.
         if shard_index < len(self._links):
             self._links[shard_index].send(message)
-
-    def send_to_peer(self, peer_id: WorkerId, message: PeerMessage) -> None:
-        self._overlay.send_message(peer_id, message)
-
-    def needs_peers(self) -> bool:
-        return self._overlay.needs_peers()

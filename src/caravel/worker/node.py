@@ -6,7 +6,6 @@ import logging
 import random
 import signal
 from collections.abc import Callable
-from typing import cast
 
 import uvloop
 
@@ -15,7 +14,7 @@ from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
-from caravel.protocol.peer_messages import HandOver, PeerMessage, PlacementMessage
+from caravel.protocol.peer_messages import HandOver
 from caravel.protocol.worker_messages import DrainRequest, Membership, StoreToWorker
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.listener import Listener
@@ -51,7 +50,8 @@ class WorkerNode:
         self._adoptions: dict[tuple[WorkerId, RunId], asyncio.Task[None]] = {}
 
         self._runner.events = self._scheduler.dispatcher
-        self._overlay.on_message = self._handle_peer_message
+        self._overlay.on_placement_message = self._scheduler.handle_peer_message
+        self._overlay.on_hand_over = self._handle_hand_over
         self._overlay.on_neighbor_added = self._scheduler.add_neighbor
         self._overlay.on_neighbor_removed = self._scheduler.remove_neighbor
         self._network.on_store_connect = self._scheduler.handle_store_connect
@@ -105,10 +105,8 @@ class WorkerNode:
         else:
             self._registration.set_exception(error)
 
-    def _handle_peer_message(self, peer_id: WorkerId, message: PeerMessage) -> None:
-        if not isinstance(message, HandOver):
-            self._scheduler.handle_peer_message(peer_id, cast(PlacementMessage, message))
-        elif (key := (peer_id, message.run_id)) not in self._adoptions:
+    def _handle_hand_over(self, peer_id: WorkerId, message: HandOver) -> None:
+        if (key := (peer_id, message.run_id)) not in self._adoptions:
             task = self._adoptions[key] = self._loop.create_task(self._adopt_outputs(message))
             task.add_done_callback(lambda _: self._adoptions.pop(key))
 

@@ -6,7 +6,16 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from caravel.protocol.identifiers import WorkerId, get_worker_address
-from caravel.protocol.peer_messages import PEER_CHANNEL, Hello, Leave, PeerMessage, Ping, Pull
+from caravel.protocol.peer_messages import (
+    PEER_CHANNEL,
+    HandOver,
+    Hello,
+    Leave,
+    PeerMessage,
+    Ping,
+    PlacementMessage,
+    Pull,
+)
 from caravel.protocol.worker_messages import Delegate, Membership
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
@@ -32,7 +41,8 @@ class _Link:
 
 class Overlay:
     def __init__(self, worker_id: WorkerId, credentials: Credentials, listener: Listener) -> None:
-        self.on_message: Callable[[WorkerId, PeerMessage], None]
+        self.on_placement_message: Callable[[WorkerId, PlacementMessage], None]
+        self.on_hand_over: Callable[[WorkerId, HandOver], None]
         self.on_neighbor_added: Callable[[WorkerId], None]
         self.on_neighbor_removed: Callable[[WorkerId], None]
         self.neighbor_ids: set[WorkerId] = set()
@@ -128,7 +138,9 @@ class Overlay:
     def _handle_message(self, link: _Link, message: PeerMessage) -> None:
         link.last_heard_at = self._loop.time()
         link.reply_due_at = None
-        if isinstance(message, Ping):
+        if isinstance(message, PlacementMessage):
+            self.on_placement_message(link.peer_id, message)
+        elif isinstance(message, Ping):
             if not message.is_reply and link.connection:
                 link.connection.send(Ping(is_reply=True))
         elif isinstance(message, Hello):
@@ -136,7 +148,7 @@ class Overlay:
         elif isinstance(message, Leave):
             self._remove_neighbor(link.peer_id)
         else:
-            self.on_message(link.peer_id, message)
+            self.on_hand_over(link.peer_id, message)
 
     def _handle_hello(self, link: _Link, peer_id: WorkerId) -> None:
         if not link.peer_id:

@@ -133,7 +133,8 @@ class Scheduler:
         return not self._neighbors or self._heartbeats.is_drained()
 
     def _advance(self) -> None:
-        if self.dispatcher.is_draining:
+        dispatcher = self.dispatcher
+        if dispatcher.is_draining:
             self.placer.delegate_waiting_tasks()
-        self.dispatcher.start_tasks()
+        dispatcher.start_tasks()
         self._stealer.balance_backlog()
