@@ -36,7 +36,7 @@ from caravel.raft.messages import (
 from caravel.raft.quorum import Voter, compute_quorum_value
 from caravel.raft.replication import FlowLimits, Replication
 
-QUORUM_TIMEOUT_S = 2 * ELECTION_TIMEOUT_S
+QUORUM_TIMEOUT_S = 1.5 * ELECTION_TIMEOUT_S
 
 
 class RaftCore:
