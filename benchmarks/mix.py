@@ -20,6 +20,7 @@ from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
 from benchmarks.harness.mix_report import FLOOD_USER, summarize_faults, summarize_outcomes
 from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
 from benchmarks.workloads.arrivals import generate_arrivals
+from benchmarks.workloads.code_versions import assign_code_versions
 
 
 def parse_options() -> argparse.Namespace:
@@ -35,7 +36,15 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
     parser.add_argument("--timeout", type=float, default=120, help="seconds after the arrivals")
     parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
+    parser.add_argument(
+        "--code-versions",
+        type=int,
+        default=1,
+        help="Caravel only: each user's runs ship one of this many versions of the tasks' module",
+    )
     options = parser.parse_args()
+    if options.code_versions < 1 or (options.code_versions > 1 and options.engine != "caravel"):
+        parser.error("--code-versions must be at least 1, and exactly 1 unless --engine is caravel")
     if options.engine != "caravel" or options.cluster:
         options.fault = "none"
     return options
@@ -63,8 +72,14 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
             fault_times.append(cluster.inject_fault(options.fault, generator))
 
     launch_time = time.time()
-    with contextlib.closing(load_engine(options.engine).Cluster(options)) as cluster:
+    with contextlib.ExitStack() as resources:
+        cluster = load_engine(options.engine).Cluster(options)
+        resources.callback(cluster.close)
         report: dict[str, Any] = {"cluster_start_s": round(time.time() - launch_time, 1)}
+        if options.code_versions > 1:
+            code_versions = assign_code_versions(arrivals, options.code_versions)
+            arrivals = resources.enter_context(code_versions)
+            report["code_version_count"] = len({arrival.module_name for arrival in arrivals})
         shares = [arrivals[index :: options.clients] for index in range(options.clients)]
         clients = ClientPool(submit_arrivals, options, cluster.address, shares)
         client_roles = dict.fromkeys(clients.process_ids, "client")

@@ -2,6 +2,7 @@
 
 import argparse
 import gc
+import importlib
 import math
 import multiprocessing
 import threading
@@ -76,6 +77,7 @@ def submit_arrivals(
     outcomes = [RunOutcome(item.time_s, item.user, item.shape_name) for item in arrivals]
     for arrival in {arrival.shape_name: arrival for arrival in arrivals}.values():
         arrival.build_workflow()  # Loads the traces.
+    modules = {item.module_name: importlib.import_module(item.module_name) for item in arrivals}
     connection.send("ready")
     start_time = connection.recv()
 
@@ -92,7 +94,7 @@ def submit_arrivals(
     threads = []
     for arrival, outcome in zip(arrivals, outcomes, strict=True):
         time.sleep(max(start_time + arrival.time_s - BUILD_LEAD_S - time.time(), 0))
-        arguments = [arrival.build_workflow().build_graph()], outcome
+        arguments = [arrival.build_workflow().build_graph(modules[arrival.module_name])], outcome
         threads.append(threading.Thread(target=execute_run, args=arguments, daemon=True))
         threads[-1].start()
     end_time = start_time + options.duration + options.timeout

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks.workloads import shapes
+from benchmarks.workloads import functions, shapes
 from benchmarks.workloads.workflow import Workflow
 
 USER_COUNT = 900
@@ -26,6 +26,7 @@ class Arrival:
     user: str
     shape_name: str
     build_workflow: Callable[[], Workflow]
+    module_name: str = functions.__name__  # Defines the task functions.
 
 
 def interpolate_logarithmically(bounds: tuple[float, float], quantile: float) -> float:

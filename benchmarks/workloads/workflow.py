@@ -2,11 +2,13 @@
 
 import uuid
 from dataclasses import dataclass
+from types import ModuleType
 from typing import Any
 
 import xxhash
 
-from benchmarks.workloads.functions import compute_payload, simulate_task
+from benchmarks.workloads import functions
+from benchmarks.workloads.functions import compute_payload
 from benchmarks.workloads.shapes import Shape
 
 Graph = dict[tuple[str, int], tuple[Any, ...]]
@@ -23,12 +25,12 @@ class Workflow:
     sizes: list[int]
     seed: int
 
-    def build_graph(self) -> Graph:
+    def build_graph(self, module: ModuleType = functions) -> Graph:
         keys = generate_keys(len(self.shape))
         graph: Graph = {}
         for index, inputs in enumerate(self.shape):
             duration_s = self.durations_s[index]
-            call = (simulate_task, duration_s) if duration_s else (compute_payload,)
+            call = (module.simulate_task, duration_s) if duration_s else (module.compute_payload,)
             input_keys = map(keys.__getitem__, inputs)
             graph[keys[index]] = (*call, self.sizes[index], self.seed + index, *input_keys)
         return graph
