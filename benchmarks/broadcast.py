@@ -1,6 +1,7 @@
 """Compare the time until many workers have one large output with the time of one transfer.
 
-It needs an idle cluster of `--readers` + 1 workers with one slot each, on separate machines.
+It needs an idle cluster with one worker of one slot per machine, and about 1.5 machines per reader.
+With fewer, some readers wait for a slot, and the printed copy count is below the reader count.
 """
 
 import argparse
