@@ -188,3 +188,9 @@ def test_class_created_by_each_call_has_stable_bytes():
 def test_unknown_format_is_refused():
     with pytest.raises(IncompatibleVersionError, match="value_format"):
         deserialize_value(b"\xff")
+
+
+def test_tuple_of_strings_is_not_confused_with_a_dtype():
+    value = [("dtype", "<f8"), np.dtype("<f8")]
+    loaded = deserialize_value(b"".join(serialize_value(value)))
+    assert list(map(type, loaded)) == list(map(type, value))

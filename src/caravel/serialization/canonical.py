@@ -28,6 +28,7 @@ _SMALL_IMMUTABLE_TYPES = frozenset(
 # The last version that records neither object identity nor interning.
 _MARSHAL_VERSION = 2
 _KEY_PREFIX_SIZE = 64
+_DTYPE_KEY = object()  # Not a string, since a tuple of strings is its own key.
 # Pickle marks a read-only buffer in the stream, so this writable one stands in for every buffer.
 _BUFFER_PLACEHOLDER = pickle.PickleBuffer(bytearray())
 
@@ -127,7 +128,7 @@ class CanonicalPickler(CodePickler):
         arrays = _import_arrays()
         if is_dtype:
             code = arrays.get_dtype_code(value)
-            return code and self._representatives.setdefault(("dtype", code), value)
+            return code and self._representatives.setdefault((_DTYPE_KEY, code), value)
         reduction = arrays.reduce_scalar(value)
         return reduction and self._intern_reduction(*reduction)
 
