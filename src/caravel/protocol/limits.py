@@ -17,6 +17,8 @@ MAX_ERROR_SIZE = 32 * KIB
 # Outputs up to these sizes travel inside their commit.
 MAX_INLINE_OUTPUT_SIZE = 512
 MAX_INLINE_DURABLE_OUTPUT_SIZE = 4 * KIB
+# Both are lower in a run where the inputs of one task, or the durable outputs, could exceed this.
+MAX_TOTAL_INLINE_OUTPUT_SIZE = 24 * MIB
 # Code and literals up to this size travel inside the plan.
 MAX_INLINE_BLOB_SIZE = 32 * KIB
 

@@ -3,6 +3,7 @@
 from typing import Literal
 
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.structs import FrozenRecord, Record
 
@@ -33,6 +34,10 @@ class OutputReference(Record):
     is_stored: bool  # A durable blob under `build_output_blob_id` holds the output.
     reader_count: int = 1  # The number of successors, or 1 if there is none.
 
+    @property
+    def is_durable(self) -> bool:
+        return self.is_stored or self.inline_data is not None
+
 
 class TaskSpec(Record):
     """Everything that the owner of a task needs to execute it."""
@@ -48,6 +53,7 @@ class TaskSpec(Record):
     is_durable: bool  # A run output or a checkpoint: inline or uploaded before it commits.
     expected_digest: bytes | None = None  # Set for a restore.
     is_isolated: bool = False  # See `ISOLATION_LOSS_COUNT`.
+    max_inline_size: int = MAX_INLINE_OUTPUT_SIZE  # An output up to this size is in its commit.
 
 
 class TaskOutput(Record):

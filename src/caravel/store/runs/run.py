@@ -10,6 +10,7 @@ from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.deadlines import compute_task_deadline
+from caravel.store.runs.inline_sizes import compute_inline_sizes
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, RunRecord
 
@@ -22,6 +23,7 @@ class ActiveRun:
         self.ownership = TaskOwnership(record)
         plan = record.plan
         self.output_indices = frozenset(unpack_indices(plan.output_indices))
+        self._inline_sizes = compute_inline_sizes(record)
         self._template_indices = unpack_indices(plan.template_indices)
         self._input_offsets = unpack_indices(plan.input_offsets)
         self._input_indices = unpack_indices(plan.input_indices)
@@ -57,6 +59,7 @@ class ActiveRun:
         output = outputs[task_index]
         faults = record.fault_counts.get(task_index)
         offsets = self._argument_offsets
+        is_durable = template.is_checkpoint or task_index in self.output_indices
         return TaskSpec(
             self.run_id,
             task_index,
@@ -67,9 +70,10 @@ class ActiveRun:
             literal_blob_ids,
             # An assigned task has no uncommitted input.
             [outputs[index] for index in self.get_inputs(task_index)],  # type: ignore[misc]
-            template.is_checkpoint or task_index in self.output_indices,
+            is_durable,
             None if output is None else output.digest,
             faults is not None and faults.loss_count >= limits.ISOLATION_LOSS_COUNT,
+            self._inline_sizes[is_durable],
         )
 
     def start_roots(self) -> None:

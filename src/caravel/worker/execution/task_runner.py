@@ -17,7 +17,6 @@ from caravel.protocol.identifiers import (
     compute_digest,
     get_shard_index,
 )
-from caravel.protocol.limits import MAX_INLINE_DURABLE_OUTPUT_SIZE, MAX_INLINE_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
@@ -169,8 +168,7 @@ class TaskRunner:
         )
         if fetch_durations := self._fetch_durations.get(spec.run_id):
             output.fetch_s = fetch_durations.pop(spec.task_index, 0.0)
-        inline_limit = MAX_INLINE_DURABLE_OUTPUT_SIZE if spec.is_durable else MAX_INLINE_OUTPUT_SIZE
-        if reply.size <= inline_limit and spec.expected_digest is None:
+        if reply.size <= spec.max_inline_size and spec.expected_digest is None:
             output.inline_data = data
             self.events.handle_task_success(spec, output)
             return
