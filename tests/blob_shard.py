@@ -13,7 +13,7 @@ from caravel.protocol.identifiers import build_output_blob_id, compute_digest, g
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.blobs.service import BlobService
-from caravel.transport.credentials import create_node_credentials, issue_credentials
+from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener
 
 RUN_ID = generate_run_id(0)
@@ -133,7 +133,7 @@ class BlobReplica:
 
 
 class BlobShard:
-    """Three replicas, of which replica 0 leads, and a client with a user's credentials."""
+    """Three replicas, of which replica 0 leads, and a client with a node's credentials."""
 
     def __init__(self, directory, object_storage):
         self.log = []
@@ -147,7 +147,7 @@ class BlobShard:
             object_storage=object_storage,
         )
         self.replicas = [BlobReplica(self, index, directory / str(index)) for index in range(3)]
-        self.client = BlobClient([self.addresses], issue_credentials(credentials, "ada", "user"))
+        self.client = BlobClient([self.addresses], credentials)
 
     def append_entry(self, *entry):
         self.log.append(entry)

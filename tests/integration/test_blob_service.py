@@ -22,7 +22,7 @@ from caravel.store.blobs import collector, queues, repair, service
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.files import BlobFiles, PartialFile
 from caravel.store.blobs.ledger import CollectBlobs
-from caravel.transport.credentials import create_node_credentials
+from caravel.transport.credentials import create_node_credentials, issue_credentials
 from tests.blob_shard import (
     RUN_ID,
     TIMEOUT_S,
@@ -358,3 +358,15 @@ def test_directory_of_another_format_version_is_refused(tmp_path):
     (tmp_path / "v2").mkdir()
     with pytest.raises(IncompatibleVersionError, match="blob format v2"):
         BlobFiles(tmp_path)
+
+
+@pytest.mark.parametrize("size", [10, 2_000_000])
+@run_in_event_loop
+async def test_user_uploads_literals_but_no_outputs(tmp_path, size):
+    output_blob_id, data = generate_blob(size)
+    async with open_blob_shard(tmp_path) as shard:
+        client = BlobClient([shard.addresses], issue_credentials(shard.config.credentials, "ada"))
+        assert await client.upload_blobs(0, {compute_content_blob_id(data): data}, timeout_s=30)
+        with pytest.raises(ClusterUnavailableError, match="only code and literals"):
+            await client.upload_blobs(0, {output_blob_id: data}, timeout_s=2)
+        client.close()

@@ -21,6 +21,7 @@ BlobId = bytes
 DIGEST_SIZE = 16
 _NAMESPACE_OFFSET = 16
 _CONTENT_PREFIX = b"c"
+_CONTENT_BLOB_ID_SIZE = 33
 _OUTPUT_PREFIX = b"o"
 _RUN_ID_PATTERN = re.compile(r"[0-9a-f]{28}")
 
@@ -69,7 +70,15 @@ def build_output_blob_id(run_id: RunId, digest: bytes) -> BlobId:
     return _OUTPUT_PREFIX + digest + bytes.fromhex(run_id[_NAMESPACE_OFFSET:])
 
 
+def is_content_blob(blob_id: BlobId) -> bool:
+    return blob_id.startswith(_CONTENT_PREFIX) and len(blob_id) == _CONTENT_BLOB_ID_SIZE
+
+
+def is_output_blob(blob_id: BlobId) -> bool:
+    return blob_id.startswith(_OUTPUT_PREFIX)
+
+
 def is_blob_intact(blob_id: BlobId, data: bytes | bytearray | memoryview) -> bool:
-    if blob_id.startswith(_OUTPUT_PREFIX):
+    if is_output_blob(blob_id):
         return blob_id[1 : 1 + DIGEST_SIZE] == compute_digest(data)
     return blob_id == compute_content_blob_id(data)

@@ -4,11 +4,10 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
 from caravel.protocol.blob_messages import Chunk, ReadChunk
-from caravel.protocol.identifiers import BlobId, is_blob_intact
+from caravel.protocol.identifiers import BlobId, is_blob_intact, is_output_blob
 from caravel.protocol.limits import MAX_BLOB_CACHE_SIZE
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.storage import BlobStorage
-from caravel.store.blobs.verification import is_output_blob
 
 _CACHE_ENTRY_OVERHEAD_SIZE = 512
 

@@ -9,7 +9,7 @@ from typing import Any
 from caravel.protocol import blob_messages as messages
 from caravel.protocol import limits
 from caravel.protocol.errors import BlobTransferError
-from caravel.protocol.identifiers import BlobId
+from caravel.protocol.identifiers import BlobId, is_content_blob
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.collector import BlobCollector
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
@@ -17,6 +17,7 @@ from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.storage import BlobStorage
 from caravel.store.blobs.uploads import UploadTable
 from caravel.transport.connection import Connection
+from caravel.transport.credentials import Principal
 from caravel.transport.listener import Listener
 
 _KEEP_ALIVE_INTERVAL_S = 0.15
@@ -140,11 +141,13 @@ class BlobServer:
             return messages.BlobsSaved(durable_ids, receipt)
         if isinstance(body, messages.WriteBlobs):
             blob_ids: list[BlobId] = list(body.blobs)
+            _check_write_permission(session.connection.principal, blob_ids)
             try:
                 await self._storage.write_blobs(body.blobs)
             finally:
                 self._collector.add_unclaimed(blob_ids)
             return messages.BlobsSaved(blob_ids, receipt)
+        _check_write_permission(session.connection.principal, [body.blob_id])
         result = await session.uploads.write_chunk(body, receipt)
         if isinstance(result, messages.BlobsSaved):
             self._collector.add_unclaimed(result.blob_ids)
@@ -175,6 +178,12 @@ class BlobServer:
         task = self._loop.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+
+
+def _check_write_permission(principal: Principal, blob_ids: list[BlobId]) -> None:
+    # An output's digest is not cryptographic, so other bytes with that digest could replace it.
+    if principal.role != "node" and not all(map(is_content_blob, blob_ids)):
+        raise BlobTransferError(f"role={principal.role!r} may upload only code and literals")
 
 
 def _estimate_memory_size(body: messages.ReadChunk | messages.UploadBody) -> int:

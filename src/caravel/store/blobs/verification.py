@@ -5,13 +5,7 @@ import hashlib
 import xxhash
 
 from caravel.protocol.errors import BlobTransferError
-from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, build_output_blob_id
-
-_OUTPUT_PREFIX = build_output_blob_id(run_id="", digest=b"")
-
-
-def is_output_blob(blob_id: BlobId) -> bool:
-    return blob_id.startswith(_OUTPUT_PREFIX)
+from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, is_output_blob
 
 
 class BlobVerifier:

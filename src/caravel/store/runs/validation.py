@@ -1,11 +1,12 @@
 """Checks a plan before it is logged, so that applying it can neither fail nor hang."""
 
+import math
 import operator
 from collections.abc import Sequence
 
 from caravel.protocol import limits
 from caravel.protocol.errors import GraphError, GraphTooLargeError
-from caravel.protocol.identifiers import compute_content_blob_id
+from caravel.protocol.identifiers import compute_content_blob_id, is_content_blob
 from caravel.protocol.plan import Plan, unpack_indices
 
 
@@ -24,6 +25,13 @@ def validate_plan(plan: Plan) -> None:
     _unpack_offsets(plan, "argument_offsets", len(plan.arguments))
     _validate_edges(plan)
     _validate_blobs(plan)
+    for template in plan.templates:
+        _require(
+            len(template.name) <= limits.MAX_NAME_LENGTH
+            and 0 <= template.retries <= limits.MAX_RETRY_COUNT
+            and (template.timeout_s is None or 0 < template.timeout_s < math.inf),
+            "templates",
+        )
 
 
 def _validate_edges(plan: Plan) -> None:
@@ -54,6 +62,8 @@ def _validate_edges(plan: Plan) -> None:
 def _validate_blobs(plan: Plan) -> None:
     for blob_id, data in plan.inline_blobs.items():
         _require(blob_id == compute_content_blob_id(data), "inline_blobs")
+    # No peer answers a read of a malformed ID, so a replica could never finish its repair.
+    _require(all(map(is_content_blob, plan.stored_blob_ids)), "stored_blob_ids")
     blob_ids = {None, *plan.inline_blobs, *plan.stored_blob_ids}
     _require(blob_ids.issuperset(plan.literal_blob_ids), "literal_blob_ids")
     for template in plan.templates:
@@ -82,4 +92,4 @@ def _unpack_offsets(plan: Plan, field_name: str, item_count: int) -> list[int]:
 
 def _require(is_valid: bool, field_name: str) -> None:
     if not is_valid:
-        raise GraphError(f"plan field {field_name} is inconsistent with the other fields")
+        raise GraphError(f"plan field {field_name} is invalid or contradicts another field")
