@@ -1,7 +1,5 @@
 """Checks the promises P1 to P5 at every applied entry and every task execution."""
 
-from collections import Counter
-
 from caravel.protocol.client_messages import RunStatus
 from caravel.protocol.identifiers import build_output_blob_id
 from caravel.protocol.limits import MAX_ISOLATED_LOSS_COUNT
@@ -23,7 +21,7 @@ class PromiseChecker:
         self.deleted_run_ids = set()
         self.statuses = {}
         self._system = system
-        self._suspicion_counts = Counter()  # By worker ID.
+        self._absent_worker_ids = set()  # Released, with no command in a later entry.
         self._states = {}  # By log index.
         self._digests = {}  # By run ID and task index, as is `_ready_indices`.
         self._ready_indices = {}
@@ -39,7 +37,7 @@ class PromiseChecker:
             return
         self._states[index] = state
         self._system.counters["suspicions"] += len(effects.released_worker_ids)
-        self._suspicion_counts.update(effects.released_worker_ids)
+        self._absent_worker_ids.update(effects.released_worker_ids)
         for run_id, workload in self._system.workloads.items():
             if self.is_finished(run_id):
                 assert run_id not in store.state.table.runs, "P4: a finished run is active again"
@@ -50,6 +48,7 @@ class PromiseChecker:
                 self._check_status(workload, record)
             else:
                 assert run_id not in self.saved_run_ids, "P1: a saved run is lost"
+        self._absent_worker_ids -= store.state.table.worker_ids
         self.check_blobs()
 
     def _check_tasks(self, workload, record):
@@ -90,23 +89,20 @@ class PromiseChecker:
             assert workload.run_id in self.cancelled_run_ids, "P1: nobody cancelled the run"
             return
         task = workload.tasks[run_failure.task_index]
-        if kind == "worker_loss" and self._resembles_worker_killer(workload.run_id, task.index):
-            self._system.counters["tasks blamed for injected worker losses"] += 1
+        if kind == "worker_loss" and self._has_reached_loss_limit(workload.run_id, task.index):
+            self._system.counters["runs failed by injected worker losses"] += 1
             return
         assert task.behavior is FAILURE_CAUSES[kind], f"P1: {task} failed its run: {run_failure}"
         assert not (kind == "digest_mismatch" and task.is_checkpoint), "P2: a checkpoint was lost"
 
-    def _resembles_worker_killer(self, run_id, task_index):
-        """Return whether injected faults alone reached the limit of losses in isolation."""
-        loss_count = sum(
-            min(
-                list(worker.isolated_claims.values()).count((run_id, task_index)),
-                self._suspicion_counts[worker_id],
-            )
+    def _has_reached_loss_limit(self, run_id, task_index):
+        """Return whether injected faults alone removed enough workers that ran only this task."""
+        absent_count = sum(
+            (run_id, task_index) in worker.isolated_claims.values()
             for worker_id, worker in self._system.workers.items()
-            if not worker.was_killed_by_task
+            if worker_id in self._absent_worker_ids and not worker.was_killed_by_task
         )
-        return loss_count >= MAX_ISOLATED_LOSS_COUNT
+        return absent_count >= MAX_ISOLATED_LOSS_COUNT
 
     def check_blobs(self):
         stored_ids = set().union(

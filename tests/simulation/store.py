@@ -164,7 +164,7 @@ class StoreApplication:
             return
         self._replica.process.call_later(TICK_INTERVAL_S, self._handle_tick, gateway)
         gateway.handle_tick()
-        # Production spares recent uploads, but safety must not depend on that.
+        # Production keeps recent uploads, but safety must not depend on that.
         if self._clock.draw_boolean(self._system.collection_rate):
             self._batcher.add_command(CollectBlobs(sorted(self._replica.disk.blob_ids)))
         self._batcher.propose_batches()

@@ -123,13 +123,53 @@ def test_wrong_suspicion_does_not_fail_a_nondeterministic_run():
     assert run.record.status is RunStatus.COMPLETED
 
 
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_mismatch_below_an_early_restore_fails_only_a_waiting_run(is_reported):
+    run = DiamondRun()
+    run.commit_task("w1", ROOT)
+    run.commit_task("w2", LEFT)
+    run.table.release_worker("w2")
+    run.apply_command(ClaimTasks, "w3", run.list_unowned_tickets())
+    run.commit_task("w1", RIGHT)
+    run.apply_command(RestoreOutputs, "w3", [(ROOT, 0)])
+    if is_reported:
+        run.apply_command(RestoreOutputs, "w1", [(LEFT, 0)])
+    run.commit_task("w3", ROOT, b"other", is_restore=True)
+    assert (run.record.status is RunStatus.FAILED) == is_reported
+    if not is_reported:
+        assert list(run.record.assignments) == [JOIN]
+
+
+def test_report_of_a_resumed_worker_does_not_fail_a_nondeterministic_run():
+    run = DiamondRun()
+    for task_index in (ROOT, LEFT, RIGHT):
+        run.commit_task("w1", task_index)
+    run.apply_command(RestoreOutputs, "resumed", [(ROOT, 0)])
+    run.commit_task("resumed", ROOT, b"other", is_restore=True)
+    # Without an answer, the worker would never report this output again.
+    assert OutputsMoved in [type(message) for _, message in run.context.outbox]
+    run.commit_task("w1", JOIN)
+    assert run.record.status is RunStatus.COMPLETED
+
+
 @pytest.mark.parametrize("is_isolated", [False, True])
 def test_only_isolated_losses_fail_a_run(is_isolated):
     run = DiamondRun(retries=0)
-    for _ in range(limits.ISOLATION_LOSS_COUNT + limits.MAX_ISOLATED_LOSS_COUNT):
-        run.apply_command(ClaimTasks, "w1", run.list_unowned_tickets(), is_isolated)
-        run.table.release_worker("w1")
+    for index in range(limits.ISOLATION_LOSS_COUNT + limits.MAX_ISOLATED_LOSS_COUNT):
+        run.apply_command(ClaimTasks, f"w{index}", run.list_unowned_tickets(), is_isolated)
+        run.table.release_worker(f"w{index}")
     assert (run.record.status is RunStatus.FAILED) == is_isolated
+
+
+@pytest.mark.parametrize("worker_count", [1, 20])
+def test_suspected_workers_that_return_do_not_fail_a_run(worker_count):
+    run = DiamondRun(retries=0)
+    for index in range(20):
+        worker_id = f"w{index % worker_count}"
+        run.apply_command(ClaimTasks, worker_id, run.list_unowned_tickets(), True)
+        run.table.release_worker(worker_id)
+        run.apply_command(ClaimTasks, worker_id, [])
+    assert run.record.status is RunStatus.RUNNING
 
 
 def test_durable_output_needs_current_receipts():
@@ -167,9 +207,20 @@ def test_snapshot_preserves_counters_and_owners():
         {"output_indices": b""},
         {"argument_offsets": b"abc"},
         {"inline_blobs": {}},
+        {"stored_blob_ids": [b"c"]},
+        {"stored_blob_ids": [b"o" * 33]},
     ],
 )
 def test_inconsistent_plan_is_refused(fields):
     validate_plan(compile_diamond())
     with pytest.raises(GraphError):
         validate_plan(replace(compile_diamond(), **fields))
+
+
+@pytest.mark.parametrize(
+    "fields", [{"retries": 10**9}, {"timeout_s": float("nan")}, {"name": "x" * 10**6}]
+)
+def test_template_beyond_the_limits_is_refused(fields):
+    plan = compile_diamond()
+    with pytest.raises(GraphError):
+        validate_plan(replace(plan, templates=[replace(plan.templates[0], **fields)]))

@@ -48,6 +48,8 @@ class FaultCounts(Record):
     loss_count: int = 0
     isolated_loss_count: int = 0
     restore_count: int = 0
+    # The workers that were lost while the task ran alone, and had not returned at the last loss.
+    absent_worker_ids: tuple[WorkerId, ...] = ()
 
 
 class RunRecord(Record):

@@ -35,9 +35,9 @@ def commit_later_output(
             _move_output(run, output, command.worker_id)
         elif command.is_restore:
             message = (
-                f"the output of {run.get_template(task_index).name} was lost with its worker, and "
+                f"the output of {run.get_template(task_index).name} is on no reachable worker, and "
                 "recomputing it gave different bytes; make the function deterministic or set "
-                "checkpoint=True"
+                "checkpoint=True, then submit the graph again"
             )
             _fail_task(run, task_index, TaskFailure("digest_mismatch", "DigestMismatch", message))
     assignments = run.record.assignments
@@ -85,7 +85,7 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> CommandResult:
         output = run.record.outputs[task_index]
         if output is None:
             continue
-        if output.generation != generation or _is_durable(output):
+        if output.generation != generation or output.is_durable:
             moved_outputs.append(output)
             continue
         assignment = run.record.assignments.get(task_index)
@@ -109,17 +109,23 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> CommandResult:
     return CommandResult(command.request_id, [], [])
 
 
-def release_worker(run: ActiveRun, worker_id: WorkerId) -> None:
+def release_worker(run: ActiveRun, worker_id: WorkerId, live_ids: set[WorkerId]) -> None:
     """Make the tasks of a suspected worker unowned. Tickets in flight stay valid."""
     record = run.record
     for _, task_index, _ in run.ownership.list_tickets(worker_id):
-        assignment = record.assignments[task_index]
+        assignment = record.assignments.get(task_index)
+        if assignment is None:  # A restore that ended with one earlier in this loop.
+            continue
         faults = run.get_fault_counts(task_index)
         faults.loss_count += 1
-        faults.isolated_loss_count += assignment.is_isolated
-        assignment.is_isolated = False
+        if assignment.is_isolated:
+            assignment.is_isolated = False
+            faults.isolated_loss_count += 1
+            # The task did not kill a worker that has sent a command since its release.
+            absent_ids = {*faults.absent_worker_ids, worker_id} - live_ids
+            faults.absent_worker_ids = tuple(sorted(absent_ids))
         run.ownership.set_owner(task_index, None)
-        if faults.isolated_loss_count >= limits.MAX_ISOLATED_LOSS_COUNT:
+        if len(faults.absent_worker_ids) >= limits.MAX_ISOLATED_LOSS_COUNT:
             message = (
                 f"{faults.loss_count} workers were lost while they held the task, "
                 f"{faults.isolated_loss_count} of them while it ran alone"
@@ -144,12 +150,8 @@ def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReferenc
         if output is not None
         and output.holder == holder
         and reader_counts[output.task_index]
-        and not _is_durable(output)
+        and not output.is_durable
     ]
-
-
-def _is_durable(output: OutputReference) -> bool:
-    return output.is_stored or output.inline_data is not None
 
 
 def _start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
@@ -162,15 +164,36 @@ def _move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> N
     moved_output = replace(output, holder=holder, generation=output.generation + 1)
     run.record.outputs[output.task_index] = moved_output
     if output.task_index in run.record.assignments:
-        for waiter in run.ownership.unassign_task(output.task_index).waiters or ():
-            run.context.outbox.append((waiter, OutputsMoved(run.run_id, [moved_output])))
-        run.finish_if_done()
+        _end_restore(run, moved_output)
+
+
+def _end_restore(run: ActiveRun, output: OutputReference) -> None:
+    for waiter in run.ownership.unassign_task(output.task_index).waiters or ():
+        run.context.outbox.append((waiter, OutputsMoved(run.run_id, [output])))
+    run.finish_if_done()
 
 
 def _fail_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
-    if run.record.outputs[task_index] is None or run.record.assignments[task_index].waiters:
+    outputs = run.record.outputs
+    blocked_indices = _list_blocked_tasks(run, task_index)
+    restored_outputs = [output for index in blocked_indices if (output := outputs[index])]
+    if len(restored_outputs) < len(blocked_indices):
         run.fail_task(task_index, failure)
-    else:
-        # No reader has reported the output as unreachable, so the run may not need this restore.
-        run.ownership.unassign_task(task_index)
-        run.finish_if_done()
+        return
+    # No uncommitted task waits for these restores, so the run may finish without them. A reader
+    # that needs one of the outputs, and cannot reach it, reports it again.
+    for output in restored_outputs:
+        _end_restore(run, output)
+
+
+def _list_blocked_tasks(run: ActiveRun, task_index: int) -> list[int]:
+    """Return `task_index` and the assigned tasks that may wait for it, also through restores."""
+    assignments = run.record.assignments
+    blocked_indices, pending_indices = {task_index}, [task_index]
+    while pending_indices:
+        index = pending_indices.pop()
+        for successor in run.get_successors(index) if assignments[index].waiters else ():
+            if successor in assignments and successor not in blocked_indices:
+                blocked_indices.add(successor)
+                pending_indices.append(successor)
+    return sorted(blocked_indices)

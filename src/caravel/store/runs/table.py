@@ -97,7 +97,7 @@ class RunTable:
         self.worker_ids.discard(worker_id)
         for run in list(self.runs.values()):
             if run.ownership.is_participant(worker_id):
-                recovery.release_worker(run, worker_id)
+                recovery.release_worker(run, worker_id, self.worker_ids)
                 self._remove_if_finished(run)
 
     def cancel_run(self, run_id: RunId, user: str) -> None:
