@@ -63,3 +63,16 @@ def test_owned_task_that_is_not_held_is_checked_at_the_next_tick(worker):
     worker.scheduler.handle_store_message(shard_index, result)
     assert shard_index in worker.run_tick()
     assert shard_index not in worker.run_tick()
+
+
+def test_drain_waits_for_a_heartbeat_that_follows_the_last_adoption(worker):
+    scheduler = worker.scheduler
+    scheduler.add_neighbor("peer:1/a")
+    scheduler.adopt_outputs(worker.runs[0].run_id, [])
+    shard_index, adoption = worker.host.send_to_store.call_args.args
+    scheduler.start_drain()
+    worker.answer_heartbeats()  # Answered outside the log, before the adoption is applied.
+    scheduler.handle_store_message(shard_index, CommandResult(adoption.request_id, [], []))
+    assert not scheduler.is_drained()
+    worker.run_tick()
+    assert scheduler.is_drained()

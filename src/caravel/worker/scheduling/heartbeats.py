@@ -30,7 +30,7 @@ CLAIM_PROGRESS_COUNT = 256
 class _ShardState:
     last_sent_at: float = 0.0
     is_awaiting_reply: bool = False
-    was_draining: bool = False  # When the last heartbeat was sent.
+    can_confirm_drain: bool = False  # By the reply to the last heartbeat.
     delegation_timeout_s: float = MIN_DELEGATION_TIMEOUT_S
     has_stale_report: bool = False  # Of resources. It is corrected once the worker has no run.
     has_extra_heartbeat: bool = False
@@ -100,7 +100,9 @@ class HeartbeatExchange:
         if shard.is_awaiting_reply:  # A second request would only slow a slow leader further.
             return
         shard.last_sent_at, shard.has_stale_report = self._host.get_time(), False
-        shard.is_awaiting_reply, shard.was_draining = True, dispatcher.is_draining
+        shard.is_awaiting_reply = True
+        # The reply can overtake a pending command, and so omit the outputs that it adopts.
+        shard.can_confirm_drain = dispatcher.is_draining and not self._commands.pending
         heartbeat = Heartbeat(
             [run.run_id for run in self.list_runs(shard_index)],
             busy_slot_count=dispatcher.slots.count - dispatcher.slots.count_free(),
@@ -137,7 +139,7 @@ class HeartbeatExchange:
                 peer_id = self._neighbors[int(run_id[-4:], 16) % len(self._neighbors)]
                 self._host.send_to_peer(peer_id, HandOver(run_id, outputs))
         shard.is_drained = (
-            shard.was_draining
+            shard.can_confirm_drain
             and not ownership.needed_outputs
             and not any(ownership.owned_tickets.values())
         )
