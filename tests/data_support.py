@@ -48,11 +48,14 @@ def read_object(store, key):
 class FakeBlobReader:
     def __init__(self):
         self.blobs = {}
+        self.size_per_s = float("inf")
 
     async def read_blob(self, run_id, blob_id, timeout_s, allocate=None):
         if blob_id not in self.blobs:
             raise ClusterUnavailableError("no replica has the blob")
         data = self.blobs[blob_id]
+        if len(data) / self.size_per_s > timeout_s:
+            raise ClusterUnavailableError(f"the read exceeds {timeout_s=}")
         view = allocate(len(data)) if allocate else memoryview(bytearray(len(data)))
         view[:] = data
         return view

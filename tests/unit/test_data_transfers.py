@@ -165,6 +165,17 @@ async def test_copy_or_stored_blob_replaces_a_dead_holder(tmp_path, size):
 
 
 @run_in_event_loop
+async def test_timeout_of_a_checkpoint_read_grows_with_its_size(tmp_path):
+    async with start_nodes(tmp_path, 2) as (holder, reader):
+        reference = await holder.add_output(0, 12 * MIB)
+        reference.holder, reference.is_stored = None, True
+        blob_id = build_output_blob_id(RUN_ID, reference.digest)
+        reader.blob_reader.blobs[blob_id] = read_object(holder.store, build_key(reference))
+        reader.blob_reader.size_per_s = MIB // 4
+        await reader.fetch_and_verify([reference])
+
+
+@run_in_event_loop
 async def test_silent_holder_is_missing_and_then_suspected(tmp_path):
     async with start_nodes(tmp_path, 2) as (holder, reader):
         reference = await holder.add_output(0, 2 * MIB)

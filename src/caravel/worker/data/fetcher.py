@@ -33,6 +33,8 @@ logger = logging.getLogger(__name__)
 FetchCallback = Callable[[list[OutputReference], StorageFullError | None], None]
 
 _STORED_READ_TIMEOUT_S = 30.0
+# A read that times out starts again from its first byte, so a large one needs more time.
+_MIN_STORED_READ_SIZE_PER_S = 256 * limits.KIB
 _STARTS_PER_ITERATION = 16
 
 
@@ -339,7 +341,7 @@ class Fetcher:
         data = await self._blob_client.read_blob(
             run_id,
             build_output_blob_id(run_id, digest),
-            _STORED_READ_TIMEOUT_S,
+            _STORED_READ_TIMEOUT_S + fetch.sources.reference.size / _MIN_STORED_READ_SIZE_PER_S,
             None if buffer is None else lambda size: buffer.map_view(),
         )
         self._store_object(fetch, bytes(data) if buffer is None else b"")
