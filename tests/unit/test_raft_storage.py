@@ -12,6 +12,7 @@ from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.raft import wal as wal_module
 from caravel.raft.directory import RaftDirectory, initialize_raft_directory
 from caravel.raft.messages import Entry, Trust, WriteBatch
+from caravel.raft.snapshots import verify_manifest
 from caravel.raft.storage import RaftStorage, initialize_wal
 from caravel.raft.wal import WriteAheadLog
 from tests.simulation.environment import CrashError, CrashPoint, FakeDisk, FakeFile, FakeMarker
@@ -162,3 +163,9 @@ def test_directory_is_initialized_once_and_for_one_shard(tmp_path):
         pytest.raises(ConfigurationError, match="in use"),
     ):
         RaftDirectory(tmp_path, "cluster-0")
+
+
+def test_snapshot_of_another_release_is_not_discarded_as_corrupt(tmp_path):
+    (tmp_path / "raft-manifest.v2.json").write_text("{}")
+    with pytest.raises(IncompatibleVersionError, match="v2"):
+        verify_manifest(tmp_path)

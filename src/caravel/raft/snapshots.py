@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_64
 
-from caravel.protocol.errors import CorruptStateError
+from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
 from caravel.protocol.limits import RAFT_SNAPSHOT_CHUNK_SIZE
 from caravel.raft.directory import sync_path
 
@@ -41,6 +41,11 @@ def write_manifest(directory: Path) -> None:
 
 def verify_manifest(directory: Path) -> None:
     """Raise CorruptStateError unless every file in the manifest is intact."""
+    for path in directory.glob("raft-manifest.v*.json"):
+        if path.name != MANIFEST_NAME:
+            raise IncompatibleVersionError(
+                f"this release reads {MANIFEST_NAME}, not {path}; run the release that wrote it"
+            )
     try:
         manifest = (directory / MANIFEST_NAME).read_bytes()
         for name, checksum in msgspec.json.decode(manifest, type=dict[str, str]).items():
