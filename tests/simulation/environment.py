@@ -3,6 +3,7 @@
 import heapq
 import itertools
 from random import Random
+from types import SimpleNamespace
 
 MAX_STEP_COUNT = 200_000
 
@@ -68,6 +69,12 @@ class Process:
 
     def call_later(self, delay, callback, *arguments):
         self._clock.call_later(delay, self.run_step, callback, *arguments)
+
+    def start_timer(self, delay, callback):
+        """Like `call_later`, but return a handle with `cancel`, as an event loop does."""
+        callbacks = [callback]
+        self.call_later(delay, lambda: callbacks and callback())
+        return SimpleNamespace(cancel=callbacks.clear)
 
     def pause(self, duration):
         if self._deferred is None:

@@ -150,9 +150,7 @@ class StoreApplication:
                 self._connections.pop().close()
             return
         process = self._replica.process
-        loop = SimpleNamespace(
-            call_soon=lambda callback: process.call_later(0, callback),
-        )
+        loop = SimpleNamespace(call_later=process.start_timer)
         with patch("asyncio.get_running_loop", lambda: loop):
             self._batcher = CommandBatcher(self._replica.core)
         self._outcome_callbacks = []
