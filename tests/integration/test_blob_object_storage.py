@@ -12,7 +12,7 @@ import caravel
 from caravel.configuration.cluster_file import ObjectStorageConfig, load_cluster_config
 from caravel.protocol.errors import ClusterUnavailableError, ConfigurationError
 from caravel.protocol.limits import MIB
-from caravel.store.blobs.object_storage import open_bucket
+from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
 from tests.blob_shard import generate_blob, open_blob_shard, run_in_event_loop
 from tests.s3_server import S3Server
 from tests.support import wait_until, wait_until_async
@@ -57,7 +57,7 @@ async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server):
 
 
 @run_in_event_loop
-async def test_late_deletion_by_a_lagging_replica_spares_a_new_upload(tmp_path, s3_server):
+async def test_late_deletion_by_a_lagging_replica_keeps_a_new_upload(tmp_path, s3_server):
     blob_id, data = generate_blob(MIB)
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         lagging_replica = shard.replicas[shard.client._order_replicas(0)[0] or 1]
@@ -83,6 +83,18 @@ async def test_refused_upload_leaves_no_object_and_no_open_upload(tmp_path, s3_s
             await shard.upload_blobs({blob_id: bytes(size)}, timeout_s=3)
         await wait_until_async(lambda: not s3_server.list_open_multipart_uploads())
         assert not s3_server.list_keys(shard.config.cluster_id)
+
+
+@run_in_event_loop
+async def test_abort_closes_an_upload_that_the_server_lists_as_open(s3_server):
+    blob_id, data = generate_blob(6 * MIB)
+    writer = ObjectWriter(open_bucket(s3_server.config, "aborted/0"), "key", blob_id, len(data))
+    await writer.write_chunk(memoryview(data)[:MIB])
+    await wait_until_async(s3_server.list_open_multipart_uploads)
+    await writer.abort_blob()
+    assert "aborted" in str(await writer.task)
+    assert not s3_server.list_open_multipart_uploads()
+    assert not s3_server.list_keys("aborted")
 
 
 @run_in_event_loop
