@@ -86,5 +86,6 @@ from a targeted test. These ran on one loaded machine.
 | 6 | frequent maintenance | 70 | 739 | 0 | 14 s |
 | 6 | frequent maintenance, partitions, operations | 50 | 1,161 | 0 | 7 s |
 | 24 | 2 shards, frequent maintenance | 80 | 1,702 | 0 | 20 s |
+| 8 | 2 shards, frequent maintenance, partitions | 60 | 507 | 0 | 15 s |
 
 During the 52 s run, store faults and partitions followed each other without a gap.

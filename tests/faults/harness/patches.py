@@ -12,6 +12,7 @@ from caravel.raft.directory import WalFile
 from caravel.store.blobs import collector
 from caravel.worker.data.download import Download
 from caravel.worker.data.server import _ReaderConnection
+from caravel.worker.overlay import Overlay
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.scheduler import Scheduler
@@ -71,14 +72,15 @@ def signal_delegation_receiver():
 
 
 def signal_delegation_sender():
-    delegate_tickets = Placer.delegate_tickets
+    send_message = Overlay.send_message
 
-    def delegate_and_signal(*arguments, **options):
-        delegate_tickets(*arguments, **options)
-        # Connections write at the end of the loop iteration.
-        asyncio.get_running_loop().call_soon(_trigger_failpoint, signal_delegation_sender)
+    def send_and_signal(overlay, peer_id, message):
+        send_message(overlay, peer_id, message)
+        if isinstance(message, Delegate):
+            # Connections write at the end of the loop iteration.
+            asyncio.get_running_loop().call_soon(_trigger_failpoint, signal_delegation_sender)
 
-    return patch.object(Placer, "delegate_tickets", delegate_and_signal)
+    return patch.object(Overlay, "send_message", send_and_signal)
 
 
 def signal_transfer_receiver():
