@@ -1,0 +1,44 @@
+import tarfile
+
+import pytest
+
+import caravel
+from caravel.cluster.provisioning import create_cluster, remove_cluster_directory
+from caravel.transport.addresses import bind_socket, join_address
+from tests.fixtures import store_directory as fixture
+
+ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("store-*.tar.xz"))
+
+
+@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
+def cluster(request, tmp_path):
+    directory = tmp_path / "cluster"
+    with bind_socket("127.0.0.1:0") as reservation:
+        create_cluster(directory, [[join_address(*reservation.getsockname())]], use_tls=False)
+    with tarfile.open(request.param) as archive:
+        # `extractall` has no `filter` parameter before Python 3.11.4.
+        archive.extraction_filter = lambda member, _: member
+        archive.extractall(directory / fixture.REPLICA_NAME)
+    with caravel.LocalCluster(workers=1, slots=2, directory=directory) as local_cluster:
+        yield local_cluster
+    remove_cluster_directory(directory)
+
+
+def test_an_archive_exists():
+    assert ARCHIVE_PATHS
+
+
+def test_store_of_a_release_serves_its_results_and_finishes_its_run(client):
+    for name in ("before-snapshot", "after-snapshot"):
+        run = client.submit(fixture.bind_call(int), idempotency_key=name)
+        assert run.result(timeout=60) == fixture.EXPECTED_OUTPUTS
+        assert [task.name for task in run.list_tasks()] == ["len", "mul", "mul"]
+
+    [failed_info] = client.list_runs(name_prefix="failed")
+    with pytest.raises(caravel.RunFailedError, match="invalid literal") as raised:
+        client.get_run(failed_info.id).result(timeout=60)
+    assert isinstance(raised.value.__cause__, ValueError)
+
+    unfinished_run = client.get_run(client.list_runs(name_prefix="unfinished")[0].id)
+    assert unfinished_run.result(timeout=60) == fixture.EXPECTED_RESUMED_OUTPUTS
+    assert unfinished_run.list_tasks()[0].restore_count == 1
