@@ -6,7 +6,6 @@ import contextlib
 import itertools
 import json
 import multiprocessing
-import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 
@@ -21,10 +20,10 @@ from caravel.protocol import client_messages as requests
 from caravel.protocol import worker_messages as messages
 from caravel.protocol.identifiers import compute_digest, generate_run_id, generate_worker_id
 from caravel.protocol.tasks import TaskOutput
+from caravel.protocol.versions import PYTHON_VERSION
 from caravel.store.connection import ShardConnection
 from caravel.store.leader_link import LeaderLink
 
-PYTHON_VERSION = "{}.{}".format(*sys.version_info)
 OUTPUT = TaskOutput(compute_digest(bytes(32)), 32, bytes(32), time.time(), 0.001)
 CHAIN_COUNT, CHAIN_LENGTH = 8, 80
 WARM_UP_S = 3.0

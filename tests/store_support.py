@@ -1,10 +1,9 @@
 """Builders of store requests for tests."""
 
-import sys
-
 from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol.client_messages import SubmitRun
 from caravel.protocol.identifiers import generate_run_id
+from caravel.protocol.versions import PYTHON_VERSION
 
 
 def build_plan(task_count=1, argument=0):
@@ -21,6 +20,6 @@ def build_submission(**fields):
         "name": None,
         "priority": 0,
         "idempotency_key": None,
-        "python_version": "{}.{}".format(*sys.version_info),
+        "python_version": PYTHON_VERSION,
     }
     return SubmitRun(**defaults | fields)

@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import sys
 
 from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions
@@ -16,10 +15,10 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import RunId, generate_run_id, get_shard_index
 from caravel.protocol.tasks import BlobReceipt
+from caravel.protocol.versions import PYTHON_VERSION
 
 # The only shard on which all clients agree, whichever version of the shard map each has.
 IDEMPOTENCY_SHARD_INDEX = 0
-PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 STALE_RECEIPTS_DELAY_S = 0.05
 # With less time left for the reply, a resend would turn a definite refusal into an unknown outcome.
 MIN_REPLY_TIME_S = 0.5

@@ -4,6 +4,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from caravel.file_system import sync_path
+
 
 def write_private_file(path: Path, content: bytes) -> None:
     """Replace `path` with `content` atomically and durably, with mode 0600."""
@@ -17,8 +19,4 @@ def write_private_file(path: Path, content: bytes) -> None:
     except BaseException:
         os.unlink(temporary_path)
         raise
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)
+    sync_path(path.parent)

@@ -2,12 +2,12 @@
 
 import functools
 import mmap
-import os
 from collections.abc import Callable, Sequence
 
 import xxhash
 
 from caravel.executor.mappings import AlignedMapping
+from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import FileRange
 from caravel.protocol.limits import KIB
 
@@ -39,13 +39,6 @@ def _copy_chunk(view: memoryview, chunk: memoryview, offset: int) -> None:
     # A read fault maps 16 base pages and a write fault only one, so the range is read first.
     target[::_FAULT_AROUND_SIZE].tobytes()
     target[:] = chunk
-
-
-def write_fully(descriptor: int, data: bytes | memoryview, offset: int) -> None:
-    view = memoryview(data)
-    while view:
-        size = os.pwrite(descriptor, view, offset)
-        view, offset = view[size:], offset + size
 
 
 def _write_segments(

@@ -7,12 +7,12 @@ from typing import Any
 
 import msgspec
 
-from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.structs import Record
+from caravel.protocol.versions import remove_format_version
 from caravel.serialization.classes import import_classes
 from caravel.serialization.values import deserialize_value
 
-_FORMAT_VERSION = b"\x01"
+_FORMAT_VERSION = 1
 
 
 class RunMetadata(Record):
@@ -23,7 +23,7 @@ class RunMetadata(Record):
 
 
 def encode_metadata(metadata: RunMetadata) -> bytes:
-    return _FORMAT_VERSION + msgspec.msgpack.encode(metadata)
+    return bytes([_FORMAT_VERSION]) + msgspec.msgpack.encode(metadata)
 
 
 def compress_task_keys(task_keys: list[str]) -> bytes:
@@ -76,8 +76,5 @@ def list_leaves(structure: Any) -> list[Any]:
 
 
 def _decode_metadata(metadata: bytes) -> RunMetadata:
-    if not metadata.startswith(_FORMAT_VERSION):
-        raise IncompatibleVersionError(
-            f"metadata_format={metadata[:1]!r} is unknown; use the submitter's Caravel version"
-        )
-    return msgspec.msgpack.decode(metadata[1:], type=RunMetadata)
+    data = remove_format_version(metadata, _FORMAT_VERSION, "the run's metadata")
+    return msgspec.msgpack.decode(data, type=RunMetadata)

@@ -7,20 +7,12 @@ from pathlib import Path
 from random import SystemRandom
 from urllib.parse import quote
 
+from caravel.file_system import sync_path, write_fully
 from caravel.protocol.errors import ConfigurationError
 from caravel.raft.storage import RaftStorage, initialize_wal
 from caravel.raft.wal import WriteAheadLog
 
 MARKER_DIRECTORY = Path("/dev/shm")
-
-
-def sync_path(path: Path) -> None:
-    """Make a file's contents or a directory's entries durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class WalFile:
@@ -32,9 +24,7 @@ class WalFile:
         return self._path.read_bytes()
 
     def write(self, offset: int, data: bytes) -> None:
-        written = 0
-        while written < len(data):
-            written += os.pwrite(self.descriptor, memoryview(data)[written:], offset + written)
+        write_fully(self.descriptor, data, offset)
 
     def sync(self) -> None:
         os.fdatasync(self.descriptor)

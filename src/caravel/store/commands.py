@@ -3,11 +3,12 @@
 import msgspec
 
 from caravel.protocol.client_messages import DeleteRun, PutUser, SetShardAddresses
-from caravel.protocol.errors import CaravelError, IncompatibleVersionError
+from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.plan import Plan
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt
+from caravel.protocol.versions import remove_format_version
 from caravel.protocol.worker_messages import AnyTaskCommand
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.runs.record import RunHeader
@@ -67,12 +68,3 @@ def encode_batch(batch: Batch) -> bytes:
 
 def decode_batch(payload: bytes) -> Batch:
     return _decoder.decode(remove_format_version(payload, BATCH_FORMAT_VERSION, "a log entry"))
-
-
-def remove_format_version(data: bytes, expected_version: int, description: str) -> memoryview:
-    if data[0] != expected_version:
-        raise IncompatibleVersionError(
-            f"{description} has format_version={data[0]}, and this release reads only "
-            f"{expected_version}; run the release that wrote it"
-        )
-    return memoryview(data)[1:]

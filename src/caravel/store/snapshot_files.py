@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from caravel.store.commands import remove_format_version
+from caravel.protocol.versions import remove_format_version
 from caravel.store.history.run_history import RunHistory
 from caravel.store.state import ShardSnapshot
 

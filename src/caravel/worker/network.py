@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import sys
 import time
 from collections.abc import Callable
 
@@ -10,6 +9,7 @@ from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.versions import PYTHON_VERSION
 from caravel.protocol.worker_messages import WORKER_CHANNEL, Register, StoreToWorker, WorkerToStore
 from caravel.store.leader_link import LeaderLink
 from caravel.worker.overlay import Overlay
@@ -30,8 +30,7 @@ class WorkerNetwork:
         self.send_to_peer = overlay.send_message
         self.needs_peers = overlay.needs_peers
         self._links: list[LeaderLink] = []
-        python_version = "{}.{}".format(*sys.version_info)
-        self._registration = Register(worker_id, settings.name, settings.slots, python_version)
+        self._registration = Register(worker_id, settings.name, settings.slots, PYTHON_VERSION)
 
     def update_shards(self, shards: list[list[str]]) -> None:
         self.shards[: len(shards)] = shards

@@ -10,11 +10,11 @@ from io import BufferedWriter
 from pathlib import Path
 
 from caravel.configuration.private_files import write_private_file
+from caravel.file_system import sync_path
 from caravel.protocol.blob_messages import Chunk
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MIB, MIN_FREE_BLOB_DISK_SIZE
-from caravel.raft.directory import sync_path
 from caravel.store.blobs.storage import FORMAT_VERSION, PARTITION_COUNT, get_partition_name
 from caravel.store.blobs.verification import BlobVerifier
 

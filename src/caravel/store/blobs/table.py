@@ -9,8 +9,8 @@ import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from caravel.file_system import sync_path
 from caravel.protocol.identifiers import BlobId
-from caravel.raft.directory import sync_path
 from caravel.store.blobs.storage import get_partition_name
 from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error, verify_schema
 

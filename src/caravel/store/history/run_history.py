@@ -14,11 +14,11 @@ from typing import Literal
 
 import msgspec
 
+from caravel.file_system import sync_path
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
 from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.raft.background import abort_process
-from caravel.raft.directory import sync_path
 from caravel.store.history import database
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
 from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error

@@ -1,7 +1,6 @@
 """Checks, admits and logs new runs."""
 
 import asyncio
-import sys
 import zlib
 from collections.abc import Awaitable, Callable
 
@@ -18,6 +17,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
 from caravel.protocol.plan import Plan
+from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
@@ -131,7 +131,7 @@ class RunSubmissions:
 
     def _check_python_version(self, client_version: str) -> None:
         # Until a worker connects, the store's own version is the best evidence.
-        versions = sorted(self._registry.python_versions) or ["{}.{}".format(*sys.version_info)]
+        versions = sorted(self._registry.python_versions) or [PYTHON_VERSION]
         if get_minor_version(client_version) not in versions:
             raise IncompatibleVersionError(
                 f"the client runs Python {client_version:.20} and the cluster runs Python "

@@ -5,11 +5,11 @@ import operator
 import msgspec
 
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
-from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import OutputReference
+from caravel.protocol.versions import remove_format_version
 from caravel.store.runs.deadlines import compute_levels
 
 RECORD_FORMAT_VERSION = 1
@@ -114,8 +114,4 @@ def encode_record(record: RunRecord) -> bytes:
 
 
 def decode_record(data: bytes) -> RunRecord:
-    if data[0] != RECORD_FORMAT_VERSION:
-        raise IncompatibleVersionError(
-            f"run record has format_version={data[0]}; this release reads {RECORD_FORMAT_VERSION}"
-        )
-    return _decoder.decode(memoryview(data)[1:])
+    return _decoder.decode(remove_format_version(data, RECORD_FORMAT_VERSION, "a run record"))

@@ -5,7 +5,7 @@ import functools
 import logging
 from collections.abc import Callable
 
-from caravel.executor.outputs import write_fully
+from caravel.file_system import write_fully
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MIB
 from caravel.worker.data.buffers import Buffer

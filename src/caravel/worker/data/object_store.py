@@ -11,7 +11,7 @@ import logging
 from collections.abc import Iterable
 from pathlib import Path
 
-from caravel.executor.outputs import write_fully
+from caravel.file_system import write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from caravel.executor.outputs import write_fully
+from caravel.file_system import write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import SPILL_DISK_RESERVE_SIZE
 from caravel.worker.data.buffers import Buffer
