@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.limits import LARGE_OUTPUT_SIZE
+from caravel.protocol.limits import LARGE_OUTPUT_SIZE, MAX_COLOCATED_TASK_COUNT
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender, ResultHandler
@@ -14,8 +14,20 @@ from caravel.worker.scheduling.slots import Slots
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskQueue, TaskState
 
 FETCH_RESERVATION_S = 0.5
+# A relayed input arrives at a fraction of the link's rate. If its readers' reservations expired
+# meanwhile, their workers would accept more readers, which would later move and fetch it again.
+MIN_RELAY_BYTES_PER_S = 15e6
+MAX_FETCH_RESERVATION_S = 5.0
 COMMIT_RESERVATION_S = 0.1
 DURATION_SMOOTHING = 0.1
+
+
+def _compute_fetch_reservation_s(spec: TaskSpec) -> float:
+    duration_s = FETCH_RESERVATION_S
+    for output in spec.inputs:
+        if output.reader_count > MAX_COLOCATED_TASK_COUNT:
+            duration_s += output.size / MIN_RELAY_BYTES_PER_S
+    return min(duration_s, MAX_FETCH_RESERVATION_S)
 
 
 class Dispatcher:
@@ -62,7 +74,7 @@ class Dispatcher:
             task = queue.pop()
             if not self._fetch_inputs(task):
                 task.state = TaskState.FETCHING
-                slots.occupy(task, self._host.get_time() + FETCH_RESERVATION_S)
+                slots.occupy(task, self._host.get_time() + _compute_fetch_reservation_s(task.spec))
             elif task.spec.is_isolated:
                 task.state = TaskState.ISOLATING
                 self._isolated_task = task

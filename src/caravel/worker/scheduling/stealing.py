@@ -24,6 +24,8 @@ QUEUE_SHARE_DIVISOR = 8
 # An announcement lapses when the queue should be empty, because a later pull would find nothing.
 MIN_LIFETIME_S = 0.02
 MAX_LIFETIME_S = 2.0
+# A long wait is worth more announcements: at least one per this much of it.
+WAIT_PER_ANNOUNCEMENT_S = 0.06
 
 
 class WorkStealer:
@@ -63,7 +65,8 @@ class WorkStealer:
     def _announce_backlog(self) -> None:
         """Inform one neighbor per queued task, and twice as many whenever the backlog persists."""
         now, neighbors = self._host.get_time(), self._neighbors
-        target_count = len(self._queue.entries)
+        wait_s = self._estimate_queue_wait()
+        target_count = max(len(self._queue.entries), int(wait_s / WAIT_PER_ANNOUNCEMENT_S))
         if now > self._announcement_expiry_time:
             target_count = max(target_count, 2 * self._informed_count)
             self._informed_count = 0
@@ -115,9 +118,12 @@ class WorkStealer:
     def _describe_backlog(self) -> Backlog | None:
         if (selection := self._select_task()) is None:
             return None
-        dispatcher = self._dispatcher
-        wait_s = len(self._queue.entries) * dispatcher.mean_duration_s / dispatcher.slots.count
+        wait_s = self._estimate_queue_wait()
         return Backlog(selection[1].spec.deadline, min(MIN_LIFETIME_S + wait_s, MAX_LIFETIME_S))
+
+    def _estimate_queue_wait(self) -> float:
+        dispatcher = self._dispatcher
+        return len(self._queue.entries) * dispatcher.mean_duration_s / dispatcher.slots.count
 
     def _select_task(self) -> tuple[int, LocalTask] | None:
         """Return the rank and task that is cheapest to move, if its wait exceeds its transfer."""
