@@ -44,10 +44,11 @@ loop, because its state belongs to the transport: about 0.8 GB/s per worker.
 | Children per worker | Fresh / reused | Copies from the producer |
 |---|---|---|
 | Unlimited (`no-relay`) | 2,349 / 1,739-1,928 ms | 64 |
-| 2 (`binary-tree`) | 613 / 190-244 ms | 2 |
-| 3 | 451 / 144-176 ms | 3 |
+| 2 | 613 / 190-244 ms | 2 |
+| 3 (`ternary-tree`) | 451 / 144-176 ms | 3 |
 
-Two children should win on capped links; that is unmeasured. A worker relays only a download that
+Three children win on loopback. Two win on capped links and are the default
+([separate-machines.md](separate-machines.md)). A worker relays only a download that
 already has bytes, and aborts its readers when that download fails, so no wait cycle can form.
 Keepalive frames keep a relay with a stalled source from looking silent itself.
 

@@ -30,7 +30,7 @@ VARIANTS = {
     "populate": (source_connection, "_read_chunk", populate_and_read_chunk),
     "large-reads": (source_connection, "LOOP_READ_SIZE", 1 << 20),
     "no-relay": (relay_tree, "MAX_DIRECT_READER_COUNT", sys.maxsize),
-    "binary-tree": (relay_tree, "MAX_DIRECT_READER_COUNT", 2),
+    "ternary-tree": (relay_tree, "MAX_DIRECT_READER_COUNT", 3),
 }
 
 setattr(*VARIANTS[sys.argv.pop(1)])

@@ -78,7 +78,7 @@ MAX_HEAP_OBJECT_SIZE = 64 * KIB
 SPILL_DISK_RESERVE_SIZE = 4 * GIB
 # A worker sends an object of at least this size to a few readers, which relay it to the others.
 MIN_RELAYED_OBJECT_SIZE = 512 * KIB
-MAX_DIRECT_READER_COUNT = 3
+MAX_DIRECT_READER_COUNT = 2
 MAX_REDIRECT_COUNT = 32
 MAX_FAILED_RELAY_COUNT = 8
 # Fetches in flight, per worker.
