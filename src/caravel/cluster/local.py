@@ -66,7 +66,7 @@ class LocalCluster:
         shards: int | None = None,
         replicas: int | None = None,
         directory: str | os.PathLike[str] | None = None,
-        memory_limit: int | None = None,
+        memory_limit: float | None = None,
         object_storage: ObjectStorageConfig | None = None,
     ) -> None:
         self._slots, self._memory_limit = resolve_worker_resources(workers, slots, memory_limit)

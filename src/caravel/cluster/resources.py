@@ -35,7 +35,7 @@ def get_memory_capacity(root: Path = Path("/")) -> int:
 
 
 def resolve_worker_resources(
-    worker_count: int, slots: int | None, memory_limit: int | None
+    worker_count: int, slots: int | None, memory_limit: float | None
 ) -> tuple[int, int]:
     """Return the slots and memory limit of each worker. None selects an equal share."""
     validate_integer("workers", worker_count, minimum=0)
@@ -45,9 +45,11 @@ def resolve_worker_resources(
     if memory_limit is None:
         memory_share = int(get_memory_capacity() * _WORKER_MEMORY_FRACTION) // share_count
         memory_limit = max(_MIN_DEFAULT_MEMORY_LIMIT, memory_share)
+    if isinstance(memory_limit, float) and memory_limit.is_integer():
+        memory_limit = int(memory_limit)  # Sizes are often written as 4e9.
     validate_integer("slots", slots, minimum=1)
     validate_integer("memory_limit", memory_limit, minimum=MIB)
-    return slots, memory_limit
+    return slots, int(memory_limit)
 
 
 def validate_integer(name: str, value: object, minimum: int) -> None:

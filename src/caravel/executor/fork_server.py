@@ -12,6 +12,8 @@ import tempfile
 SPAWN_SOCKET_NAME = "spawn"
 PRELOAD_VARIABLE = "CARAVEL_PRELOAD_MODULES"
 
+# The path of a Unix socket has at most 107 bytes, of which the fork server's names take 26.
+_MAX_SOCKET_PARENT_SIZE = 80
 _THREAD_COUNT_VARIABLES = (
     "BLIS_NUM_THREADS",
     "MKL_NUM_THREADS",
@@ -43,8 +45,12 @@ def start_fork_server() -> ForkServer:
 
     It exits when its standard input closes, that is, with this process and all forks of it.
     """
+    parent_directory = tempfile.gettempdir()
+    if len(os.fsencode(parent_directory)) > _MAX_SOCKET_PARENT_SIZE:
+        parent_directory = "/tmp"
     # Whoever can connect can run code, so the socket is in a directory with mode 0700.
-    path = os.path.join(tempfile.mkdtemp(prefix="caravel-fork-"), SPAWN_SOCKET_NAME)
+    directory = tempfile.mkdtemp(prefix="caravel-fork-", dir=parent_directory)
+    path = os.path.join(directory, SPAWN_SOCKET_NAME)
     with socket.socket(socket.AF_UNIX) as listener:
         listener.bind(path)
         listener.listen(socket.SOMAXCONN)

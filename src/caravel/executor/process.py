@@ -11,11 +11,13 @@ import time
 import msgspec
 
 from caravel.executor import process_setup
+from caravel.executor.child_processes import exit_forked_child
 from caravel.executor.failures import build_failure, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor, configure_allocator
 from caravel.executor.inputs import InputReader
 from caravel.executor.outputs import OutputWriter
+from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
 from caravel.protocol.executor_messages import (
     AddInputs,
@@ -83,6 +85,8 @@ class Executor:
         self._functions = FunctionCache(self._reader.copy_data)
         self._heap = HeapMonitor(settings.memory_share)
         self._standard_streams = sys.stdout, sys.stderr
+        self._process_state = ProcessState()
+        self._pid = os.getpid()
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
 
     def serve_task(self) -> None:
@@ -92,6 +96,8 @@ class Executor:
         if type(task) is not ExecuteTask:
             task = self._receive_wide_task(task)
         reply = self.execute_task(task)
+        if not self._process_state.restore_state():
+            reply.should_retire = True
         if type(reply) is TaskFailed:
             with contextlib.suppress(OSError):
                 set_arguments_text(reply.failure, self._describe_arguments(task))
@@ -161,6 +167,8 @@ class Executor:
             digest = self._writer.write_output(segments, response.destination)
             return TaskSucceeded(digest, size, None, started_at, duration_s)
         except BaseException as error:
+            if os.getpid() != self._pid:
+                exit_forked_child(error)
             is_retryable = not error_prefix or isinstance(error, OSError | MemoryError)
             kind: FailureKind = "exception" if is_retryable else "serialization"
             return TaskFailed(build_failure(kind, error, error_prefix))

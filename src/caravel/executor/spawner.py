@@ -13,6 +13,7 @@ import sys
 import traceback
 from typing import NoReturn
 
+from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.heap import occupy_free_blocks, release_free_pages
 from caravel.executor.process import run_executor
@@ -130,6 +131,7 @@ def main() -> None:
     directory = os.path.dirname(spawn_listener.getsockname())
     _preload_modules()
     configure_standard_streams()
+    configure_multiprocessing()
     variable_tracker.track_assignments()
     warm_up_fork_server()
     _fillers = occupy_free_blocks()

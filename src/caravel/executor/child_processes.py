@@ -1,0 +1,36 @@
+"""Lets the processes that a task forks behave as they do in a script."""
+
+import contextlib
+import os
+import sys
+import traceback
+import types
+from multiprocessing.reduction import ForkingPickler
+from typing import Any, NoReturn
+
+from caravel.serialization.values import deserialize_value, serialize_value
+
+
+def configure_multiprocessing() -> None:
+    """Let process pools send a script's functions and classes, which have no module here."""
+    ForkingPickler.reducer_override = _reduce_script_definition  # type: ignore[method-assign]
+
+
+def _reduce_script_definition(pickler: object, value: Any) -> Any:
+    if isinstance(value, types.FunctionType | type) and (
+        value.__module__ == "__main__" or value.__module__ not in sys.modules
+    ):
+        return deserialize_value, (b"".join(serialize_value(value)),)
+    return NotImplemented
+
+
+def exit_forked_child(error: BaseException) -> NoReturn:
+    """Exit as the interpreter does for an uncaught `error`, without the executor's cleanup."""
+    exit_code = 1
+    with contextlib.suppress(OSError, ValueError):
+        if isinstance(error, SystemExit) and isinstance(error.code, int | None):
+            exit_code = error.code or 0
+        else:
+            traceback.print_exception(error)
+        sys.stdout.flush()
+    os._exit(exit_code)

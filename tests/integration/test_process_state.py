@@ -1,0 +1,66 @@
+"""A task's changes to its process end with the task."""
+
+import os
+import signal
+import sys
+
+import pytest
+
+import caravel
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """One executor, below a TMPDIR that is longer than the path of a Unix socket may be."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("TMPDIR", str(tmp_path_factory.mktemp("t" * 120)))
+        directory = tmp_path_factory.mktemp("cluster with spaces")
+        local_cluster = caravel.LocalCluster(1, slots=1, directory=directory, memory_limit=1e8)
+    with local_cluster:
+        yield local_cluster
+
+
+def submit_function(client, function):
+    return client.submit(caravel.task(function, retries=0).bind())
+
+
+def read_process_state():
+    print("output")
+    print("error", file=sys.stderr)
+    return {
+        "directory": os.getcwd(),
+        "umask": os.umask(0),
+        "handler": repr(signal.getsignal(signal.SIGCHLD)),
+        "alarm_s": signal.alarm(0),
+        "blocked_signals": signal.pthread_sigmask(signal.SIG_BLOCK, ()),
+    }
+
+
+@pytest.mark.parametrize(
+    "change_state",
+    [
+        lambda: os.chdir("/"),
+        lambda: os.umask(0o777),
+        lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN),
+        lambda: signal.alarm(1000),
+        lambda: signal.setitimer(signal.ITIMER_REAL, 1000, 1000),
+        lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]),
+        lambda: os.close(1),
+        lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), 2),
+    ],
+)
+def test_process_state_does_not_reach_the_next_task(client, change_state):
+    expected = submit_function(client, read_process_state).result(120)
+    submit_function(client, change_state).result(120)
+    run = submit_function(client, read_process_state)
+    assert run.result(120) == expected
+    assert run.get_logs()[0].text == "output\nerror\n"
+
+
+def test_forked_child_exits_with_its_own_exit_code(client):
+    def fork_child():
+        if (pid := os.fork()) == 0:
+            sys.exit(7)
+        return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+    assert submit_function(client, fork_child).result(120) == 7
