@@ -197,3 +197,98 @@ def test_package_that_workers_lack_is_named(cluster, tmp_path):
     """
     modules = {"site-packages/client_only_package.py": "def run(): pass"}
     assert "No module named 'client_only_package'" in run_script(cluster, tmp_path, source, modules)
+
+
+def test_standard_decorators_work_in_a_script(cluster, tmp_path):
+    source = """
+        import functools
+
+        @functools.lru_cache(maxsize=8)
+        def compute_factorial(number):
+            return number * compute_factorial(number - 1) if number else 1
+
+        @functools.singledispatch
+        def describe_value(value):
+            return "other"
+
+        @describe_value.register
+        def describe_list(value: list):
+            return list(map(describe_value, value))
+
+        @caravel.task
+        @functools.cache
+        def describe_factorial(number):
+            return compute_factorial(number), describe_value([number])
+
+        class Tile:
+            @functools.cached_property
+            def size(self):
+                return 3
+
+            @caravel.task
+            def scale_value(self, value):
+                return value * self.size
+
+        outputs = [describe_factorial.bind(4), Tile().scale_value.bind(2)]
+        assert client.submit(outputs).result(timeout=120) == caravel.run_sequential(outputs)
+        print(caravel.run_sequential(outputs), Tile().scale_value(5))
+    """
+    assert run_script(cluster, tmp_path, source) == "[(24, ['other']), 6] 15"
+
+
+def test_process_pool_in_a_task_accepts_script_definitions(cluster, tmp_path):
+    source = """
+        import multiprocessing
+
+        @dataclasses.dataclass
+        class Tile:
+            size: int
+
+        def double_tile(tile):
+            return Tile(2 * tile.size)
+
+        @caravel.task(retries=0)
+        def double_tiles(tiles):
+            with multiprocessing.get_context("fork").Pool(2) as pool:
+                return pool.map(double_tile, tiles)
+
+        print(client.submit(double_tiles.bind([Tile(1)])).result(timeout=120) == [Tile(2)])
+    """
+    assert run_script(cluster, tmp_path, source) == "True"
+
+
+def test_traceback_names_the_script_and_an_exception_class_that_the_reader_lacks(
+    cluster, client, tmp_path
+):
+    source = """
+        from tile_errors import TileError
+
+        @caravel.task(retries=0)
+        def read_tile():
+            raise TileError("tile 7 is truncated")
+
+        print(client.submit(read_tile.bind()).id)
+    """
+    modules = {"tile_errors.py": "class TileError(Exception): ..."}
+    run_id = run_script(cluster, tmp_path, source, modules)
+    with pytest.raises(caravel.RunFailedError, match="TileError: tile 7 is") as error_info:
+        client.get_run(run_id).result(timeout=120)
+    assert error_info.value.__cause__ is None
+    assert f'File "{tmp_path / "script.py"}"' in str(error_info.value)
+    assert 'raise TileError("tile 7 is truncated")' in str(error_info.value)
+
+
+def test_unguarded_script_starts_a_cluster_after_using_pyproj(cluster, tmp_path):
+    source = """
+        import pyproj
+
+        def project_point():
+            return pyproj.Transformer.from_crs(4326, 3857).transform(10, 20)
+
+        expected = project_point()
+        print("started")
+        with caravel.LocalCluster(workers=1, slots=2, replicas=1) as local_cluster:
+            nodes = [caravel.task(project_point).bind() for _ in range(8)]
+            print(local_cluster.connect().submit(nodes).result(timeout=120) == [expected] * 8)
+    """
+    assert run_script(cluster, tmp_path, source) == "started\nTrue"

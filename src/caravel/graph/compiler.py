@@ -2,7 +2,8 @@
 
 import dataclasses
 import itertools
-from collections.abc import Mapping, Sequence, Sized
+import types
+from collections.abc import Hashable, Mapping, Sequence, Sized
 from typing import Any
 
 import msgspec
@@ -133,14 +134,21 @@ class _BlobTable:
 def _add_functions(
     node_tasks: list[Task[..., Any]], references: CodeReferences, blobs: _BlobTable
 ) -> dict[Task[..., Any], BlobId]:
-    distinct_tasks = dict.fromkeys(node_tasks)
-    blob_ids: dict[int, BlobId] = {}
-    for item in distinct_tasks:
-        if id(item.function) not in blob_ids:
+    function_keys = {item: _get_function_key(item.function) for item in dict.fromkeys(node_tasks)}
+    blob_ids: dict[Hashable, BlobId] = {}
+    for item, key in function_keys.items():
+        if key not in blob_ids:
             subject = f"the function of {item!r}, or a variable that it uses"
             data = serialize_to_bytes(item.get_portable_function(), references, subject)
-            blob_ids[id(item.function)] = blobs.add_blob(data)
-    return {item: blob_ids[id(item.function)] for item in distinct_tasks}
+            blob_ids[key] = blobs.add_blob(data)
+    return {item: blob_ids[key] for item, key in function_keys.items()}
+
+
+def _get_function_key(function: object) -> Hashable:
+    """Each access to a method creates a new object, but its instance is serialized only once."""
+    if type(function) is types.MethodType:
+        return id(function.__func__), id(function.__self__)
+    return id(function)
 
 
 def _serialize_classes(references: CodeReferences) -> bytes:

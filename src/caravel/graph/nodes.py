@@ -3,6 +3,7 @@
 import functools
 import inspect
 import sys
+import types
 from collections.abc import Callable, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
@@ -56,6 +57,16 @@ class Task(Generic[P, R_co]):
 
     def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> R_co:
         return self.function(*args, **kwargs)
+
+    @overload
+    def __get__(self, instance: None, owner: type | None = None) -> Self: ...
+    @overload
+    def __get__(self, instance: object, owner: type | None = None) -> "Task[..., R_co]": ...
+    def __get__(self, instance: object, owner: type | None = None) -> "Task[..., R_co]":
+        """Bind a decorated method to `instance`, as Python binds the plain function."""
+        if instance is None or not inspect.isfunction(self.function):
+            return self
+        return Task(types.MethodType(self.function, instance), self.task_options)
 
     def bind(self, /, *args: Any, **kwargs: Any) -> Node[R_co]:
         """Return a node that calls the function. Arguments may be, or contain, other nodes.

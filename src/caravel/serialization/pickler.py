@@ -10,6 +10,7 @@ import cloudpickle
 
 from caravel.protocol.errors import GraphError
 from caravel.serialization.classes import get_active_token, register_class, resolve_class
+from caravel.serialization.reducers import REDUCERS, SINGLE_DISPATCH_CODE, reduce_single_dispatch
 
 PICKLE_PROTOCOL = 5
 # cloudpickle reduces a class by value to (constructor, arguments, state, None, None, setter).
@@ -54,7 +55,12 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle would silently replace a readable file with a copy of its text.
         if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
             raise TypeError(f"cannot pickle the file object {value!r}")
+        reducer = REDUCERS.get(type(value))
+        if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
+            return reduction
         reduction = super().reducer_override(value)
+        if reduction is not NotImplemented and value.__code__ is SINGLE_DISPATCH_CODE:
+            return reduce_single_dispatch(value)
         if self._references is not None:
             _record_references(self._references, value, reduction is NotImplemented)
         return reduction
