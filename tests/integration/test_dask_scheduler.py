@@ -14,6 +14,7 @@ from dask.utils_test import GetFunctionTestMixin
 
 import caravel
 from caravel.graph.dask_adapter import compile_dask_graph
+from caravel.protocol import limits
 
 
 @pytest.fixture(autouse=True)
@@ -127,3 +128,21 @@ def test_object_shared_by_a_layer_is_stored_once():
 def test_cycle_is_refused():
     with pytest.raises(caravel.GraphError, match="cycle"):
         compile_dask_graph({"a": (abs, "b"), "b": "a"}, "a")
+
+
+def test_chunked_netcdf_write_is_refused_with_a_remedy(tmp_path):
+    dataset = xr.Dataset({"band": ("x", da.ones(4, chunks=2))})
+    with pytest.raises(caravel.GraphError, match=r"to_netcdf.*use to_zarr"):
+        dataset.to_netcdf(tmp_path / "chunked.nc", engine="scipy")
+    dataset.compute().to_netcdf(tmp_path / "computed.nc", engine="scipy")
+    assert xr.open_dataset(tmp_path / "computed.nc", chunks=2).band.sum().compute() == 4
+
+
+def test_only_the_newest_unnamed_runs_are_retained(cluster, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_RETAINED_DASK_RUN_SIZE", 250_000)
+    with cluster.connect("retention-user") as client:
+        client.get({"a": (bytes, 400_000)}, "a", name="named")
+        for size in (100_000, 101_000, 102_000, 300_000):
+            assert client.get({"a": (bytes, size)}, "a") == bytes(size)
+        runs = client.list_runs(user="retention-user")
+        assert [len(client.get_run(run.id).result()) for run in runs] == [102_000, 101_000, 400_000]

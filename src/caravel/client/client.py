@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack, overload
 
 from caravel.client.async_client import DEFAULT_RUN_LIMIT, AsyncClient
+from caravel.client.deadline import Deadline
 from caravel.client.loop_thread import LoopThread
 from caravel.client.options import (
     SUBMIT_TIMEOUT_S,
@@ -14,6 +15,8 @@ from caravel.client.options import (
     SubmitOptions,
     split_options,
 )
+from caravel.client.progress import open_progress_display
+from caravel.client.retention import RunRetention
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
@@ -39,6 +42,7 @@ class Client:
 
     def __init__(self, config: ClusterConfig, user: str | None = None) -> None:
         self._async_client = AsyncClient(config, user)
+        self._dask_runs = RunRetention()
         self._loop_thread = LoopThread(on_stop=self._async_client.router.close)
         # At interpreter exit the daemon thread just ends, and other exit handlers can still call.
         weakref.finalize(self, self._loop_thread.request_stop).atexit = False
@@ -90,21 +94,33 @@ class Client:
         return self._submit_compiled(compiled_graph, run_options)
 
     def get(self, dsk: Any, keys: Any, *, progress: bool = False, **options: Any) -> Any:
-        """A Dask scheduler: `array.compute(scheduler=client.get)`. `options` as `submit_graph`."""
+        """A Dask scheduler: `array.compute(scheduler=client.get)`. `options` as `submit_graph`.
+
+        Of its completed runs without a `name` or `idempotency_key`, it keeps the newest 64 MiB.
+        """
         # Imported here because Dask is optional.
         from caravel.graph.dask_adapter import build_dask_error, compile_dask_graph
 
         run_options, compile_options = split_options(options)
-        run = self._submit_compiled(compile_dask_graph(dsk, keys, **compile_options), run_options)
+        graph = compile_dask_graph(dsk, keys, **compile_options)
+        data_size = len(graph.plan.arguments) + sum(map(len, graph.stored_blobs.values()))
+        run = self._run_coroutine(self._async_client.submit_compiled(graph, run_options))
+        del graph  # Frees the serialized literals during the wait.
         try:
-            return run.result(progress=progress)
+            with open_progress_display(progress) as on_progress:
+                download = self._run_coroutine(run.download_result(Deadline(None), on_progress))
+            result = download.build_value()
         except RunFailedError as error:
             raise build_dask_error(error) from error.__cause__
         except KeyboardInterrupt:
             # The caller never sees the run ID, so nobody else would read the result.
             with contextlib.suppress(CaravelError):
-                run.cancel()
+                self._run_coroutine(run.cancel())
             raise
+        if run_options.name is None and run_options.idempotency_key is None:
+            data_size += sum(map(len, download.serialized_outputs.values()))
+            self._run_coroutine(self._dask_runs.add_run(run, data_size))
+        return result
 
     def get_run(self, run_id: str) -> Run[Any]:
         """Return the run with `run_id`, or raise `RunNotFoundError`."""

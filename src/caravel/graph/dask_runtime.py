@@ -36,6 +36,11 @@ def check_store_arguments(target: object, lock: object) -> None:
     """Refuse a `dask.array.store` whose writes would be lost, or would not exclude each other."""
     if hasattr(type(target), "__array_interface__"):
         raise _build_in_memory_target_error(target)
+    if type(target).__module__.startswith("xarray.backends."):
+        raise GraphError(
+            "to_netcdf of chunked data writes to one open file under a lock that covers only one "
+            f"process; use to_zarr, or {_COMPUTE_FIRST_REMEDY}"
+        )
     if type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES:
         raise GraphError(
             f"dask.array.store has {lock=}, which excludes only the threads of one process; pass "

@@ -60,6 +60,7 @@ MAX_COLOCATED_TASK_COUNT = 16
 MIN_COLOCATED_INPUT_SIZE = 8 * MIB
 
 # Client.
+MAX_RETAINED_DASK_RUN_SIZE = 64 * MIB  # Of one client's completed, unnamed Dask runs.
 MAX_CONCURRENT_OUTPUT_READS = 16
 
 # Raft. A snapshot is taken after this many log bytes, or the last snapshot's size if larger.
