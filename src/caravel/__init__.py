@@ -11,7 +11,8 @@ if TYPE_CHECKING:
     from caravel.client.async_run import AsyncRun
     from caravel.client.client import Client, connect
     from caravel.client.run import Run
-    from caravel.cluster.local import LocalCluster
+    from caravel.cluster.local import LocalCluster, NodeInfo
+    from caravel.configuration.cluster_file import ObjectStorageConfig
     from caravel.graph.nodes import Node, reduce, task
     from caravel.graph.sequential import run_sequential
     from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo, TaskLog
@@ -51,7 +52,9 @@ __all__ = [
     "InvalidArgumentError",
     "LocalCluster",
     "Node",
+    "NodeInfo",
     "NodeStartError",
+    "ObjectStorageConfig",
     "PermissionDeniedError",
     "Run",
     "RunFailedError",
@@ -77,6 +80,8 @@ _MODULE_NAMES = {
     "Client": "caravel.client.client",
     "LocalCluster": "caravel.cluster.local",
     "Node": "caravel.graph.nodes",
+    "NodeInfo": "caravel.cluster.local",
+    "ObjectStorageConfig": "caravel.configuration.cluster_file",
     "Run": "caravel.client.run",
     "RunInfo": "caravel.protocol.client_messages",
     "RunStatus": "caravel.protocol.client_messages",

@@ -1,5 +1,6 @@
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import shutil
@@ -233,3 +234,33 @@ def test_balance_moves_leaders_to_different_hosts(shell):
     wait_until(move_leaders_to_first_host)
     rows = shell.run_json("shard balance")
     assert len({row["replica_index"] for row in rows if row["state"] == "leader"}) == 2
+
+
+def test_up_and_init_take_an_object_storage_file(shell, tmp_path):
+    endpoint = f"http://{shell.reserve_addresses(1)}"  # Nothing listens there.
+    settings = f'credentials_file = "key.toml"\nendpoint = "{endpoint}"\n'
+    (tmp_path / "key.toml").write_text('access_key_id = "a"\nsecret_access_key = "b"')
+    (tmp_path / "incomplete.toml").write_text(settings)
+    for bucket in ("maps", "other"):
+        (tmp_path / f"{bucket}.toml").write_text(f'{settings}bucket = "{bucket}"')
+    expected = caravel.ObjectStorageConfig("maps", str(tmp_path / "key.toml"), endpoint)
+    up_command = "up --workers 0 --replicas 1 --detach --object-storage"
+
+    assert "`bucket`" in shell.run(f"{up_command} incomplete.toml", 1)
+    for _ in range(2):
+        shell.run(f"{up_command} maps.toml")
+        shell.run("down")
+    assert load_cluster_config(shell.cluster_file).object_storage == expected
+    assert "differs" in shell.run(f"{up_command} other.toml", 1)
+
+    address = shell.reserve_addresses(1)
+    shell.run(f"init --directory fleet --shard {address} --object-storage maps.toml")
+    assert load_cluster_config(tmp_path / "fleet/cluster.toml").object_storage == expected
+    remove_cluster_directory(tmp_path / "fleet")
+
+
+def test_worker_command_reports_its_nodes_as_json(shell):
+    shell.run("up --workers 0 --replicas 1 --detach")
+    process = shell.start("worker --count 2 --slots 1 --name edge --json", stdout=subprocess.PIPE)
+    lines = itertools.takewhile(lambda line: line != "]\n", process.stdout)
+    assert [node["name"] for node in json.loads("".join(lines) + "]")] == ["edge-0", "edge-1"]

@@ -29,6 +29,9 @@ def read_file(path):
 def build_squares(count: int):
     return [square.bind(value) for value in range(count)]
 
+def build_values(count=1):
+    return caravel.task(list).bind([count, "\\udc80", float("nan"), {(1, 2)}])
+
 def build_reader(path: Path):
     return [read_file.bind(path), square.bind(3)]
 """
@@ -115,3 +118,19 @@ def test_invalid_arguments_are_explained(run_command, arguments, exit_code, expe
     error_text = run_command(*arguments, exit_code=exit_code).stderr
     assert expected in error_text
     assert "Traceback" not in error_text
+
+
+def test_default_selects_the_argument_type_and_any_string_has_a_json_form(run_command):
+    run_id = run_command("submit", "pipeline.py:build_values", "4", "--json")["id"]
+    assert run_command("result", run_id, "--json") == [4, "\udc80", None, [[1, 2]]]
+
+
+def test_exception_in_a_pipeline_file_shows_only_its_frames(run_command, tmp_path):
+    (tmp_path / "broken.py").write_text("1 / 0")
+    error_output = run_command("submit", "broken.py:build_graph", exit_code=1).stderr
+    assert "ZeroDivisionError" in error_output
+    assert error_output.count('File "') == error_output.count("broken.py") == 1
+
+
+def test_user_command_lists_credentials_by_default(run_command):
+    assert run_command("user", "--json") == run_command("user", "list", "--json")

@@ -8,7 +8,12 @@ from typing import Annotated
 
 import typer
 
-from caravel.cli.node_options import MemoryLimitOption, MetricsAddressOption, SlotsOption
+from caravel.cli.node_options import (
+    MemoryLimitOption,
+    MetricsAddressOption,
+    ObjectStorageOption,
+    SlotsOption,
+)
 from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
 from caravel.cluster.directory_lock import stop_lock_owner
 from caravel.cluster.layout import get_log_file
@@ -51,6 +56,7 @@ def start_cluster(
     directory: DirectoryOption = None,
     memory_limit: MemoryLimitOption = None,
     metrics_address: MetricsAddressOption = None,
+    object_storage: ObjectStorageOption = None,
     detach: Annotated[
         bool, typer.Option("--detach", help="Return once the cluster is ready.")
     ] = False,
@@ -68,7 +74,9 @@ def start_cluster(
     from caravel.cluster.supervisor import Supervisor
 
     directory = resolve_cluster_directory(directory, cluster)
-    with LocalCluster(workers, slots, shards, replicas, directory, memory_limit) as local_cluster:
+    with LocalCluster(
+        workers, slots, shards, replicas, directory, memory_limit, object_storage
+    ) as local_cluster:
         launcher, cluster_file = local_cluster.launcher, local_cluster.cluster_file
         config = load_cluster_config(cluster_file)
         supervisor = Supervisor(launcher, cluster_file)

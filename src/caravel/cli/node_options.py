@@ -1,10 +1,12 @@
 """Options of the commands that start nodes."""
 
 import re
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from caravel.configuration.cluster_file import ObjectStorageConfig, load_object_storage_config
 from caravel.transport.addresses import split_address
 
 _SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([kmgt])(i?))?b?", re.IGNORECASE)
@@ -51,6 +53,14 @@ MetricsAddressOption = Annotated[
         parser=parse_address,
         metavar="HOST:PORT",
         help="Serve /metrics and /health for these nodes over HTTP, without authentication.",
+    ),
+]
+ObjectStorageOption = Annotated[
+    ObjectStorageConfig | None,
+    typer.Option(
+        parser=lambda text: load_object_storage_config(Path(text)),
+        metavar="FILE",
+        help="A TOML file that describes an S3 bucket for outputs. Default: the store's disks.",
     ),
 ]
 ShardOption = Annotated[int, typer.Option("--shard", min=0, help="Shard index.")]

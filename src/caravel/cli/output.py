@@ -1,10 +1,10 @@
 """Options and printing that all commands share. Users' text is never parsed as markup."""
 
-from collections.abc import Iterable, Sequence
+import json
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 from rich.console import Console
 from rich.table import Table
@@ -26,9 +26,23 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 _PIPE_WIDTH = 10_000
 
 
+def set_default_report(app: typer.Typer, report: Callable[[Path | None, bool], None]) -> None:
+    """Call `report(cluster, as_json)` when `app` is invoked without a subcommand."""
+
+    @app.callback(invoke_without_command=True)
+    def print_default_report(
+        context: typer.Context, cluster: ClusterOption = None, as_json: JsonOption = False
+    ) -> None:
+        if context.invoked_subcommand is None:
+            report(cluster, as_json)
+        elif cluster is not None or as_json:
+            raise typer.BadParameter(f"put the options after `{context.invoked_subcommand}`")
+
+
 def print_json(value: object) -> None:
     """Print `value` as JSON. Structs become objects with named fields."""
-    typer.echo(msgspec.json.format(msgspec.json.encode(convert_to_builtins(value))).decode())
+    # ASCII output also escapes lone surrogates and the C1 controls that terminals interpret.
+    typer.echo(json.dumps(convert_to_builtins(value), indent=2))
 
 
 def print_text(text: str, *, is_error: bool = False) -> None:

@@ -3,13 +3,14 @@
 import importlib.util
 import inspect
 import sys
+import traceback
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.errors import GraphError, InvalidArgumentError
 
 _MODULE_NAME = "__caravel_pipeline__"
 # Keyed by name, because `from __future__ import annotations` turns annotations into strings.
@@ -34,15 +35,26 @@ def build_pipeline_outputs(target: str, arguments: Sequence[str]) -> object:
     sys.path.insert(0, str(path.parent))
     module = sys.modules[_MODULE_NAME] = importlib.util.module_from_spec(spec)
     try:
-        spec.loader.exec_module(module)
+        _call_user_code(spec.loader.exec_module, module)
         function = getattr(module, function_name, None)
         if not callable(function):
             raise InvalidArgumentError(f"{path} defines no function named {function_name!r}")
-        return function(*_convert_arguments(function, function_name, arguments))
+        return _call_user_code(function, *_convert_arguments(function, function_name, arguments))
     finally:
         # The definitions of a module that is not in `sys.modules` are pickled by value, like a
         # script's. Workers then never run the file's top-level code.
         del sys.modules[_MODULE_NAME]
+
+
+def _call_user_code(function: Callable[..., object], *arguments: object) -> object:
+    """Report an exception with the user's frames only."""
+    try:
+        return function(*arguments)
+    except Exception as error:
+        report = traceback.TracebackException.from_exception(error)
+        report.stack[:] = [frame for frame in report.stack[1:] if "<frozen" not in frame.filename]
+        text = "".join(report.format()).rstrip()
+        raise GraphError(f"the pipeline file raised an exception:\n{text}") from None
 
 
 def _convert_arguments(
@@ -62,6 +74,8 @@ def _convert_arguments(
 
 def _convert_argument(parameter: inspect.Parameter, text: str) -> object:
     annotation = parameter.annotation
+    if annotation is parameter.empty:
+        annotation = Path if isinstance(parameter.default, Path) else type(parameter.default)
     type_name = str(getattr(annotation, "__name__", annotation)).removesuffix(" | None")
     try:
         return _CONVERTERS.get(type_name, str)(text)

@@ -13,13 +13,14 @@ from caravel.cli.local_commands import DirectoryOption, resolve_cluster_director
 from caravel.cli.node_options import (
     MemoryLimitOption,
     MetricsAddressOption,
+    ObjectStorageOption,
     ReplicaOption,
     ShardOption,
     SlotsOption,
     split_addresses,
 )
 from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
-from caravel.cluster.launcher import Launcher
+from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
 from caravel.cluster.layout import get_replica_name
 from caravel.cluster.resources import resolve_worker_host, resolve_worker_resources
@@ -50,6 +51,7 @@ def initialize_cluster(
     tls: Annotated[
         bool | None, typer.Option(help="Default: on, unless all replicas are on loopback.")
     ] = None,
+    object_storage: ObjectStorageOption = None,
     cluster: ClusterOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -59,7 +61,7 @@ def initialize_cluster(
     directory = resolve_cluster_directory(directory, cluster)
     shards = [split_addresses(addresses) for addresses in shard]
     use_tls = not are_loopback_shards(shards) if tls is None else tls
-    config = create_cluster(directory, shards, use_tls)
+    config = create_cluster(directory, shards, use_tls, object_storage)
     cluster_file = str(directory / CLUSTER_FILE_NAME)
     if as_json:
         print_json({"cluster_file": cluster_file, "shards": shards, "uses_tls": use_tls})
@@ -86,6 +88,7 @@ def run_store(
     directory: DirectoryOption = None,
     metrics_address: MetricsAddressOption = None,
     cluster: ClusterOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Run one store replica on DIRECTORY/store-SHARD-REPLICA until SIGTERM."""
     cluster_file = resolve_cluster_file(cluster)
@@ -93,7 +96,7 @@ def run_store(
     directory = (directory or cluster_file.parent).absolute()
     name = get_replica_name(shard_index, replica_index)
     spec = StoreSpec(name, str(directory / name), shard_index, replica_index)
-    _run_nodes([spec], cluster_file, directory, metrics_address)
+    _run_nodes([spec], cluster_file, directory, metrics_address, as_json)
 
 
 def run_workers(
@@ -110,6 +113,7 @@ def run_workers(
     directory: DirectoryOption = None,
     metrics_address: MetricsAddressOption = None,
     cluster: ClusterOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Run workers. SIGTERM drains them, and a second signal stops them at once."""
     cluster_file = resolve_cluster_file(cluster)
@@ -124,11 +128,15 @@ def run_workers(
         WorkerSpec(name, str(directory / "workers" / name), host, slots, memory_limit)
         for name in names
     ]
-    _run_nodes(specs, cluster_file, directory, metrics_address)
+    _run_nodes(specs, cluster_file, directory, metrics_address, as_json)
 
 
 def _run_nodes(
-    specs: Sequence[NodeSpec], cluster_file: Path, directory: Path, metrics_address: str | None
+    specs: Sequence[NodeSpec],
+    cluster_file: Path,
+    directory: Path,
+    metrics_address: str | None,
+    as_json: bool,
 ) -> None:
     from caravel.cluster.metrics_endpoint import serve_metrics_endpoint  # Loads an HTTP server.
 
@@ -139,10 +147,27 @@ def _run_nodes(
         with serve_metrics_endpoint(metrics_address, launcher, config.credentials):
             nodes = launcher.start_nodes(specs, config)
             launcher.wait_until_ready(nodes, _START_CHECK_TIMEOUT_S)
-            for node in nodes:
-                state = f"ready at {node.address}" if node.is_ready else "waiting for the store"
-                print_text(f"{node.spec.name} is {state}")
+            _print_started_nodes(nodes, as_json)
             supervisor.supervise_nodes()
             supervisor.terminate_nodes()
     finally:
         launcher.stop()
+
+
+def _print_started_nodes(nodes: list[NodeProcess], as_json: bool) -> None:
+    if as_json:
+        print_json(
+            [
+                {
+                    "name": node.spec.name,
+                    "pid": node.pid,
+                    "address": node.address,
+                    "is_ready": node.is_ready,
+                }
+                for node in nodes
+            ]
+        )
+        return
+    for node in nodes:
+        state = f"ready at {node.address}" if node.is_ready else "waiting for the store"
+        print_text(f"{node.spec.name} is {state}")

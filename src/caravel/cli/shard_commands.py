@@ -7,7 +7,14 @@ import typer
 
 from caravel.cli.local_commands import DirectoryOption
 from caravel.cli.node_options import ReplicaOption, ShardOption, parse_address, split_addresses
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_table, print_text
+from caravel.cli.output import (
+    ClusterOption,
+    JsonOption,
+    print_json,
+    print_table,
+    print_text,
+    set_default_report,
+)
 from caravel.cli.service_commands import print_replica_instructions
 from caravel.cluster import administration
 from caravel.cluster.inspection import ReplicaReport, probe_cluster
@@ -29,7 +36,7 @@ _STATUS_COLUMNS = {
 
 def register_commands(app: typer.Typer) -> None:
     shard_app = typer.Typer(help="Show the health of the store, add a shard or repair one.")
-    shard_app.callback(invoke_without_command=True)(_print_status_by_default)
+    set_default_report(shard_app, print_status)
     shard_app.command("status")(print_status)
     shard_app.command("init")(initialize_shard)
     shard_app.command("add")(add_shard)
@@ -37,15 +44,6 @@ def register_commands(app: typer.Typer) -> None:
     shard_app.command("balance")(balance_leaders)
     shard_app.command("force-verify")(force_verification)
     app.add_typer(shard_app, name="shard")
-
-
-def _print_status_by_default(
-    context: typer.Context, cluster: ClusterOption = None, as_json: JsonOption = False
-) -> None:
-    if context.invoked_subcommand is None:
-        print_status(cluster, as_json)
-    elif cluster is not None or as_json:
-        raise typer.BadParameter(f"put the options after `{context.invoked_subcommand}`")
 
 
 def print_status(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:

@@ -5,14 +5,21 @@ from typing import Annotated
 
 import typer
 
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_table
+from caravel.cli.output import (
+    ClusterOption,
+    JsonOption,
+    print_json,
+    print_table,
+    set_default_report,
+)
 from caravel.cluster import administration
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import UserInfo
 
 
 def register_commands(app: typer.Typer) -> None:
-    user_app = typer.Typer(no_args_is_help=True, help="Issue, list and revoke credentials.")
+    user_app = typer.Typer(help="Issue, list and revoke credentials.")
+    set_default_report(user_app, list_credentials)
     user_app.command("issue")(issue_credentials)
     user_app.command("list")(list_credentials)
     user_app.command("revoke")(revoke_credentials)

@@ -1,5 +1,7 @@
 """Conversion of records and users' text for terminals and JSON."""
 
+import dataclasses
+import math
 import re
 from datetime import datetime
 from pathlib import PurePath
@@ -18,17 +20,21 @@ def escape_control_characters(text: str, *, is_single_line: bool = False) -> str
     )
 
 
-def convert_to_builtins(value: object) -> Any:
+def convert_to_builtins(value: Any) -> Any:
     """Return `value` as JSON-compatible types, with named fields for positional structs."""
-    if value is None or type(value) in (str, int, float, bool):
+    if value is None or type(value) in (str, int, bool):
         return value
     if hasattr(value, "tolist"):  # NumPy arrays and scalars.
         value = value.tolist()
+    if isinstance(value, float):
+        return value if math.isfinite(value) else None
+    if dataclasses.is_dataclass(type(value)):
+        value = {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.asdict(value)
     if isinstance(value, dict):
         return {str(key): convert_to_builtins(item) for key, item in value.items()}
-    if isinstance(value, list | tuple):
+    if isinstance(value, list | tuple | set | frozenset):
         return [convert_to_builtins(item) for item in value]
     return str(value) if isinstance(value, PurePath) else msgspec.to_builtins(value)
 

@@ -1,7 +1,10 @@
 """The configuration and store ports of a cluster that runs on loopback."""
 
 import contextlib
+import os
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from caravel.cluster.provisioning import (
     DEFAULT_REPLICA_COUNT,
@@ -53,11 +56,8 @@ def prepare_local_cluster(
 
     config = load_cluster_config(cluster_file)
     _validate_reopening(config, directory, shard_count, replica_count)
-    if object_storage is not None and config.object_storage is None:
-        raise ConfigurationError(
-            f"the cluster in directory={directory} keeps its blobs on disk; "
-            "omit object_storage, or choose another directory"
-        )
+    if object_storage is not None:
+        _validate_object_storage(object_storage, config.object_storage, directory)
     shards = _reserve_addresses(config.shards, reservations)
     if shards != config.shards:
         config.shards = shards
@@ -81,6 +81,21 @@ def _validate_reopening(
         raise ConfigurationError(
             f"the cluster in directory={directory} has replicas on other machines; "
             "start its nodes with `caravel store` and `caravel worker`"
+        )
+
+
+def _validate_object_storage(
+    requested: ObjectStorageConfig, existing: ObjectStorageConfig | None, directory: Path
+) -> None:
+    if existing is None:
+        raise ConfigurationError(
+            f"the cluster in directory={directory} keeps its blobs on disk; "
+            "omit object_storage, or choose another directory"
+        )
+    if replace(requested, credentials_file=os.path.abspath(requested.credentials_file)) != existing:
+        raise ConfigurationError(
+            f"object_storage={requested} differs from the cluster's {existing}; omit it, or edit "
+            f"[object_storage] in {directory / CLUSTER_FILE_NAME}"
         )
 
 

@@ -73,6 +73,16 @@ def load_cluster_config(cluster_file: str | Path | None = None) -> ClusterConfig
     return _convert_paths(config, lambda file: os.path.normpath(path.parent / file))
 
 
+def load_object_storage_config(path: Path) -> ObjectStorageConfig:
+    """Read a TOML file of `ObjectStorageConfig` fields. `credentials_file` is relative to it."""
+    try:
+        storage = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ObjectStorageConfig)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"cannot read object_storage={path}: {error}") from None
+    credentials_file = os.path.abspath(path.parent / storage.credentials_file)
+    return replace(storage, credentials_file=credentials_file)
+
+
 def save_cluster_config(config: ClusterConfig, cluster_file: Path) -> None:
     """Write `config`, which contains a secret, with mode 0600."""
     validate_shards(config.shards)
