@@ -6,13 +6,14 @@ import os
 import pytest
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping
+from caravel.worker.data.arena import create_memfd
 
 FILE_SIZE = 3 * HUGE_PAGE_SIZE + 5000
 
 
 @pytest.fixture
 def descriptor():
-    descriptor = os.memfd_create("aligned-mapping-test")
+    descriptor = create_memfd(b"aligned-mapping-test")
     os.ftruncate(descriptor, FILE_SIZE)
     yield descriptor
     os.close(descriptor)

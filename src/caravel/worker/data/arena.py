@@ -1,6 +1,7 @@
 """A shared-memory file whose pages are reused, because a page fault costs far more than a copy."""
 
 import asyncio
+import ctypes
 import mmap
 import os
 from bisect import bisect_left, bisect_right, insort
@@ -11,6 +12,17 @@ from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping
 TRIM_INTERVAL_S = 5.0
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = HUGE_PAGE_SIZE
+_MFD_CLOEXEC = 1
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def create_memfd(name: bytes) -> int:
+    # A Python that was built against an old glibc, as conda-forge's is, has no `os.memfd_create`.
+    descriptor: int = _libc.memfd_create(name, _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 def round_to_pages(size: int) -> int:
@@ -74,7 +86,7 @@ class Arena:
 
     def __init__(self, capacity: int) -> None:
         capacity = round_to_pages(capacity)
-        self.descriptor = os.memfd_create("caravel-arena")
+        self.descriptor = create_memfd(b"caravel-arena")
         os.ftruncate(self.descriptor, capacity)
         self.mapping = AlignedMapping(self.descriptor, mmap.MAP_SHARED)
         self.view = self.mapping.view
