@@ -111,3 +111,8 @@ def test_unknown_schema_version_is_refused(history, path):
         connection.executescript("PRAGMA user_version = 99; PRAGMA application_id = 99")
     with pytest.raises(IncompatibleVersionError, match="schema_version=99"):
         history.open(min_index=0)
+
+
+def test_failed_export_raises_an_error_that_the_snapshot_sender_retries(history, tmp_path):
+    with pytest.raises(OSError, match="cannot copy"):
+        asyncio.run(history.export_file(tmp_path / "absent" / "history.sqlite"))

@@ -96,8 +96,12 @@ class RunHistory:
             source_path.rename(self._path)
 
     async def export_file(self, target_path: Path) -> None:
-        with self._abort_on_corruption():
-            await asyncio.to_thread(database.copy_database, self._path, target_path)
+        try:
+            with self._abort_on_corruption():
+                await asyncio.to_thread(database.copy_database, self._path, target_path)
+        except sqlite3.OperationalError as error:
+            # No room for the copy must delay the snapshot, not stop each leader in turn.
+            raise OSError(errno.EIO, f"cannot copy {self._path}: {error}") from error
 
     @property
     def unwritten_size(self) -> int:
