@@ -86,6 +86,26 @@ async def test_small_fetch_needs_no_connection(tmp_path, host):
 
 
 @run_in_event_loop
+async def test_wide_join_of_small_objects_shares_datagrams(tmp_path):
+    async with start_nodes(tmp_path, 2) as (holder, reader):
+        references = [await holder.add_output(index, KIB) for index in range(600)]
+        await asyncio.gather(*(reader.fetch_and_verify(references) for _ in range(3)))
+        assert reader.counters.fetches == len(references)
+        assert reader.plane.fetcher.count_fetches() == 0
+
+
+@run_in_event_loop
+async def test_datagram_of_a_released_run_is_not_stored(tmp_path, monkeypatch):
+    monkeypatch.setattr(datagrams, "MIN_ANSWER_TIMEOUT_S", 60)
+    async with start_nodes(tmp_path, 2) as (holder, reader):
+        result = reader.start_fetch([await holder.add_output(0, KIB)])
+        reader.plane.release_run(RUN_ID)
+        await wait_until_async(lambda: reader.counters.received_bytes == KIB)
+        assert reader.store.memory_size == 0
+        assert not result.done()
+
+
+@run_in_event_loop
 async def test_small_fetches_use_tcp_when_datagrams_are_lost(tmp_path):
     async with start_nodes(tmp_path, 2) as (holder, reader):
         holder.plane._datagrams._send_datagram = lambda *_: None

@@ -56,6 +56,7 @@ _EPOCH_SIZE = 4
 _EPOCH_DURATION_S = 600
 _HEADER = struct.Struct(f"c{_NONCE_SIZE}s")
 _HEADER_SIZE = _HEADER.size
+_MIN_DATAGRAM_SIZE = _HEADER_SIZE + _NONCE_SIZE
 _MAX_DATAGRAM_SIZE = 65_535
 _MAX_READ_COUNT = 16  # Per event loop iteration.
 # With fewer pending requests a further read usually fails, which costs more than another poll.
@@ -177,15 +178,17 @@ class DatagramEndpoint:
             kind, nonce = _HEADER.unpack_from(buffer)
             body = buffer[_HEADER_SIZE:size]
             try:
+                if size < _MIN_DATAGRAM_SIZE:
+                    raise InvalidTag
                 if kind == _REQUEST:
                     self._answer_request(nonce, body, address)
                 elif kind == _ANSWER and nonce in self._pending:
                     self._handle_answer(nonce, body)
-                elif kind == _ANSWER and body and nonce in self._expired_nonces:
+                elif kind == _ANSWER and nonce in self._expired_nonces:
                     self._timeout_count = 0
                     self._suspension_deadline = 0.0
                     self._answer_timeout_s = min(2 * self._answer_timeout_s, MAX_ANSWER_TIMEOUT_S)
-            except (InvalidTag, ValueError):  # A truncated nonce raises ValueError.
+            except InvalidTag:
                 logger.debug("ignoring an unauthenticated datagram from peer=%s", address)
             if len(self._pending) < min_pending_count:
                 return False
