@@ -292,3 +292,15 @@ def test_unguarded_script_starts_a_cluster_after_using_pyproj(cluster, tmp_path)
             print(local_cluster.connect().submit(nodes).result(timeout=120) == [expected] * 8)
     """
     assert run_script(cluster, tmp_path, source) == "started\nTrue"
+
+
+def test_import_time_does_not_count_toward_a_timeout(cluster, tmp_path):
+    source = """
+        import slow_module
+        node = caravel.task(slow_module.get_value, timeout=2, retries=0).bind()
+        print(client.submit(node, environment_variables={"DELAY_S": "3"}).result(timeout=120))
+    """
+    module_source = (
+        "import os, time\ntime.sleep(int(os.environ.get('DELAY_S', 0)))\ndef get_value(): return 1"
+    )
+    assert run_script(cluster, tmp_path, source, {"slow_module.py": module_source}) == "1"

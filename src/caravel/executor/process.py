@@ -29,6 +29,7 @@ from caravel.protocol.executor_messages import (
     ExecutorRequest,
     ExecutorSettings,
     FileRange,
+    FunctionStarted,
     OutputAllocated,
     TaskFailed,
     TaskSucceeded,
@@ -150,6 +151,8 @@ class Executor:
             literals = self._read_literals(task) if task.literal_count else []
             args, kwargs = load_arguments(task.arguments, values, literals)
             error_prefix = ""
+            if task.should_report_start:
+                self._channel.send_reply(FunctionStarted())
             started_at, start = time.time(), time.monotonic()
             result = function(*args, **kwargs)
             duration_s = time.monotonic() - start

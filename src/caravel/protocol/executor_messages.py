@@ -49,10 +49,15 @@ class ExecuteTask(Message):
     arguments: bytes
     inputs: list[DataSource]  # The outputs of other tasks, then the literals.
     literal_count: int
+    should_report_start: bool = False
 
 
 class OutputAllocated(Message):
     destination: FileRange
+
+
+class FunctionStarted(Message):
+    """The function and its arguments are loaded, so the task's timeout starts."""
 
 
 class AllocateOutput(Message):
@@ -74,4 +79,4 @@ class TaskFailed(Message):
 
 
 ExecutorRequest = AddInputs | ExecuteTask | OutputAllocated
-ExecutorReply = AllocateOutput | TaskSucceeded | TaskFailed
+ExecutorReply = FunctionStarted | AllocateOutput | TaskSucceeded | TaskFailed

@@ -39,6 +39,7 @@ HANDSHAKE_TIMEOUT_S = 10.0
 MAX_TASK_LOG_SIZE = 16 * KIB
 # An executor copies an input up to this size, and maps a larger one.
 MAX_COPIED_INPUT_SIZE = 256 * KIB
+MIN_TASK_LOAD_TIMEOUT_S = 60.0  # For the imports and arguments of a task that has a timeout.
 MAX_CACHED_FUNCTION_COUNT = 256
 # Runs share a worker's cache of functions and environments. A larger blob is stored per run.
 MAX_CODE_CACHE_SIZE = 64 * MIB

@@ -20,12 +20,14 @@ from caravel.protocol.executor_messages import (
     ExecutorSettings,
     FileRange,
     FunctionCode,
+    FunctionStarted,
     OutputAllocated,
     TaskSucceeded,
 )
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import (
     MAX_CACHED_FUNCTION_COUNT,
+    MIN_TASK_LOAD_TIMEOUT_S,
 )
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
@@ -152,16 +154,26 @@ class ExecutorPool(Generic[ExecutionT]):
             for start in range(0, len(inputs), _INPUTS_PER_MESSAGE):
                 executor.send(AddInputs(inputs[start : start + _INPUTS_PER_MESSAGE]))
             inputs = []
-        executor.send(ExecuteTask(key, code, spec.arguments, inputs, len(spec.literal_blob_ids)))
+        literal_count, has_timeout = len(spec.literal_blob_ids), template.timeout_s is not None
+        executor.send(ExecuteTask(key, code, spec.arguments, inputs, literal_count, has_timeout))
         if template.timeout_s is not None:
-            execution.timer = TaskTimer(template.timeout_s, lambda: self._handle_timeout(execution))
+            # A timeout replaces the executor, so imports that counted would fail every attempt.
+            load_timeout_s = max(template.timeout_s, MIN_TASK_LOAD_TIMEOUT_S)
+            self._start_timer(execution, load_timeout_s, "loading the function and its arguments")
 
-    def _handle_timeout(self, execution: ExecutionT) -> None:
-        message = f"the task exceeded timeout={execution.spec.template.timeout_s} seconds"
-        self.abort_execution(execution, TaskFailure("timeout", "TimeoutError", message))
+    def _start_timer(self, execution: ExecutionT, timeout_s: float, subject: str) -> None:
+        if execution.timer is not None:
+            execution.timer.cancel()
+        message = f"{subject} exceeded timeout={timeout_s} seconds"
+        failure = TaskFailure("timeout", "TimeoutError", message)
+        execution.timer = TaskTimer(timeout_s, lambda: self.abort_execution(execution, failure))
 
     def _handle_reply(self, executor: ExecutorConnection, reply: ExecutorReply) -> None:
         execution = self._executions[executor]
+        if isinstance(reply, FunctionStarted):
+            assert execution.spec.template.timeout_s is not None
+            self._start_timer(execution, execution.spec.template.timeout_s, "the task")
+            return
         if isinstance(reply, AllocateOutput):
             # The function has returned, and a wait for memory is not its fault.
             if execution.timer is not None:
