@@ -101,6 +101,8 @@ class AsyncClient:
         validate_text("name_prefix", name_prefix)
         if status is not None and status not in list(RunStatus):
             raise InvalidArgumentError(f"status={status!r} must be one of {', '.join(RunStatus)}")
+        if not isinstance(submitted_before, int | float | None):
+            raise InvalidArgumentError(f"{submitted_before=!r:.80} must be a Unix time in seconds")
         request = ListRuns(
             min(limit, RUN_PAGE_SIZE),
             user,

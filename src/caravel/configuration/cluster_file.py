@@ -53,6 +53,8 @@ class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
 
 def resolve_cluster_file(cluster_file: str | Path | None = None) -> Path:
     """Return `cluster_file`, else $CARAVEL_CLUSTER, else ./.caravel/cluster.toml."""
+    if not isinstance(cluster_file, str | os.PathLike | None):
+        raise ConfigurationError(f"cluster_file must be a path, not {type(cluster_file).__name__}")
     path = cluster_file or os.environ.get(CLUSTER_FILE_VARIABLE)
     return Path(path or DEFAULT_DIRECTORY / CLUSTER_FILE_NAME).expanduser().absolute()
 

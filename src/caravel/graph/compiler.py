@@ -94,7 +94,10 @@ def compile_keyed_graph(
 
 
 def list_output_nodes(outputs: Any) -> list[Node[Any]]:
-    nodes = list_leaves(outputs)
+    try:
+        nodes = list_leaves(outputs)
+    except RecursionError:
+        raise GraphError("outputs contains itself, or is nested too deeply") from None
     for node in nodes:
         if not isinstance(node, Node):
             raise GraphError(

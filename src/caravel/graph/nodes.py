@@ -135,6 +135,8 @@ def reduce(function: Callable[[list[Any]], R], nodes: Iterable[Any], arity: int 
     """
     if type(arity) is not int or arity < 2:
         raise GraphError(f"{arity=} must be an int of at least 2")
+    if not isinstance(nodes, Iterable):
+        raise GraphError(f"{nodes=!r:.80} must be a list or another iterable of nodes")
     combine = task(function)
     level = list(nodes)
     if not level:
