@@ -20,6 +20,7 @@ MIN_RELAY_BYTES_PER_S = 15e6
 MAX_FETCH_RESERVATION_S = 5.0
 COMMIT_RESERVATION_S = 0.1
 DURATION_SMOOTHING = 0.1
+NOMINAL_COMMIT_LATENCY_S = 0.001
 
 
 def _compute_fetch_reservation_s(spec: TaskSpec) -> float:
@@ -177,6 +178,7 @@ class Dispatcher:
         self.mean_duration_s += DURATION_SMOOTHING * (output.duration_s - self.mean_duration_s)
         task.state = TaskState.REPORTING
         task.output = output
+        task.run.has_short_tasks = output.duration_s < NOMINAL_COMMIT_LATENCY_S
         self.slots.release(task)
         command = CommitTask(
             self._worker_id,
@@ -188,11 +190,17 @@ class Dispatcher:
             max(self.count_spare_slots(), 1),
         )
         self._commands.send_command(command, self._handle_report_result, task)
-        is_most_urgent = not self.queue.entries or spec.deadline < self.queue.entries[0][0]
-        if (is_most_urgent or output.size >= LARGE_OUTPUT_SIZE) and self.slots.count_free():
+        if self._needs_reservation(spec, output) and self.slots.count_free():
             # Keep the slot for the successor, which would otherwise wait or leave its input.
             self.slots.occupy(task, self._host.get_time() + COMMIT_RESERVATION_S)
         self._on_change()
+
+    def _needs_reservation(self, spec: TaskSpec, output: TaskOutput) -> bool:
+        if not self.queue.entries or output.size >= LARGE_OUTPUT_SIZE:
+            return True
+        # A short task frees the slot again before the commit's result arrives.
+        next_task = self.queue.peek()
+        return spec.deadline < next_task.spec.deadline and not next_task.run.has_short_tasks
 
     def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
         if task := self._find_task(spec):

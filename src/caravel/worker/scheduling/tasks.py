@@ -35,6 +35,7 @@ class LocalRun:
     blocked_tasks: dict[int, tuple[int, list["LocalTask"]]] = field(default_factory=dict)
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
     is_released: bool = False
+    has_short_tasks: bool = False  # Its latest task here was shorter than a commit.
 
     def holds_task(self, task_index: int) -> bool:
         return task_index in self.tasks or task_index in self.claiming_indices
