@@ -88,7 +88,9 @@ VARIANTS = {
     "arity-16": {f"{PLACEMENT}.TREE_ARITY": 16},
     "central-surplus": CENTRAL_SURPLUS,
     "central": CENTRAL_SURPLUS | {f"{PLACEMENT}.Placer.accept_result": central_worker.offer_result},
+    "always-reserve": {"caravel.worker.scheduling.dispatcher.NOMINAL_COMMIT_LATENCY_S": 0.0},
     "no-round-interval": {f"{BATCHER}.MAX_ROUND_INTERVAL_S": 0.0},
+    "no-backlog-interval": {f"{BATCHER}.ROUND_INTERVAL_PER_READY_TASK_S": 0.0},
     "round-interval-20ms": {
         f"{BATCHER}.MAX_ROUND_INTERVAL_S": 0.02,
         f"{BATCHER}.ROUND_INTERVAL_FRACTION": 0.4,

@@ -152,7 +152,7 @@ class StoreApplication:
         process = self._replica.process
         loop = SimpleNamespace(call_later=process.start_timer)
         with patch("asyncio.get_running_loop", lambda: loop):
-            self._batcher = CommandBatcher(self._replica.core)
+            self._batcher = CommandBatcher(self._replica.core, self.state.count_ready_tasks)
         self._outcome_callbacks = []
         self.gateway = WorkerGateway(self.state, self._batcher, list)
         process.call_later(TICK_INTERVAL_S, self._handle_tick, self.gateway)

@@ -14,12 +14,12 @@ from caravel.store.leader.batcher import PIPELINED_COMMAND_COUNT, CommandBatcher
 
 
 class Leader:
-    def __init__(self, monkeypatch):
+    def __init__(self, monkeypatch, ready_count):
         self.now = 100.0
         self.entry_sizes = []
         clock = SimpleNamespace(time=lambda: self.now, monotonic=lambda: self.now)
         monkeypatch.setattr(batcher_module, "time", clock)
-        self.batcher = CommandBatcher(self)
+        self.batcher = CommandBatcher(self, lambda run_id: ready_count)
 
     def propose(self, payload):
         self.entry_sizes.append(len(decode_batch(payload).commands))
@@ -37,21 +37,22 @@ class Leader:
 
 
 @pytest.mark.parametrize(
-    ("durations_s", "is_delayed"),
+    ("durations_s", "ready_count", "is_delayed"),
     [
-        ([0.0001], False),
-        ([60.0, 60.0], True),
-        ([60.0, 0.0001], False),
-        ([60.0] * PIPELINED_COMMAND_COUNT, False),
+        ([0.0001], 1, False),
+        ([60.0, 60.0], 1, True),
+        ([0.0001], 1000, True),
+        ([60.0, 0.0001], 1, False),
+        ([60.0] * PIPELINED_COMMAND_COUNT, 1, False),
     ],
 )
 @pytest.mark.parametrize("is_round_in_flight", [False, True])
-def test_only_a_partial_batch_of_long_tasks_is_delayed(
-    monkeypatch, durations_s, is_delayed, is_round_in_flight
+def test_only_a_partial_batch_of_long_tasks_or_wide_runs_is_delayed(
+    monkeypatch, durations_s, ready_count, is_delayed, is_round_in_flight
 ):
     async def run_scenario():
-        leader = Leader(monkeypatch)
-        await leader.commit_tasks([60.0])
+        leader = Leader(monkeypatch, ready_count)
+        await leader.commit_tasks([0.0001])
         assert leader.entry_sizes == [1]
         if not is_round_in_flight:
             leader.complete_round()

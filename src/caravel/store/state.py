@@ -229,6 +229,10 @@ class ShardState:
     def get_history_state(self, run_id: RunId) -> HistoryState:
         return self.history.get_run_state(self._change_index, run_id)
 
+    def count_ready_tasks(self, run_id: RunId) -> int:
+        run = self.table.runs.get(run_id)
+        return len(run.record.assignments) if run else 0
+
     def is_saved(self, run_id: RunId) -> bool:
         return run_id in self.table.runs or self.get_history_state(run_id) != "absent"
 

@@ -5,10 +5,11 @@ import itertools
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import MIB
+from caravel.protocol.limits import LARGE_OUTPUT_SIZE, MIB
 from caravel.protocol.worker_messages import CommitTask
 from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
 from caravel.store.commands import (
@@ -30,18 +31,24 @@ MAX_BATCH_SIZE = 4 * MIB
 # for this fraction of its task's duration at most, counted from the start of the previous round.
 ROUND_INTERVAL_FRACTION = 0.03
 MAX_ROUND_INTERVAL_S = 0.005
+# Commits of short tasks wait only while their runs have many other ready tasks. The interval per
+# task is below the leader's cost per commit, so it does not limit the throughput of those runs.
+ROUND_INTERVAL_PER_READY_TASK_S = 20e-6
+SHORT_TASK_DURATION_S = 0.01
 
 
 class CommandBatcher:
-    def __init__(self, raft: RaftNode) -> None:
+    def __init__(self, raft: RaftNode, count_ready_tasks: Callable[[RunId], int]) -> None:
         self.queued_commands: list[Command] = []
         self.proposed_batches: deque[Batch] = deque()  # In log order.
         self._raft = raft
+        self._count_ready_tasks = count_ready_tasks
         self._loop = asyncio.get_running_loop()
         self._request_ids = itertools.count()
         self._outcomes: dict[int, asyncio.Future[Outcome]] = {}
         self._is_closed = False
         self._round_start_time = 0.0
+        self._backlog_interval_s = 0.0
         self._command_interval_s = 0.0  # Other commands inherit it from the latest commit.
         self._round_interval_s = math.inf  # The minimum over the queued commands.
         self._timer: asyncio.Handle | None = None
@@ -51,6 +58,9 @@ class CommandBatcher:
         queue.append(command)
         if type(command) is CommitTask:
             interval_s = command.output.duration_s * ROUND_INTERVAL_FRACTION
+            # After a large output, the worker's slot is idle until the result arrives.
+            if interval_s < self._backlog_interval_s and command.output.size < LARGE_OUTPUT_SIZE:
+                interval_s = self._backlog_interval_s
             self._command_interval_s = min(MAX_ROUND_INTERVAL_S, interval_s)
         if self._command_interval_s < self._round_interval_s:
             self._round_interval_s = self._command_interval_s
@@ -58,6 +68,14 @@ class CommandBatcher:
                 self._schedule_round(self._compute_round_delay_s())
         if len(queue) == PIPELINED_COMMAND_COUNT:
             self.propose_batches()
+
+    def _compute_backlog_interval_s(self, batch: Batch) -> float:
+        run_ids = {
+            command.run_id
+            for command in batch.commands
+            if type(command) is CommitTask and command.output.duration_s < SHORT_TASK_DURATION_S
+        }
+        return ROUND_INTERVAL_PER_READY_TASK_S * sum(map(self._count_ready_tasks, run_ids))
 
     def _compute_round_delay_s(self) -> float:
         delay_s = self._round_start_time + self._round_interval_s - time.monotonic()
@@ -101,6 +119,7 @@ class CommandBatcher:
             proposed.append(batch)
             del queue[: len(batch.commands)]
             self._round_start_time = time.monotonic()
+            self._backlog_interval_s = self._compute_backlog_interval_s(batch)
             if not queue:
                 self._round_interval_s = math.inf
 

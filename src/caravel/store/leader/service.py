@@ -26,7 +26,7 @@ class LeaderService:
         raft: RaftNode,
         get_shards: Callable[[], list[list[str]]],
     ) -> None:
-        self.batcher = CommandBatcher(raft)
+        self.batcher = CommandBatcher(raft, state.count_ready_tasks)
         self.workers = WorkerGateway(state, self.batcher, get_shards)
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
