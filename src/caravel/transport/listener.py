@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, cast
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_PENDING_HANDSHAKES
 from caravel.transport import handshake
+from caravel.transport.acceptor import Acceptor
 from caravel.transport.addresses import bind_socket, join_address, split_address
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials, Principal, derive_secret, require_node_role
@@ -34,7 +35,7 @@ class Listener:
         self._credentials = credentials
         self._channels: dict[str, _Channel] = {}
         self._pending = _PendingHandshakes()
-        self._server: asyncio.Server | None = None
+        self._acceptor: Acceptor | None = None
 
     def add_channel(
         self,
@@ -78,18 +79,13 @@ class Listener:
         server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
         self.address = join_address(split_address(address)[0], server_socket.getsockname()[1])
-        self._server = await asyncio.get_running_loop().create_server(
-            lambda: _ServerHandshake(self),
-            sock=server_socket,
-            backlog=MAX_PENDING_HANDSHAKES,
-            ssl=context,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if context else None,
-        )
+        self._acceptor = Acceptor(server_socket, lambda: _ServerHandshake(self), context)
 
     def close(self) -> None:
         """Stop accepting. Authenticated connections belong to their channels and stay open."""
-        if self._server is not None:
-            self._server.close()
+        if self._acceptor is not None:
+            self._acceptor.close()
+            self._acceptor = None
         self._pending.abort_all()
 
     def _register_channel(self, name: str, channel: _Channel) -> None:

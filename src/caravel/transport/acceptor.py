@@ -1,0 +1,76 @@
+"""Accepts a socket's connections in batches."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+
+from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S
+
+logger = logging.getLogger(__name__)
+
+ACCEPT_BATCH_SIZE = 64
+_ERROR_PAUSE_S = 0.1
+
+
+class Acceptor:
+    """Owns `server_socket`.
+
+    A server of uvloop accepts one connection per event loop iteration. A new shard leader, whose
+    iterations are long, would therefore need seconds to accept the connections of all workers.
+    """
+
+    def __init__(
+        self,
+        server_socket: socket.socket,
+        protocol_factory: Callable[[], asyncio.Protocol],
+        context: ssl.SSLContext | None,
+    ) -> None:
+        self._socket = server_socket
+        self._protocol_factory = protocol_factory
+        self._context = context
+        self._loop = asyncio.get_running_loop()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._resume_timer: asyncio.TimerHandle | None = None
+        server_socket.setblocking(False)
+        server_socket.listen(socket.SOMAXCONN)
+        self._resume_accepting()
+
+    def close(self) -> None:
+        if self._resume_timer is not None:
+            self._resume_timer.cancel()
+        for task in self._tasks:
+            # Deferred until the task has started, and so has a transport that closes its socket.
+            self._loop.call_soon(task.cancel)
+        self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+
+    def _resume_accepting(self) -> None:
+        self._loop.add_reader(self._socket.fileno(), self._accept_batch)
+
+    def _accept_batch(self) -> None:
+        for _ in range(ACCEPT_BATCH_SIZE):
+            try:
+                peer_socket, _ = self._socket.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:  # Typically the descriptor limit. The socket stays readable.
+                logger.warning("cannot accept a connection: %s", error)
+                self._loop.remove_reader(self._socket.fileno())
+                self._resume_timer = self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
+                return
+            task = self._loop.create_task(self._create_transport(peer_socket))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+
+    async def _create_transport(self, peer_socket: socket.socket) -> None:
+        try:
+            await self._loop.connect_accepted_socket(
+                self._protocol_factory,
+                peer_socket,
+                ssl=self._context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if self._context else None,
+            )
+        except OSError as error:
+            logger.debug("a connection failed before authentication: %r", error)
