@@ -107,7 +107,12 @@ def test_restore_counts_only_with_the_committed_digest(digest):
     if digest == b"1":
         assert (waiters, run.record.outputs[ROOT].holder) == (["w2", "w3"], "w2")
     else:
-        assert (waiters, run.record.status) == ([], RunStatus.FAILED)
+        for _ in range(limits.MAX_MISMATCHED_RESTORE_COUNT - 1):
+            assert not run.record.status.is_final
+            run.apply_command(RestoreOutputs, "w2", [(ROOT, 0)])
+            assert run.commit_task("w2", ROOT, digest, is_restore=True).is_output_rejected
+        output = run.record.outputs[ROOT]
+        assert (output.digest, output.holder, run.record.status) == (b"1", "w1", RunStatus.FAILED)
         assert "checkpoint=True" in run.record.failure.failure.message
 
 
@@ -131,10 +136,11 @@ def test_mismatch_below_an_early_restore_fails_only_a_waiting_run(is_reported):
     run.table.release_worker("w2")
     run.apply_command(ClaimTasks, "w3", run.list_unowned_tickets())
     run.commit_task("w1", RIGHT)
-    run.apply_command(RestoreOutputs, "w3", [(ROOT, 0)])
-    if is_reported:
-        run.apply_command(RestoreOutputs, "w1", [(LEFT, 0)])
-    run.commit_task("w3", ROOT, b"other", is_restore=True)
+    for _ in range(limits.MAX_MISMATCHED_RESTORE_COUNT):
+        run.apply_command(RestoreOutputs, "w3", [(ROOT, 0)])
+        if is_reported:
+            run.apply_command(RestoreOutputs, "w1", [(LEFT, 0)])
+        run.commit_task("w3", ROOT, b"other", is_restore=True)
     assert (run.record.status is RunStatus.FAILED) == is_reported
     if not is_reported:
         assert list(run.record.assignments) == [JOIN]
@@ -144,8 +150,9 @@ def test_report_of_a_resumed_worker_does_not_fail_a_nondeterministic_run():
     run = DiamondRun()
     for task_index in (ROOT, LEFT, RIGHT):
         run.commit_task("w1", task_index)
-    run.apply_command(RestoreOutputs, "resumed", [(ROOT, 0)])
-    run.commit_task("resumed", ROOT, b"other", is_restore=True)
+    for _ in range(limits.MAX_MISMATCHED_RESTORE_COUNT):
+        run.apply_command(RestoreOutputs, "resumed", [(ROOT, 0)])
+        run.commit_task("resumed", ROOT, b"other", is_restore=True)
     # Without an answer, the worker would never report this output again.
     assert OutputsMoved in [type(message) for _, message in run.context.outbox]
     run.commit_task("w1", JOIN)

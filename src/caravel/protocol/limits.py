@@ -28,6 +28,9 @@ MAX_EXECUTOR_CRASH_COUNT = 4
 # workers from the tasks beside it. Only losses while it runs alone can fail its run.
 ISOLATION_LOSS_COUNT = 5
 MAX_ISOLATED_LOSS_COUNT = 4
+# The holder of an output may only be slow, so a run fails after this many restores of the output
+# have ended in a digest mismatch. Its readers try the holder again in between.
+MAX_MISMATCHED_RESTORE_COUNT = 4
 
 # Transport. The name size is part of the handshake layout.
 MAX_USER_NAME_SIZE = 64

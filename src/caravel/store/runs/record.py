@@ -50,6 +50,7 @@ class FaultCounts(Record):
     restore_count: int = 0
     # The workers that were lost while the task ran alone, and had not returned at the last loss.
     absent_worker_ids: tuple[WorkerId, ...] = ()
+    failed_restore_count: int = 0  # While an uncommitted task waited for the output.
 
 
 class RunRecord(Record):

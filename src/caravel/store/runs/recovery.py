@@ -174,26 +174,38 @@ def _end_restore(run: ActiveRun, output: OutputReference) -> None:
 
 
 def _fail_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
-    outputs = run.record.outputs
-    blocked_indices = _list_blocked_tasks(run, task_index)
-    restored_outputs = [output for index in blocked_indices if (output := outputs[index])]
-    if len(restored_outputs) < len(blocked_indices):
+    if (failed_output := run.record.outputs[task_index]) is None:
         run.fail_task(task_index, failure)
         return
-    # No uncommitted task waits for these restores, so the run may finish without them. A reader
-    # that needs one of the outputs, and cannot reach it, reports it again.
-    for output in restored_outputs:
+    max_count = limits.MAX_MISMATCHED_RESTORE_COUNT if failure.kind == "digest_mismatch" else 1
+    outputs = _list_dependent_restores(run, failed_output)
+    for output in outputs:
+        if any(run.record.outputs[index] is None for index in _list_waiting_tasks(run, output)):
+            faults = run.get_fault_counts(output.task_index)
+            faults.failed_restore_count += 1
+            if faults.failed_restore_count >= max_count:
+                run.fail_task(task_index, failure)
+                return
+    # The run may finish without these restores. A reader that needs one of the outputs, and still
+    # cannot reach its holder, reports it again.
+    for output in outputs:
         _end_restore(run, output)
 
 
-def _list_blocked_tasks(run: ActiveRun, task_index: int) -> list[int]:
-    """Return `task_index` and the assigned tasks that may wait for it, also through restores."""
+def _list_dependent_restores(run: ActiveRun, output: OutputReference) -> list[OutputReference]:
+    """Return `output` and the outputs whose restores wait for it, directly or not."""
+    outputs, pending_outputs = {output.task_index: output}, [output]
+    while pending_outputs:
+        for task_index in _list_waiting_tasks(run, pending_outputs.pop()):
+            if task_index not in outputs and (dependent := run.record.outputs[task_index]):
+                outputs[task_index] = dependent
+                pending_outputs.append(dependent)
+    return list(outputs.values())
+
+
+def _list_waiting_tasks(run: ActiveRun, output: OutputReference) -> list[int]:
+    """Return the assigned readers of `output`, if a reader has reported it as unreachable."""
     assignments = run.record.assignments
-    blocked_indices, pending_indices = {task_index}, [task_index]
-    while pending_indices:
-        index = pending_indices.pop()
-        for successor in run.get_successors(index) if assignments[index].waiters else ():
-            if successor in assignments and successor not in blocked_indices:
-                blocked_indices.add(successor)
-                pending_indices.append(successor)
-    return sorted(blocked_indices)
+    if not assignments[output.task_index].waiters:
+        return []
+    return [index for index in run.get_successors(output.task_index) if index in assignments]

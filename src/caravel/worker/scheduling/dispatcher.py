@@ -48,7 +48,9 @@ class Dispatcher:
         self.runs: dict[RunId, LocalRun] = {}
         self.queue = TaskQueue()
         self.slots = Slots(slot_count)
-        self.restores = RestoreTracker(worker_id, commands, self.queue, accept_restores)
+        self.restores = RestoreTracker(
+            worker_id, host, commands, self.queue, accept_restores, on_change
+        )
         self.claiming_count = 0
         self.is_draining = False
         self.mean_duration_s = 0.4

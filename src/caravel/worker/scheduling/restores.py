@@ -1,26 +1,34 @@
 """Tasks whose inputs are unreachable, and the restores that they wait for."""
 
-from collections.abc import Iterable
+import functools
+from collections.abc import Callable, Iterable
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import RestoreOutputs
 from caravel.worker.scheduling.commands import CommandSender, ResultHandler
+from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskQueue, TaskState
+
+UNMOVED_OUTPUT_DELAY_S = 2.0
 
 
 class RestoreTracker:
     def __init__(
         self,
         worker_id: WorkerId,
+        host: SchedulerHost,
         commands: CommandSender,
         queue: TaskQueue,
         accept_result: ResultHandler,
+        on_change: Callable[[], None],
     ) -> None:
         self._worker_id = worker_id
+        self._host = host
         self._commands = commands
         self._queue = queue
         self._accept_result = accept_result
+        self._on_change = on_change
 
     def block_task(self, task: LocalTask, missing: list[OutputReference]) -> None:
         task.state = TaskState.BLOCKED
@@ -50,8 +58,21 @@ class RestoreTracker:
     def handle_outputs_moved(self, run: LocalRun, outputs: list[OutputReference]) -> None:
         for output in outputs:
             run.moved_outputs[output.task_index] = output
-            for task in run.blocked_tasks.pop(output.task_index, (0, []))[1]:
-                if task.state is TaskState.BLOCKED and task.missing_indices:
-                    task.missing_indices.discard(output.task_index)
-                    if not task.missing_indices:
-                        self._queue.push(task)
+            report = run.blocked_tasks.get(output.task_index)
+            if report is not None and report[0] == output.generation:
+                # The restore was given up, so the holder gets time to become reachable.
+                retry_holder = functools.partial(self._retry_holder, run, output.task_index)
+                self._host.call_later(UNMOVED_OUTPUT_DELAY_S, retry_holder)
+            else:
+                self._unblock_tasks(run, output.task_index)
+
+    def _retry_holder(self, run: LocalRun, input_index: int) -> None:
+        self._unblock_tasks(run, input_index)
+        self._on_change()
+
+    def _unblock_tasks(self, run: LocalRun, input_index: int) -> None:
+        for task in run.blocked_tasks.pop(input_index, (0, []))[1]:
+            if task.state is TaskState.BLOCKED and task.missing_indices:
+                task.missing_indices.discard(input_index)
+                if not task.missing_indices:
+                    self._queue.push(task)
