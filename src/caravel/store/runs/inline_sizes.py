@@ -11,13 +11,15 @@ def compute_inline_sizes(record: RunRecord) -> tuple[int, int]:
     """Return `TaskSpec.max_inline_size` for an ordinary output and for a durable one."""
     plan = record.plan
     offsets = unpack_indices(plan.input_offsets)
-    max_input_count = max(map(operator.sub, offsets[1:], offsets), default=0)
+    max_input_count = max(map(operator.sub, offsets[1:], offsets), default=0) or 1
     durable_count = len(unpack_indices(plan.output_indices)) + sum(
         task_count
         for template, task_count in zip(plan.templates, record.template_task_counts, strict=True)
         if template.is_checkpoint
     )
-    size = limits.MAX_TOTAL_INLINE_OUTPUT_SIZE // max(max_input_count, durable_count, 1)
-    return min(size, limits.MAX_INLINE_OUTPUT_SIZE), min(
-        size, limits.MAX_INLINE_DURABLE_OUTPUT_SIZE
+    total_size = limits.MAX_TOTAL_INLINE_OUTPUT_SIZE
+    input_size, durable_size = total_size // max_input_count, total_size // (durable_count or 1)
+    return (
+        min(limits.MAX_INLINE_OUTPUT_SIZE, input_size),
+        min(limits.MAX_INLINE_DURABLE_OUTPUT_SIZE, input_size, durable_size),
     )
