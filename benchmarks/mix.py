@@ -110,6 +110,10 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
     if fault_times:
         report |= summarize_faults(outcomes, ideal_latencies_s, start_time, fault_times)
     report |= summarize_outcomes(outcomes, ideal_latencies_s, slot_count)
+    edge_size = sum(outcome.details.get("edge_size", 0) for outcome in outcomes)
+    if edge_size and report["counters"] and not report["errors"]:
+        transferred_size = report["counters"].get("received_bytes", 0)
+        report["untransferred_edge_fraction"] = round(1 - transferred_size / edge_size, 3)
     report["peak_memory_gb"] = round(max(memory_samples_gb) - memory_samples_gb[0], 1)
     report["cpu_us_per_task"] = cpu_meter.compute_microseconds_per_task(task_count)
     return report
