@@ -2,6 +2,7 @@
 
 from caravel.store.runs import deadlines
 from caravel.store.runs.run import ActiveRun
+from caravel.worker.scheduling import dispatcher as dispatcher_module
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.stealing import NOMINAL_BYTES_PER_S, WorkStealer
@@ -44,5 +45,6 @@ VARIANTS = {
     "steal-first": (WorkStealer, "_select_task", select_first_task),
     "scatter-siblings": (ActiveRun, "_should_colocate", lambda *arguments: False),
     "no-join-move": (Placer, "_move_join", lambda *arguments: False),
+    "short-reservation": (dispatcher_module, "MIN_FETCH_BYTES_PER_S", float("inf")),
     "breadth-first": (deadlines, "LARGE_OUTPUT_SIZE", float("inf")),
 }

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.limits import LARGE_OUTPUT_SIZE, MAX_COLOCATED_TASK_COUNT
+from caravel.protocol.limits import LARGE_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender, ResultHandler
@@ -14,21 +14,13 @@ from caravel.worker.scheduling.slots import Slots
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskQueue, TaskState
 
 FETCH_RESERVATION_S = 0.5
-# A relayed input arrives at a fraction of the link's rate. If its readers' reservations expired
-# meanwhile, their workers would accept more readers, which would later move and fetch it again.
-MIN_RELAY_BYTES_PER_S = 15e6
-MAX_FETCH_RESERVATION_S = 5.0
+# Large inputs extend the reservation. If it ended during their transfer, the worker would accept
+# and fetch for more tasks, which slows each transfer further until their inputs fill the memory.
+MIN_FETCH_BYTES_PER_S = 5e6
+MAX_FETCH_RESERVATION_S = 20.0
 COMMIT_RESERVATION_S = 0.1
 DURATION_SMOOTHING = 0.1
 NOMINAL_COMMIT_LATENCY_S = 0.001
-
-
-def _compute_fetch_reservation_s(spec: TaskSpec) -> float:
-    duration_s = FETCH_RESERVATION_S
-    for output in spec.inputs:
-        if output.reader_count > MAX_COLOCATED_TASK_COUNT:
-            duration_s += output.size / MIN_RELAY_BYTES_PER_S
-    return min(duration_s, MAX_FETCH_RESERVATION_S)
 
 
 class Dispatcher:
@@ -227,3 +219,8 @@ class Dispatcher:
             self._runner.discard_output(task.run.run_id, task.spec.task_index, task.output.digest)
         self.remove_task(task)
         self._accept_result(task, result)
+
+
+def _compute_fetch_reservation_s(spec: TaskSpec) -> float:
+    transfer_s = sum([output.size for output in spec.inputs]) / MIN_FETCH_BYTES_PER_S
+    return min(FETCH_RESERVATION_S + transfer_s, MAX_FETCH_RESERVATION_S)
