@@ -14,7 +14,7 @@ from pathlib import Path
 from caravel.file_system import write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MIB
 from caravel.protocol.tasks import OutputReference
 from caravel.worker.data.arena import Arena, round_to_pages
 from caravel.worker.data.buffers import Buffer
@@ -28,6 +28,9 @@ logger = logging.getLogger(__name__)
 _SCARCE_SHARE = 0.5
 _SPILL_SHARE = 0.8
 _SPILL_RETRY_DELAY_S = 5.0
+# A cache beyond both of these is evicted before the arena grows, because fresh pages are costly.
+_CACHE_SHARE = 0.25
+_MIN_CACHE_LIMIT = 512 * MIB
 
 
 class _RunObjects:
@@ -55,6 +58,10 @@ class ObjectStore:
 
     def try_allocate(self, size: int) -> Buffer | None:
         """Return an arena extent, or None if eviction cannot free one."""
+        while self._evictable.size > max(_CACHE_SHARE * self.memory_limit, _MIN_CACHE_LIMIT):
+            if self._evictable.size < 2 * self._evictable.get_oldest().size:
+                break  # One large shared input would be fetched again for every reader.
+            self._evict_oldest(self._evictable)
         charged_size = round_to_pages(size)
         if not self._reserve_memory(charged_size):
             return None
