@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import select
 import socket
 import struct
 from collections import deque
@@ -10,20 +9,19 @@ from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import cast
 
-import xxhash
-
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import KIB, MIB
 from caravel.transport.framing import FrameEncoder
 from caravel.worker.data import wire
 from caravel.worker.data.download import Download, Outcome
+from caravel.worker.data.thread_reads import read_bodies
 from caravel.worker.data.wire import FRAME_HEADER
 
 # The event loop reads at most about this much from one connection per iteration.
 LOOP_READ_SIZE = 256 * KIB
 # Body bytes that arrive with a header are copied, so a bulk connection reads few of them.
 _HEADER_READ_SIZE = 2 * KIB
-# A thread reads the rest of a frame of at least this size, one chunk per call. Page faults make a
+# A thread reads while at least this many bytes are pending, one chunk per call. Page faults make a
 # read into fresh pages slow enough to pay for the hand-off at a much smaller size.
 _MIN_THREAD_READ_SIZE = 2 * MIB
 _FRESH_PAGE_COST_FACTOR = 16
@@ -31,25 +29,6 @@ _THREAD_CHUNK_SIZE = 4 * MIB
 # A thread does not wait longer for a slow source, so slow sources cannot occupy all threads.
 _THREAD_POLL_TIMEOUT_MS = 2
 _LINGER_ZERO = struct.pack("ii", 1, 0)
-
-
-def _read_chunk(descriptor: int, target: memoryview, hasher: xxhash.xxh3_128) -> int:
-    """Read into `target` until it is full or the source pauses, and close `descriptor`."""
-    offset = 0
-    try:
-        poller = select.poll()
-        poller.register(descriptor, select.POLLIN)
-        while offset < len(target) and poller.poll(_THREAD_POLL_TIMEOUT_MS):
-            byte_count = os.readv(descriptor, [target[offset:]])
-            if not byte_count:
-                break
-            offset += byte_count
-    except OSError:
-        pass  # The transport's next read reports the closed connection.
-    finally:
-        os.close(descriptor)
-    hasher.update(target[:offset])
-    return offset
 
 
 class SourceConnection(asyncio.BufferedProtocol):
@@ -221,7 +200,21 @@ class SourceConnection(asyncio.BufferedProtocol):
         if buffer is None or buffer.path:
             return False
         cost_factor = _FRESH_PAGE_COST_FACTOR if buffer.has_fresh_pages else 1
-        return cost_factor * self._unread_body_size >= _MIN_THREAD_READ_SIZE
+        pending_size = self._unread_body_size + sum(item.size for item in self._list_batch())
+        return cost_factor * pending_size >= _MIN_THREAD_READ_SIZE
+
+    def _list_batch(self) -> list[Download]:
+        """Return the queued downloads that fit in one chunk after the end of the first."""
+        first, *queued = self._downloads
+        batch: list[Download] = []
+        if first.received_size + self._unread_body_size == first.size:
+            free_size = _THREAD_CHUNK_SIZE - self._unread_body_size
+            for download in queued:
+                free_size -= download.size
+                if free_size < 0 or download.view is None:
+                    break
+                batch.append(download)
+        return batch
 
     def _continue_reading(self) -> None:
         if self._transport is None or self._transport.is_closing():
@@ -237,6 +230,8 @@ class SourceConnection(asyncio.BufferedProtocol):
         assert download.view is not None
         start = download.received_size
         target = download.view[start : start + min(self._unread_body_size, _THREAD_CHUNK_SIZE)]
+        targets = [(target, download.hasher)]
+        targets += [(cast(memoryview, item.view), item.hasher) for item in self._list_batch()]
         try:
             # A duplicate, because the transport may close its descriptor while the thread reads.
             descriptor = os.dup(self._transport.get_extra_info("socket").fileno())
@@ -245,18 +240,22 @@ class SourceConnection(asyncio.BufferedProtocol):
             return
         self._is_thread_reading = True
         self._loop.run_in_executor(
-            self._threads, _read_chunk, descriptor, target, download.hasher
+            self._threads, read_bodies, descriptor, targets
         ).add_done_callback(self._handle_chunk)
 
-    def _handle_chunk(self, result: asyncio.Future[int]) -> None:
+    def _handle_chunk(self, result: asyncio.Future[list[int]]) -> None:
+        byte_counts = result.result()
+        for index, byte_count in enumerate(byte_counts):
+            if index:  # The thread has read this frame's header.
+                self._unread_body_size = self._downloads[0].size
+            if byte_count:
+                self.silent_tick_count = 0
+                self._downloads[0].record_progress(byte_count)
+                self._consume_body(byte_count)
         self._is_thread_reading = False
-        if byte_count := result.result():
-            self.silent_tick_count = 0
-            self._downloads[0].record_progress(byte_count)
-            self._consume_body(byte_count)
         if self.is_closed:
             self._fail_downloads()
-        elif byte_count:
+        elif any(byte_counts):
             self._continue_reading()
         elif self._transport is not None and not self._transport.is_closing():
             self._transport.resume_reading()
