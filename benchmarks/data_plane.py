@@ -188,6 +188,7 @@ SCENARIOS = {
     "small-join": lambda uses_tls: measure_join(uses_tls, 50, 20, draw_small_sizes(2000)),
     "transfer": lambda uses_tls: measure_join(uses_tls, 1, 1, [60 * MB]),
     "bulk-join": lambda uses_tls: measure_join(uses_tls, 32, 1, [MB] * 2000),
+    "few-holders": lambda uses_tls: measure_join(uses_tls, 3, 1, [MB] * 1000),
     "broadcast": measure_broadcast,
 }
 
