@@ -4,7 +4,7 @@ BIN := .venv/bin
 .PHONY: demo test test-dask lint benchmark
 
 demo: .venv/installed-examples
-	$(BIN)/python examples/satellite_maps.py $(SCENE)
+	$(BIN)/python examples/satellite_maps.py $(if $(SCENE),"$(SCENE)")
 
 test: lint
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal

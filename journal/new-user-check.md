@@ -35,9 +35,10 @@ needs a new state in the replicated history. Chosen: a client keeps its newest 6
 runs. Many short-lived clients still add up, so `caravel delete --older-than` remains necessary.
 
 **Process state.** Replacing the executor after any change would repeat imports for every task that
-uses `signal.alarm`, so state is restored. A changed signal mask does replace it: unblocking could
-deliver a fatal signal before the reply. Leftover threads are only documented, because libraries
-such as fsspec keep one for the life of the process. Their output lands in later tasks' logs.
+uses `signal.alarm`, so state is restored, for 3.4 µs per task with warm caches. A changed signal
+mask does replace it: unblocking could deliver a fatal signal before the reply. Leftover threads
+are only documented, because libraries such as fsspec keep one for the life of the process.
+Their output lands in later tasks' logs.
 
 **Assignments to a local module** (`settings.THRESHOLD = 0.5`) do not travel, so the cluster can
 differ from `run_sequential`. Shipping scalar globals would also ship `is_initialized = True`
@@ -68,5 +69,7 @@ A distinct closure costs 1.5 ms per task, 19 times as much as a shared function 
 
 - `rio.to_raster` of a chunked scene seemed to differ from its source. The pixels were equal; the
   coordinates differed by 2e-9.
+- The first 9 MiB output in object storage took 13.4 s, and later ones 0.2 s. A direct upload to a
+  new SeaweedFS server took as long, so the delay is the server's.
 - A cluster directory of 1,000 characters fails at start with "cannot open path"; 400 work.
 - `shuffle(...).to_csv()` is refused until `dataframe.shuffle.method` is `tasks`, as the error says.
