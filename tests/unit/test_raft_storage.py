@@ -50,9 +50,29 @@ def test_torn_write_loses_at_most_its_own_record(records, is_base, operation_cou
     crash_point.remaining_count, body = operation_count, b"torn" * 30
     with suppress(CrashError):
         wal.append(body, is_base)
+    crash_point.remaining_count = None
     for file in files:
         file.lose_power(Random(seed))
     assert read_bodies(files) in [(bodies, False), ([body] if is_base else [*bodies, body], False)]
+
+
+@fuzz
+@given(record_lists, st.tuples(st.booleans(), st.booleans()), st.integers())
+def test_power_loss_after_a_process_crash_is_no_corruption(records, base_flags, seed):
+    crash_point = CrashPoint()
+    files, _, _ = write_records(records, crash_point)
+    for is_base in base_flags:
+        wal = WriteAheadLog(files, preallocation_size=64)
+        recovered, _ = wal.recover()
+        crash_point.remaining_count = 1
+        with suppress(CrashError):
+            wal.append(b"torn" * 30, is_base)
+        crash_point.remaining_count = None
+    for file in files:
+        file.lose_power(Random(seed))
+    remaining, is_corrupt = WriteAheadLog(files).recover()
+    assert not is_corrupt
+    assert remaining[-1].sequence >= recovered[-1].sequence
 
 
 @fuzz

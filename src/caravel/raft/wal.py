@@ -105,6 +105,10 @@ class WriteAheadLog:
 
         An invalid record with no valid successor is a torn write. With one, it is corruption.
         """
+        # A crashed process can leave a record in the page cache. If the next record reached the
+        # disk before it, a power loss would look like corruption.
+        for file in self._files:
+            file.sync()
         contents = [file.read() for file in self._files]
         self._file_sizes = [len(data) for data in contents]
         bases = [_decode_record(data, 0) for data in contents]
