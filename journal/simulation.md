@@ -37,7 +37,7 @@ must finish, every replica must catch up, and every worker must free its slots.
 | After a leader change, a repeated commit listed successors that the worker was already claiming. It delegated them, and then a peer ran them too. | two executions with no suspicion, in 1 of the first 600 seeds and none of the next 6,000 | tickets of held tasks are dropped |
 
 Both have cases in `tests/unit/test_placement_regressions.py`, because a seed stops reproducing a bug
-as soon as the code draws one more random number. No seed found a bug in `raft/`. Its one known bug,
+as soon as the code draws one more random number. One bug in `raft/`,
 heartbeats stuck behind a large entry, was out of the simulator's sight: the fake network has no
 bandwidth ([store-consensus.md](store-consensus.md)).
 
@@ -46,6 +46,17 @@ and 3 of 24,000 seeds broke it. In the two that were traced, injected faults kil
 at least nine times, four of them while it ran alone. No system can tell that from a task that kills
 its worker. The check now keeps its own count, and allows the failure only if injected faults alone
 reached `MAX_ISOLATED_LOSS_COUNT`.
+
+A run of 90,000 seeds found two more cases, in one seed each:
+
+- **Recovery did not sync the WAL before appending.** A process crashed with a record in the page
+  cache. Its successor read that record and appended another, so two records were unsynced. A power
+  loss kept the second and tore the first, which the next recovery took for corruption. With two of
+  five disks really damaged, the shard stalled for good. Recovery now syncs both files first;
+  `test_power_loss_after_a_process_crash_is_no_corruption` fails without that.
+- **The `worker_loss` check ran too late.** It ran when the run ended, 1.4 s after the task had failed,
+  and by then one of the four lost workers had returned. It now runs in the entry that records the
+  failure.
 
 ## Can the checks fail?
 

@@ -25,7 +25,8 @@ class PromiseChecker:
         self._states = {}  # By log index.
         self._digests = {}  # By run ID and task index, as is `_ready_indices`.
         self._ready_indices = {}
-        self._blob_ids = {}  # By run ID.
+        self._blob_ids = {}  # By run ID, as is `_failures`.
+        self._failures = {}
 
     def is_finished(self, run_id):
         return run_id in self.statuses and self.statuses[run_id].is_final
@@ -71,6 +72,10 @@ class PromiseChecker:
         transition = previous_status, record.status
         assert transition != (RunStatus.RUNNING, RunStatus.PENDING), "P4: the status moved back"
         self.statuses[workload.run_id] = record.status
+        # With `finish_branches` a run ends after its failure, whose cause must hold in this entry.
+        if record.failure != self._failures.get(workload.run_id):
+            self._failures[workload.run_id] = record.failure
+            self._check_failure(workload, record.failure)
         if not record.status.is_final:
             return
         for index, expected in workload.compute_sequential_digests().items():
@@ -80,7 +85,7 @@ class PromiseChecker:
             for output in map(record.outputs.__getitem__, workload.output_indices):
                 assert output.is_stored or output.inline_data, "P4: a run output is not durable"
         else:
-            self._check_failure(workload, record.failure)
+            assert record.failure is not None, "P1: a run failed without a cause"
 
     def _check_failure(self, workload, run_failure):
         kind = run_failure.failure.kind
