@@ -1,4 +1,4 @@
-"""Placement cases that the simulator found."""
+"""Placement cases that the simulator or a benchmark found."""
 
 from random import Random
 from unittest.mock import Mock
@@ -39,3 +39,18 @@ def test_repeated_commit_does_not_delegate_a_held_task():
     result = CommandResult(0, [], [(0.0, 0, 2), (0.0, 1, 1)])
     scheduler.placer.accept_result(Mock(run=scheduler.track_run(RUN_ID)), result)
     assert [call.args[1].tickets for call in host.send_to_peer.call_args_list] == [[(0.0, 1, 1)]]
+
+
+def test_backlog_of_a_previously_idle_worker_is_announced_to_every_neighbor():
+    host = Mock(get_time=lambda: 0.0)
+    scheduler = Scheduler("local:1/a", 8, host, Mock(), Random(0))
+    peer_ids = {f"peer:{port}/b" for port in range(14)}
+    for peer_id in peer_ids:
+        scheduler.add_neighbor(peer_id)
+    specs = [
+        Mock(task_index=index, deadline=0.0, inputs=[], is_isolated=False) for index in range(9)
+    ]
+    task = Mock(run=scheduler.track_run(RUN_ID))
+    scheduler.placer.accept_result(task, CommandResult(0, specs, []))
+    scheduler.handle_tick()
+    assert {call.args[0] for call in host.send_to_peer.call_args_list} == peer_ids
