@@ -53,7 +53,7 @@ class LocalCluster:
     """Starts store replicas and workers on loopback, and returns when they are ready.
 
     `slots` and `memory_limit` (bytes) are per worker, and default to equal shares of the cores and
-    of half the memory. A new cluster has 3 `replicas` and 1 shard, or 2 from 256 workers.
+    of half the memory. A new cluster has 3 `replicas` and 1 shard, or 2 from 2,048 slots.
     An existing `directory` is reopened with its own shards, replicas and object storage.
     Without a `directory`, the cluster's data is deleted when it closes.
     A dead node stays dead until `restart_node`.
@@ -82,7 +82,7 @@ class LocalCluster:
             self.lock = DirectoryLock(self.directory)
             resources.callback(self.lock.release)
             config = prepare_local_cluster(
-                self.directory, workers, shards, replicas, object_storage, resources
+                self.directory, workers * self._slots, shards, replicas, object_storage, resources
             )
             self.launcher = Launcher(self.directory, is_temporary, [self.lock.descriptor])
             resources.callback(self.launcher.stop)

@@ -29,12 +29,12 @@ from caravel.transport.addresses import (
 )
 
 LOOPBACK_HOST = "127.0.0.1"
-_MIN_WORKER_COUNT_FOR_TWO_SHARDS = 256
+_MIN_SLOT_COUNT_FOR_TWO_SHARDS = 2048
 
 
 def prepare_local_cluster(
     directory: Path,
-    worker_count: int,
+    slot_count: int,
     shard_count: int | None,
     replica_count: int | None,
     object_storage: ObjectStorageConfig | None,
@@ -49,7 +49,7 @@ def prepare_local_cluster(
         validate_replica_count(replica_count)
     cluster_file = directory / CLUSTER_FILE_NAME
     if not cluster_file.exists():
-        shard_count = shard_count or (1 if worker_count < _MIN_WORKER_COUNT_FOR_TWO_SHARDS else 2)
+        shard_count = shard_count or (1 if slot_count < _MIN_SLOT_COUNT_FOR_TWO_SHARDS else 2)
         unassigned = [join_address(LOOPBACK_HOST, 0)] * (replica_count or DEFAULT_REPLICA_COUNT)
         shards = _reserve_addresses([unassigned] * shard_count, reservations)
         return create_cluster(directory, shards, use_tls=False, object_storage=object_storage)
