@@ -48,6 +48,13 @@ without the state that it stands for. Documented.
 hiding the worker's memory gains nothing while `cluster.toml` is readable. A second account needs a
 privileged launcher and shared spill files. `docs/security.md` now states the consequence.
 
+## Installations
+
+| Environment | Result |
+|---|---|
+| Debian's Python 3.11.2, not root, a fresh clone whose path has a space | `make demo` took 47 s with its installation. `make test`: 903 passed in 133 s; 25 were skipped for lack of root, SeaweedFS or the real scene. |
+| Python 3.13 from conda-forge | `make demo`, the unit tests, and the shipped-code and process-state tests pass. A 3.11 cluster refuses its client and names both versions. |
+
 ## Growth
 
 Seconds on 2 workers with 1 slot each. Nothing grew clearly faster than its input.
