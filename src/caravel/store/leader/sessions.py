@@ -25,6 +25,7 @@ class WorkerSession:
     )
     heartbeat_at: float = 0.0
     silent_tick_count: int = 0
+    announced_worker_count: int = 0
 
     def build_info(self) -> WorkerInfo:
         registration, heartbeat = self.registration, self.heartbeat

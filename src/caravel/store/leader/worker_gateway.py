@@ -29,6 +29,8 @@ ACTIVE_SILENCE_TICK_COUNT = 20
 IDLE_SILENCE_TICK_COUNT = 240
 # Each release scans the active runs, so a mass failure is spread over several ticks.
 MAX_RELEASES_PER_TICK = 16
+# Workers divide a fan-out by the worker count, so it is sent again beyond this relative error.
+WORKER_COUNT_TOLERANCE = 0.2
 
 
 class WorkerGateway:
@@ -71,9 +73,15 @@ class WorkerGateway:
         if self._tick_count > ACTIVE_SILENCE_TICK_COUNT:
             self._release_absent_workers()
         self.offers.repeat_due_offers()
-        if (shards := self._get_shards()) != self._shards:
-            self._shards = shards
-            for session in self.registry.sessions.values():
+        self._update_memberships()
+
+    def _update_memberships(self) -> None:
+        previous_shards, self._shards = self._shards, self._get_shards()
+        has_new_shards = self._shards != previous_shards
+        worker_count = len(self.registry.available_ids)
+        max_error = WORKER_COUNT_TOLERANCE * worker_count
+        for session in self.registry.sessions.values():
+            if has_new_shards or abs(worker_count - session.announced_worker_count) > max_error:
                 self._send_membership(session)
 
     def _start_session(self, session: WorkerSession) -> None:
@@ -119,7 +127,7 @@ class WorkerGateway:
 
     def _send_membership(self, session: WorkerSession) -> None:
         peer_ids = self.registry.sample_peers(session.registration.worker_id)
-        worker_count = len(self.registry.available_ids)
+        worker_count = session.announced_worker_count = len(self.registry.available_ids)
         session.connection.send(Membership(peer_ids, worker_count, self._shards))
 
     def _close_silent_connections(self) -> None:
