@@ -87,3 +87,17 @@ In blocks, the hash already hides behind the copy. Threads lost, though no core 
 allocator in the arena would leave the hash, which was 1.8 to 3.5 ms in three runs, and the commit, so
 it would at best touch the goal of 3 ms. It was not built: an array that user code keeps could modify
 a committed output. The goal is missed.
+
+## Result
+
+The mix misses its goal of 1.25 times the ideal p99, which is 1.93 in each row. One run each:
+
+| `mix.py --rate 450 --fault none` | Slowdown p50 / p99 | On one worker | Not transferred | Memory, GB |
+|---|---|---|---|---|
+| 32 x 8, scale 1, 30 s; other jobs took half the CPU | 8.6 / 3 of 14 unfinished | | | 91 |
+| 32 x 8, scale 0.2, 30 s | 1.11 / 3.05 | 29% | 66% | 39 |
+| 8 x 32, scale 1, 26 s (without the last three runs) | 3.72 / 6.14 | 54% | 86% | 80 |
+
+Memory is the growth of the whole machine's use: the arenas, limited to 62 GB, the executors' heaps
+and other jobs. While it grows, 50 to 70% of CPU time is in the kernel. Untried: base pages for this
+mix, a smaller cache, and keeping free arena pages for longer than 10 s.
