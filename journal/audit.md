@@ -40,7 +40,7 @@ is needed: when four workers die while each runs only that task, nothing tells i
 But the check also accepted four suspicions of one worker that survived them all, and a wrong
 suspicion must cost only a duplicate execution. The store now counts distinct workers that have sent
 no command since their release. The check, now `_has_reached_loss_limit`, requires the same. It
-applied in 1 of 1,700 seeds, and no seed failed.
+applied in 1 of 3,200 seeds, and no seed failed.
 
 **The narrowed aborted-upload test is right.** Amazon's reference for `AbortMultipartUpload` says that
 a part in progress may still be stored, so "no part remains" is not something that one abort can

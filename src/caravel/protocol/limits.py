@@ -4,23 +4,82 @@ KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 
-MAX_FRAME_SIZE = 64 * MIB
-MAX_SHARD_COUNT = 256
+# --- Graphs and submissions ---
 
 MAX_TASK_COUNT = 250_000
 MAX_EDGE_COUNT = 2_000_000
 MAX_PLAN_SIZE = 30 * MIB
 MAX_NAME_LENGTH = 256
 MAX_PRIORITY = 100
-MAX_ERROR_SIZE = 32 * KIB
+MAX_RETRY_COUNT = 100
+# Code and literals up to this size travel inside the plan.
+MAX_INLINE_BLOB_SIZE = 32 * KIB
+# A literal travels in its task's arguments up to the first size, shares a blob of
+# `LITERAL_PACK_SIZE` with other literals up to the second, and has its own blob above that.
+MAX_INLINE_LITERAL_SIZE = 1 * KIB
+MAX_PACKED_LITERAL_SIZE = 64 * KIB
+LITERAL_PACK_SIZE = 256 * KIB
+# Beyond these totals for one plan, arguments and small blobs become stored blobs.
+MAX_TOTAL_INLINE_ARGUMENT_SIZE = 4 * MIB
+MAX_TOTAL_INLINE_BLOB_SIZE = 256 * KIB
+
+# --- Client ---
+
+MAX_RETAINED_DASK_RUN_SIZE = 64 * MIB  # Of one client's completed, unnamed Dask runs.
+MAX_CONCURRENT_OUTPUT_READS = 16
+# Entries in each of the client's caches of local modules and class definitions.
+MAX_CODE_CACHE_ENTRY_COUNT = 4096
+
+# --- Cluster and transport ---
+
+MAX_SHARD_COUNT = 256
+MAX_FRAME_SIZE = 64 * MIB
+MAX_USER_NAME_SIZE = 64  # Part of the handshake layout.
+MAX_WRITE_BUFFER_SIZE = 4 * MAX_FRAME_SIZE
+MAX_PENDING_HANDSHAKES = 4096
+HANDSHAKE_TIMEOUT_S = 10.0
+# A node keeps its current log file and one older file, each up to this size.
+MAX_LOG_FILE_SIZE = 16 * MIB
+
+# --- Raft ---
+
+# A snapshot is taken after this many log bytes, or the last snapshot's size if larger.
+RAFT_SNAPSHOT_INTERVAL_BYTES = 16 * MIB
+RAFT_RETAINED_LOG_BYTES = 16 * MIB
+RAFT_SNAPSHOT_CHUNK_SIZE = 1 * MIB
+MAX_RAFT_PAYLOAD_SIZE = 48 * MIB
+MAX_RAFT_APPEND_BYTES = 1 * MIB
+MAX_RAFT_IN_FLIGHT_BYTES = 8 * MIB
+# Compaction waits for outgoing snapshots, whose recipients need the log next, up to this size.
+MAX_RAFT_LOG_BYTES = 512 * MIB
+
+# --- Admission and requests ---
+
+# Per shard. One user can take at most half of each of the first three.
+MAX_ACTIVE_RUN_COUNT = 20_000
+MAX_ACTIVE_TASK_COUNT = 1_000_000
+MAX_ACTIVE_PLAN_SIZE = 1 * GIB
+MIN_FREE_DISK_SIZE = 1 * GIB  # Or a tenth of the file system, if that is less.
+MAX_UNWRITTEN_HISTORY_SIZE = 256 * MIB
+MAX_QUEUED_COMMAND_COUNT = 500_000
+MAX_PENDING_REQUEST_COUNT = 50_000  # Watches per connection, and other requests per shard.
+MAX_LISTED_RUN_COUNT = 10_000  # Per request.
+
+# --- Commits, errors and logs ---
 
 # Outputs up to these sizes travel inside their commit.
 MAX_INLINE_OUTPUT_SIZE = 512
 MAX_INLINE_DURABLE_OUTPUT_SIZE = 4 * KIB
 # Both are lower in a run where the inputs of one task, or the durable outputs, could exceed this.
 MAX_TOTAL_INLINE_OUTPUT_SIZE = 24 * MIB
-# Code and literals up to this size travel inside the plan.
-MAX_INLINE_BLOB_SIZE = 32 * KIB
+# A command result adds no further spec once its specs have this many inputs.
+MAX_RESULT_INPUT_COUNT = 8192
+MAX_ERROR_SIZE = 32 * KIB
+# Of a task's standard output and standard error, the first and last half of this size are kept.
+MAX_TASK_LOG_SIZE = 16 * KIB
+MAX_RUN_LOG_SIZE = 4 * MIB
+
+# --- Recovery ---
 
 # A task fails its run when it has killed this many executors.
 MAX_EXECUTOR_CRASH_COUNT = 4
@@ -32,87 +91,7 @@ MAX_ISOLATED_LOSS_COUNT = 4
 # have ended in a digest mismatch. Its readers try the holder again in between.
 MAX_MISMATCHED_RESTORE_COUNT = 4
 
-# Transport. The name size is part of the handshake layout.
-MAX_USER_NAME_SIZE = 64
-MAX_WRITE_BUFFER_SIZE = 4 * MAX_FRAME_SIZE
-MAX_PENDING_HANDSHAKES = 4096
-HANDSHAKE_TIMEOUT_S = 10.0
-
-# Of a task's standard output and standard error, the first and last half of this size are kept.
-MAX_TASK_LOG_SIZE = 16 * KIB
-# An executor copies an input up to this size, and maps a larger one.
-MAX_COPIED_INPUT_SIZE = 256 * KIB
-MIN_TASK_LOAD_TIMEOUT_S = 60.0  # For the imports and arguments of a task that has a timeout.
-MAX_CACHED_FUNCTION_COUNT = 256
-# Runs share a worker's cache of functions and environments. A larger blob is stored per run.
-MAX_CODE_CACHE_SIZE = 64 * MIB
-MAX_CACHED_CODE_BLOB_SIZE = 4 * MIB
-MAX_CONCURRENT_BLOB_READS = 4
-# An executor is replaced when its memory has grown by its slot's share of the worker's memory
-# limit, but no sooner than at this size.
-MIN_EXECUTOR_GROWTH_LIMIT = 256 * MIB
-MAX_EXECUTOR_GROWTH_LIMIT = 512 * MIB
-
-# A node keeps its current log file and one older file, each up to this size.
-MAX_LOG_FILE_SIZE = 16 * MIB
-
-MAX_RUN_LOG_SIZE = 4 * MIB
-# From this size on, an output affects queue order and placement.
-LARGE_OUTPUT_SIZE = 512 * KIB
-# Up to this many tasks that become ready together stay on one worker, if each reads this much.
-MAX_COLOCATED_TASK_COUNT = 16
-MIN_COLOCATED_INPUT_SIZE = 8 * MIB
-
-# Client.
-MAX_RETAINED_DASK_RUN_SIZE = 64 * MIB  # Of one client's completed, unnamed Dask runs.
-MAX_CONCURRENT_OUTPUT_READS = 16
-
-# Raft. A snapshot is taken after this many log bytes, or the last snapshot's size if larger.
-RAFT_SNAPSHOT_INTERVAL_BYTES = 16 * MIB
-RAFT_RETAINED_LOG_BYTES = 16 * MIB
-RAFT_SNAPSHOT_CHUNK_SIZE = 1 * MIB
-MAX_RAFT_PAYLOAD_SIZE = 48 * MIB
-MAX_RAFT_APPEND_BYTES = 1 * MIB
-MAX_RAFT_IN_FLIGHT_BYTES = 8 * MIB
-# Compaction waits for outgoing snapshots, whose recipients need the log next, up to this size.
-MAX_RAFT_LOG_BYTES = 512 * MIB
-
-# A worker keeps an object up to this size on its heap, and a larger one in its arena.
-MAX_HEAP_OBJECT_SIZE = 64 * KIB
-# Spill files leave this much of their file system free, or 5% of it if that is less.
-SPILL_DISK_RESERVE_SIZE = 4 * GIB
-# A worker sends an object of at least this size to a few readers, which relay it to the others.
-MIN_RELAYED_OBJECT_SIZE = 512 * KIB
-MAX_DIRECT_READER_COUNT = 2
-MAX_REDIRECT_COUNT = 32
-MAX_FAILED_RELAY_COUNT = 8
-# Fetches in flight, per worker.
-MAX_SMALL_FETCH_COUNT = 256
-MAX_BULK_FETCH_COUNT = 32
-MAX_SMALL_FETCH_COUNT_PER_HOLDER = 32
-MAX_BULK_FETCH_COUNT_PER_HOLDER = 8
-MAX_IDLE_DATA_CONNECTION_COUNT = 64
-
-MAX_ATTACHMENT_COUNT = 8
-MAX_CLAIM_TICKET_COUNT = 1024
-# A command result adds no further spec once its specs have this many inputs.
-MAX_RESULT_INPUT_COUNT = 8192
-
-# Admission, per shard. One user can take at most half of each of the first three.
-MAX_ACTIVE_RUN_COUNT = 20_000
-MAX_ACTIVE_TASK_COUNT = 1_000_000
-MAX_ACTIVE_PLAN_SIZE = 1 * GIB
-MIN_FREE_DISK_SIZE = 1 * GIB  # Or a tenth of the file system, if that is less.
-MAX_UNWRITTEN_HISTORY_SIZE = 256 * MIB
-MAX_QUEUED_COMMAND_COUNT = 500_000
-MAX_PENDING_REQUEST_COUNT = 50_000  # Watches per connection, and other requests per shard.
-MAX_LISTED_RUN_COUNT = 10_000  # Per request.
-
-# An object up to this size is fetched in one UDP datagram.
-MAX_DATAGRAM_OBJECT_SIZE = 65_000
-MAX_DATAGRAM_WINDOW_SIZE = 1 * MIB
-MAX_PENDING_DATAGRAM_COUNT = 128
-MAX_RESOLVED_HOST_COUNT = 16_384
+# --- Durable blobs ---
 
 # Durable blobs move in chunks of this size, with this many chunks of one transfer in flight.
 BLOB_CHUNK_SIZE = 1 * MIB
@@ -130,18 +109,56 @@ MIN_FREE_BLOB_DISK_SIZE = 256 * MIB
 MAX_CACHED_OBJECT_KEY_COUNT = 4096
 MAX_MULTIPART_UPLOAD_COUNT = 32  # Per replica; each buffers up to five parts.
 
-# Graph compilation. A literal travels in its task's arguments up to the first size, shares a blob
-# of `LITERAL_PACK_SIZE` with other literals up to the second, and has its own blob above that.
-MAX_INLINE_LITERAL_SIZE = 1 * KIB
-MAX_PACKED_LITERAL_SIZE = 64 * KIB
-LITERAL_PACK_SIZE = 256 * KIB
-# Beyond these totals for one plan, arguments and small blobs become stored blobs.
-MAX_TOTAL_INLINE_ARGUMENT_SIZE = 4 * MIB
-MAX_TOTAL_INLINE_BLOB_SIZE = 256 * KIB
-MAX_RETRY_COUNT = 100
-# Entries in each of the client's caches of local modules and class definitions.
-MAX_CODE_CACHE_ENTRY_COUNT = 4096
+# --- Scheduling ---
 
+# From this size on, an output affects queue order and placement.
+LARGE_OUTPUT_SIZE = 512 * KIB
+# Up to this many tasks that become ready together stay on one worker, if each reads this much.
+MAX_COLOCATED_TASK_COUNT = 16
+MIN_COLOCATED_INPUT_SIZE = 8 * MIB
+MAX_ATTACHMENT_COUNT = 8
+MAX_CLAIM_TICKET_COUNT = 1024
 # Per heartbeat interval, a worker polls this many shards in turn, besides those that need a
 # heartbeat now. Polling every shard would make the cost per task grow with the shard count.
 POLLED_SHARD_COUNT = 2
+
+# --- Execution ---
+
+# An executor copies an input up to this size, and maps a larger one.
+MAX_COPIED_INPUT_SIZE = 256 * KIB
+MIN_TASK_LOAD_TIMEOUT_S = 60.0  # For the imports and arguments of a task that has a timeout.
+MAX_CACHED_FUNCTION_COUNT = 256
+# Runs share a worker's cache of functions and environments. A larger blob is stored per run.
+MAX_CODE_CACHE_SIZE = 64 * MIB
+MAX_CACHED_CODE_BLOB_SIZE = 4 * MIB
+MAX_CONCURRENT_BLOB_READS = 4
+# An executor is replaced when its memory has grown by its slot's share of the worker's memory
+# limit, but no sooner than at this size.
+MIN_EXECUTOR_GROWTH_LIMIT = 256 * MIB
+MAX_EXECUTOR_GROWTH_LIMIT = 512 * MIB
+
+# --- Worker memory ---
+
+# A worker keeps an object up to this size on its heap, and a larger one in its arena.
+MAX_HEAP_OBJECT_SIZE = 64 * KIB
+# Spill files leave this much of their file system free, or 5% of it if that is less.
+SPILL_DISK_RESERVE_SIZE = 4 * GIB
+
+# --- Transfers between workers ---
+
+# A worker sends an object of at least this size to a few readers, which relay it to the others.
+MIN_RELAYED_OBJECT_SIZE = 512 * KIB
+MAX_DIRECT_READER_COUNT = 2
+MAX_REDIRECT_COUNT = 32
+MAX_FAILED_RELAY_COUNT = 8
+# Fetches in flight, per worker.
+MAX_SMALL_FETCH_COUNT = 256
+MAX_BULK_FETCH_COUNT = 32
+MAX_SMALL_FETCH_COUNT_PER_HOLDER = 32
+MAX_BULK_FETCH_COUNT_PER_HOLDER = 8
+MAX_IDLE_DATA_CONNECTION_COUNT = 64
+# An object up to this size is fetched in one UDP datagram.
+MAX_DATAGRAM_OBJECT_SIZE = 65_000
+MAX_DATAGRAM_WINDOW_SIZE = 1 * MIB
+MAX_PENDING_DATAGRAM_COUNT = 128
+MAX_RESOLVED_HOST_COUNT = 16_384
