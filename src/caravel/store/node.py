@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 import signal
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from caravel.transport.listener import Listener
 
 # Run state has no reference cycles, and each collection traverses its per-task lists.
 GC_THRESHOLD = 50_000
+_M_ARENA_MAX = -8
 
 
 def initialize_replica(
@@ -48,6 +50,8 @@ def run_store_node(
             await replica.stop()
         return replica
 
+    # With a malloc arena per thread, each thread retains its own peak (journal/soak.md).
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
     gc.set_threshold(GC_THRESHOLD)
     stopped_replica = uvloop.run(run_node())
     # Open connections can read the history for as long as the event loop runs.
