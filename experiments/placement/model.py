@@ -27,8 +27,8 @@ from caravel.store.runs.table import RunTable
 from caravel.worker.scheduling.scheduler import Scheduler
 
 WORKER_COUNT, SLOT_COUNT, RING_COUNT = 1000, 8, 9
-DURATION_S = 40
-MESSAGE_LATENCY_S, STORE_LATENCY_S, FETCH_LATENCY_S = 0.001, 0.005, 0.002
+DURATION_S = 55
+MESSAGE_LATENCY_S, STORE_LATENCY_S, FETCH_LATENCY_S = 0.004, 0.018, 0.012
 
 events, sequence, counts = [], itertools.count(), Counter()
 context = ApplyContext(lambda receipts, blob_ids: True)

@@ -3,9 +3,11 @@
 import asyncio
 import gc
 import logging
+import os
 import random
 import signal
 from collections.abc import Callable
+from typing import Any
 
 import uvloop
 
@@ -134,10 +136,18 @@ class WorkerNode:
         return NodeMetrics(values=values, unhealthy_reason=unhealthy_reason)
 
 
+def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Exit after an internal error: a live worker would hold the affected task forever."""
+    loop.default_exception_handler(context)
+    if not isinstance(context.get("exception"), OSError | CaravelError | None):
+        os._exit(os.EX_SOFTWARE)
+
+
 def run_worker_node(
     config: ClusterConfig, settings: WorkerSettings, on_ready: Callable[[str], None]
 ) -> None:
     async def run_node() -> None:
+        asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
         listener = Listener(config.credentials)
         await listener.start(f"{settings.host}:0")
         try:

@@ -4,13 +4,19 @@ from caravel.protocol.limits import LARGE_OUTPUT_SIZE
 from caravel.protocol.plan import Plan, unpack_indices
 
 NOMINAL_TASK_DURATION_S = 0.425
-PRIORITY_STEP_S = 30.0
-RUN_SIZE_WEIGHT = 4.0
+# A stage ends with its slowest task.
+NOMINAL_STAGE_DURATION_S = 0.6
+# The same wait slows a shallow run more than a deep one.
+DEPTH_SLACK_FRACTION = 0.4
+# A run of short tasks gets this far ahead of the nominal pace at most, so it is not starved.
+MAX_LEAD_S = 4.0
+PRIORITY_STEP_S = 3600.0
+RUN_SIZE_WEIGHT = 7.0
 USER_BACKLOG_WEIGHT = 2.0
 
 
 def compute_levels(plan: Plan) -> list[int]:
-    """Return the last stage at which each task can start without lengthening the run."""
+    """Return the last stage at which each task can start if the run is to end within its slack."""
     offsets = unpack_indices(plan.successor_offsets)
     successors = list(unpack_indices(plan.successor_indices))
     heights = [0] * plan.task_count
@@ -22,8 +28,8 @@ def compute_levels(plan: Plan) -> list[int]:
         elif stop > start:
             heights[task_index] = max(map(heights.__getitem__, successors[start:stop])) + 1
         stop = start
-    max_height = max(heights, default=0)
-    return [max_height - height for height in heights]
+    last_level = round((max(heights, default=0) + 1) * (1 + DEPTH_SLACK_FRACTION)) - 1
+    return [last_level - height for height in heights]
 
 
 def compute_base_deadline(
@@ -35,8 +41,10 @@ def compute_base_deadline(
     return now + slack_s - priority * PRIORITY_STEP_S
 
 
-def compute_task_deadline(base_deadline: float, level: int, input_size: int) -> float:
+def compute_task_deadline(
+    base_deadline: float, level: int, input_size: int, run_age_s: float
+) -> float:
     if input_size >= LARGE_OUTPUT_SIZE:
         # Depth first: tasks that consume large data precede tasks that load more.
         return base_deadline - level * 1e-6
-    return base_deadline + level * NOMINAL_TASK_DURATION_S
+    return base_deadline + min(level * NOMINAL_STAGE_DURATION_S, run_age_s + MAX_LEAD_S)

@@ -174,7 +174,8 @@ class ActiveRun:
         record = self.record
         record.ready_indices[task_index] = self.context.log_index
         level = record.levels[task_index]
-        deadline = compute_task_deadline(record.base_deadline, level, input_size)
+        run_age_s = self.context.now - record.submitted_at
+        deadline = compute_task_deadline(record.base_deadline, level, input_size, run_age_s)
         self.ownership.assign_task(task_index, owner, deadline)
 
     def _release_inputs(self, task_index: int) -> None:

@@ -18,7 +18,7 @@ from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
 TREE_ARITY = 8
-MAX_FORWARD_COUNT = 3
+MAX_FORWARD_COUNT = 2
 MIN_JOIN_SAVING_SIZE = 8 * MIB
 
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec, Ticket
 
-URGENCY_MARGIN_S = 5.0
+URGENCY_MARGIN_S = 0.5
 
 
 class TaskState(enum.Enum):
