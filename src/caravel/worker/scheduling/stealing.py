@@ -22,10 +22,12 @@ RECHECK_INTERVAL_S = 0.02
 # A long queue gives away this fraction at once, so that short tasks need few pulls.
 QUEUE_SHARE_DIVISOR = 8
 # An announcement lapses when the queue should be empty, because a later pull would find nothing.
-MIN_LIFETIME_S = 0.02
+MIN_LIFETIME_S = 0.12
 MAX_LIFETIME_S = 2.0
 # A long wait is worth more announcements: at least one per this much of it.
 WAIT_PER_ANNOUNCEMENT_S = 0.06
+# While neighbors have backlogs too, few of them can pull, and more messages only add load.
+BUSY_CLUSTER_ANNOUNCEMENT_COUNT = 2
 
 
 class WorkStealer:
@@ -49,7 +51,7 @@ class WorkStealer:
         self._next_neighbor_index = 0
         # The neighbors' announcements, as (deadline, expiry time).
         self._backlogs: dict[WorkerId, tuple[float, float]] = {}
-        self._pull_expiry_time = 0.0
+        self._pull_expiry_time = self._busy_cluster_until = 0.0
         self._is_recheck_scheduled = False
         # The dispatcher's `executed_task_count`, and when that value was first seen.
         self._progress = -1, 0.0
@@ -76,6 +78,8 @@ class WorkStealer:
         if now > self._announcement_expiry_time:
             target_count = max(target_count, 2 * self._informed_count)
             self._informed_count = 0
+        if now < self._busy_cluster_until:
+            target_count = min(target_count, BUSY_CLUSTER_ANNOUNCEMENT_COUNT)
         target_count = min(target_count, len(neighbors))
         if target_count <= self._informed_count or not (backlog := self._describe_backlog()):
             return
@@ -98,7 +102,10 @@ class WorkStealer:
         self._backlogs.pop(peer_id, None)
 
     def handle_backlog(self, peer_id: WorkerId, backlog: Backlog) -> None:
-        self._backlogs[peer_id] = backlog.deadline, self._host.get_time() + backlog.lifetime_s
+        now = self._host.get_time()
+        self._backlogs[peer_id] = backlog.deadline, now + backlog.lifetime_s
+        if self._queue.entries:
+            self._busy_cluster_until = now + MAX_LIFETIME_S
 
     def handle_pull(self, peer_id: WorkerId, task_count: int) -> None:
         tasks_by_run: defaultdict[RunId, list[LocalTask]] = defaultdict(list)
