@@ -21,13 +21,13 @@ CANDIDATE_COUNT = 16
 RECHECK_INTERVAL_S = 0.02
 # A long queue gives away this fraction at once, so that short tasks need few pulls.
 QUEUE_SHARE_DIVISOR = 8
-# An announcement lapses when the queue should be empty, because a later pull would find nothing.
-MIN_LIFETIME_S = 0.12
+# An announcement lapses soon after the queue should be empty: a later pull would find nothing.
+MIN_LIFETIME_S = 0.4
 MAX_LIFETIME_S = 2.0
 # A long wait is worth more announcements: at least one per this much of it.
 WAIT_PER_ANNOUNCEMENT_S = 0.06
 # While neighbors have backlogs too, few of them can pull, and more messages only add load.
-BUSY_CLUSTER_ANNOUNCEMENT_COUNT = 2
+BUSY_CLUSTER_ANNOUNCEMENT_COUNT = 6
 
 
 class WorkStealer:
