@@ -1,11 +1,12 @@
 """An event loop in a background thread, for blocking callers."""
 
 import asyncio
-import concurrent.futures
+import contextlib
 import os
+import queue
 import threading
 from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 import uvloop
 
@@ -14,7 +15,33 @@ from caravel.protocol.errors import ClusterUnavailableError
 T = TypeVar("T")
 
 SHUTDOWN_TIMEOUT_S = 0.2
+_SIGNAL_CHECK_INTERVAL_S = 0.5
 _CLOSED_MESSAGE = "the client is closed; open another with caravel.connect()"
+
+
+class _Call(Generic[T]):
+    """One coroutine and its completion. Only `wait_for_task` runs in the caller's thread."""
+
+    def __init__(self, coroutine: Coroutine[Any, Any, T]) -> None:
+        self._coroutine = coroutine
+        self._task: asyncio.Task[T] | None = None
+        # A `KeyboardInterrupt` can corrupt the `Condition` of a `concurrent.futures.Future`.
+        # `SimpleQueue.get` is a single C call.
+        self._completed_tasks: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
+
+    def start_task(self) -> None:
+        self._task = asyncio.create_task(self._coroutine)
+        self._task.add_done_callback(self._completed_tasks.put)
+
+    def cancel_task(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+
+    def wait_for_task(self) -> asyncio.Task[T]:
+        # A signal that arrives just before the thread blocks is handled only when `get` returns.
+        while True:
+            with contextlib.suppress(queue.Empty):
+                return self._completed_tasks.get(timeout=_SIGNAL_CHECK_INTERVAL_S)
 
 
 class LoopThread:
@@ -32,17 +59,20 @@ class LoopThread:
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
         """Block until `coroutine` ends. A `KeyboardInterrupt` cancels it."""
+        call = _Call(coroutine)
         try:
-            future = self._schedule_coroutine(coroutine)
+            self._schedule_callback(call.start_task)
+            task = call.wait_for_task()
         except ClusterUnavailableError:
             coroutine.close()
             raise
-        try:
-            return future.result()
-        except concurrent.futures.CancelledError:
-            raise ClusterUnavailableError(_CLOSED_MESSAGE) from None
-        finally:
-            future.cancel()
+        except BaseException:
+            with contextlib.suppress(ClusterUnavailableError):
+                self._schedule_callback(call.cancel_task)
+            raise
+        if task.cancelled():
+            raise ClusterUnavailableError(_CLOSED_MESSAGE)
+        return task.result()
 
     def request_stop(self) -> None:
         if os.getpid() != self._pid:
@@ -56,9 +86,7 @@ class LoopThread:
         self.request_stop()
         self._thread.join()
 
-    def _schedule_coroutine(
-        self, coroutine: Coroutine[Any, Any, T]
-    ) -> concurrent.futures.Future[T]:
+    def _schedule_callback(self, callback: Callable[[], None]) -> None:
         if os.getpid() != self._pid:
             raise ClusterUnavailableError(
                 f"the client belongs to pid={self._pid}; call caravel.connect() again after a fork"
@@ -66,7 +94,7 @@ class LoopThread:
         with self._lock:
             if self._is_stopping:
                 raise ClusterUnavailableError(_CLOSED_MESSAGE)
-            return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+            self._loop.call_soon_threadsafe(callback)
 
     def _run_loop(self) -> None:
         with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
