@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 
 from caravel.cluster.polling import poll_until
+from caravel.cluster.resources import validate_directory_path
 from caravel.protocol.errors import CaravelError, ConfigurationError
 
 _LOCK_FILE_NAME = "cluster.lock"
@@ -20,6 +21,7 @@ class DirectoryLock:
     """An flock, which the kernel releases when every process that has `descriptor` is gone."""
 
     def __init__(self, directory: Path) -> None:
+        validate_directory_path(directory)
         try:
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             self.descriptor = os.open(directory / _LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600)

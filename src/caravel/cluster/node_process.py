@@ -13,6 +13,7 @@ from caravel.cluster.launcher_messages import NodeFailed, NodeReady, StartNode, 
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.process_control import set_process_name
+from caravel.cluster.resources import validate_directory_path
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.blob_messages import BlobServerToClient
 from caravel.protocol.errors import CaravelError
@@ -66,6 +67,7 @@ def run_node(
         if isinstance(spec, StoreSpec):
             # Linux shares CPU time between sessions, so busy workers cannot starve the replica.
             os.setsid()
+            validate_directory_path(cluster_directory)
             run_store_node(config, spec.shard_index, spec.replica_index, directory, report_ready)
         else:
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from caravel.cluster.administration import refresh_shard_map
 from caravel.cluster.layout import get_replica_name, list_replica_directories
+from caravel.cluster.resources import validate_directory_path
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
     ClusterConfig,
@@ -37,6 +38,7 @@ def create_cluster(
     object_storage: ObjectStorageConfig | None = None,
 ) -> ClusterConfig:
     """Write new credentials, one directory per replica and the cluster file to `directory`."""
+    validate_directory_path(directory)
     validate_shards(shards)
     for addresses in shards:
         validate_replica_count(len(addresses))

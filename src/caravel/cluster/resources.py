@@ -7,7 +7,7 @@ from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.errors import ConfigurationError
-from caravel.protocol.limits import MIB
+from caravel.protocol.limits import MAX_DIRECTORY_PATH_SIZE, MIB
 from caravel.transport.addresses import are_loopback_shards, is_loopback_host, split_address
 
 # The remainder is for executors, store replicas and the page cache.
@@ -74,3 +74,12 @@ def resolve_worker_host(config: ClusterConfig, host: str | None) -> str:
             "create a multi-machine cluster with `caravel init`"
         )
     return host
+
+
+def validate_directory_path(directory: Path) -> None:
+    path_size = len(os.fsencode(os.path.realpath(directory)))
+    if path_size > MAX_DIRECTORY_PATH_SIZE:
+        raise ConfigurationError(
+            f"{path_size=} bytes exceeds max_path_size={MAX_DIRECTORY_PATH_SIZE}; "
+            f"choose a shorter absolute path than directory={directory}"
+        )

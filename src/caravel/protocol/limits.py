@@ -29,6 +29,9 @@ MAX_RETAINED_DASK_RUN_SIZE = 64 * MIB  # Of one client's completed, unnamed Dask
 MAX_CONCURRENT_OUTPUT_READS = 16
 # Entries in each of the client's caches of local modules and class definitions.
 MAX_CODE_CACHE_ENTRY_COUNT = 4096
+# Totals for one module-level value that travels with its module.
+MAX_MODULE_VALUE_ITEM_COUNT = 1000
+MAX_MODULE_VALUE_STRING_LENGTH = 64 * KIB
 
 # --- Cluster and transport ---
 
@@ -108,6 +111,11 @@ MAX_BLOB_TOMBSTONE_COUNT = 32_768
 MIN_FREE_BLOB_DISK_SIZE = 256 * MIB
 MAX_CACHED_OBJECT_KEY_COUNT = 4096
 MAX_MULTIPART_UPLOAD_COUNT = 32  # Per replica; each buffers up to five parts.
+
+# --- Cluster directory ---
+
+# SQLite opens paths of at most 512 bytes, which includes the names below a cluster's directory.
+MAX_DIRECTORY_PATH_SIZE = 400
 
 # --- Scheduling ---
 
