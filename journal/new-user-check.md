@@ -40,9 +40,16 @@ mask does replace it: unblocking could deliver a fatal signal before the reply. 
 are only documented, because libraries such as fsspec keep one for the life of the process.
 Their output lands in later tasks' logs.
 
-**Assignments to a local module** (`settings.THRESHOLD = 0.5`) do not travel, so the cluster can
-differ from `run_sequential`. Shipping scalar globals would also ship `is_initialized = True`
-without the state that it stands for. Documented.
+**Assignments to a local module** (`settings.THRESHOLD = 0.5`) did not travel, so the cluster
+silently differed from `run_sequential`. At first this was only documented, because shipping scalar
+globals would also ship `is_initialized = True` without its state. Plain data now travels: see
+[module-values.md](module-values.md).
+
+**Interrupted waits.** A `KeyboardInterrupt` inside `concurrent.futures.Future.result` sometimes
+became "cannot release un-acquired lock", since `Condition.wait` is Python code. The blocking client
+now waits in `queue.SimpleQueue.get`, a single C call. A stress test then showed that about a quarter
+of the signals sent in a call's first 100 µs were not handled until the wait ended, with either
+primitive, so the wait restarts every 0.5 s.
 
 **The cluster secret** stays readable by task code. Executors run under the worker's account, so
 hiding the worker's memory gains nothing while `cluster.toml` is readable. A second account needs a
@@ -78,5 +85,6 @@ A distinct closure costs 1.5 ms per task, 19 times as much as a shared function 
   coordinates differed by 2e-9.
 - The first 9 MiB output in object storage took 13.4 s, and later ones 0.2 s. A direct upload to a
   new SeaweedFS server took as long, so the delay is the server's.
-- A cluster directory of 1,000 characters fails at start with "cannot open path"; 400 work.
+- A cluster directory of 1,000 characters failed at start with "cannot open path": SQLite's limit
+  is 512 bytes. More than 400 bytes now raise `ConfigurationError`.
 - `shuffle(...).to_csv()` is refused until `dataframe.shuffle.method` is `tasks`, as the error says.

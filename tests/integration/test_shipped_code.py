@@ -304,3 +304,110 @@ def test_import_time_does_not_count_toward_a_timeout(cluster, tmp_path):
         "import os, time\ntime.sleep(int(os.environ.get('DELAY_S', 0)))\ndef get_value(): return 1"
     )
     assert run_script(cluster, tmp_path, source, {"slow_module.py": module_source}) == "1"
+
+
+def test_tasks_see_assignments_to_a_local_module(cluster, tmp_path):
+    source = """
+        import settings, tasks
+        for threshold in (1, 5, True):
+            settings.THRESHOLD = threshold
+            settings.OPTIONS["a"] = [threshold]
+            settings.DATA_PATH = pathlib.Path(f"/data/{threshold}")
+            settings.ADDED = {threshold}
+            settings.set_level(threshold)
+            node = tasks.read_settings.bind()
+            result = client.submit(node).result(timeout=120)
+            assert repr(result) == repr(caravel.run_sequential(node)), result
+        print(result)
+    """
+    settings = """
+        import os, pathlib
+        THRESHOLD = 1
+        DOUBLED = 2 * THRESHOLD
+        OPTIONS = {}
+        DATA_PATH = pathlib.Path(__file__).parent
+        LEVEL = int(os.environ.get("LEVEL", 0))
+        def set_level(level):
+            global LEVEL
+            LEVEL = level
+        def get_values(options=OPTIONS):
+            return THRESHOLD, DOUBLED, options, str(DATA_PATH), ADDED, LEVEL
+    """
+    tasks = """
+        import caravel, settings
+        from settings import THRESHOLD as INITIAL_THRESHOLD
+        @caravel.task
+        def read_settings():
+            return INITIAL_THRESHOLD, *settings.get_values()
+    """
+    modules = {"settings.py": textwrap.dedent(settings), "tasks.py": textwrap.dedent(tasks)}
+    expected = "(1, True, 2, {'a': [True]}, '/data/True', {True}, True)"
+    assert run_script(cluster, tmp_path, source, modules) == expected
+
+
+def test_tasks_see_assignments_made_outside_the_call_stack(cluster, tmp_path):
+    source = """
+        import overrides, settings
+        node = caravel.task(lambda: (settings.THRESHOLD, settings.OPTIONS)).bind()
+        print(client.submit(node).result(timeout=120))
+    """
+    modules = {
+        "settings.py": "THRESHOLD = 2 * 3\nOPTIONS = {}\nOPTIONS['a'] = 0",
+        "overrides.py": "import settings\nsettings.THRESHOLD = 5\nsettings.OPTIONS['a'] = 1",
+    }
+    assert run_script(cluster, tmp_path, source, modules) == "(5, {'a': 1})"
+
+
+def test_per_process_module_state_does_not_travel(cluster, tmp_path):
+    source = """
+        from caravel.graph.compiler import compile_outputs
+        import state, tasks
+        node = tasks.read_state.bind()
+        templates = compile_outputs(node).plan.templates
+        caravel.run_sequential(node)
+        assert state.CALLS and state.CACHE and state.is_initialized
+        assert compile_outputs(node).plan.templates == templates
+        run = client.submit(node, environment_variables={"RUN_MODE": "fast"})
+        pid, *values = run.result(timeout=120)
+        print(pid != state.PID, values)
+    """
+    state = """
+        import os, threading
+        from os import getpid
+        PID = getpid()
+        MODE = os.environ.get("RUN_MODE", "slow")
+        SPEED = 1
+        if MODE == "fast":
+            SPEED = 2
+        CALLS, CACHE, PLUGINS = [], {}, []
+        is_initialized, lock = False, None
+        def initialize_lock():
+            global is_initialized, lock
+            CALLS.append(1)
+            CACHE[len(CALLS)] = 1
+            if not is_initialized:
+                is_initialized, lock = True, threading.Lock()
+    """
+    tasks = """
+        import caravel, state
+        state.PLUGINS.append("tasks")
+        @caravel.task
+        def read_state():
+            state.initialize_lock()
+            with state.lock:
+                return state.PID, state.MODE, state.SPEED, state.PLUGINS
+    """
+    modules = {"state.py": textwrap.dedent(state), "tasks.py": textwrap.dedent(tasks)}
+    assert run_script(cluster, tmp_path, source, modules) == "True ['fast', 2, ['tasks']]"
+
+
+def test_oversized_module_assignment_warns(cluster, tmp_path):
+    source = """
+        import settings, warnings
+        settings.TABLE = list(range(5000))
+        with warnings.catch_warnings(record=True) as records:
+            client.submit(caravel.task(lambda: settings.TABLE).bind()).result(timeout=120)
+        print(records[0].message)
+    """
+    output = run_script(cluster, tmp_path, source, {"settings.py": "TABLE = []"})
+    assert "settings.TABLE" in output

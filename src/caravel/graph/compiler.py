@@ -25,6 +25,7 @@ from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.serialization.environment import EnvironmentSpec, serialize_environment
 from caravel.serialization.local_modules import collect_local_modules
+from caravel.serialization.module_values import collect_module_values
 from caravel.serialization.pickler import CodeReferences, serialize_classes
 from caravel.serialization.values import serialize_value
 
@@ -53,7 +54,9 @@ def compile_outputs(
     node_tasks = [node.task for node in graph.nodes]
     function_blob_ids = _add_functions(node_tasks, references, blobs)
     class_definitions = _serialize_classes(references)
-    spec = EnvironmentSpec(collect_local_modules(references), class_definitions, variables)
+    modules = collect_local_modules(references)
+    module_values = collect_module_values(modules, references)
+    spec = EnvironmentSpec(modules, class_definitions, variables, module_values)
     is_empty = not (spec.modules or class_definitions or variables)
     environment_blob_id = None if is_empty else blobs.add_blob(serialize_environment(spec))
     templates, template_indices = _build_templates(function_blob_ids, environment_blob_id)

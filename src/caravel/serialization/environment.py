@@ -8,12 +8,14 @@ import os
 import sys
 import types
 import zlib
+from typing import Any
 
 import msgspec
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.structs import Record
 from caravel.serialization.classes import activate_classes, load_classes
+from caravel.serialization.values import deserialize_value
 
 # The format version, then the bytecode version.
 _HEADER = b"\x01" + importlib.util.MAGIC_NUMBER
@@ -32,6 +34,8 @@ class EnvironmentSpec(Record):
     modules: dict[str, ShippedModule]
     class_definitions: bytes
     variables: dict[str, str]
+    # By module name, the serialized dict of the client's plain globals.
+    module_values: dict[str, bytes] = msgspec.field(default_factory=dict)
 
 
 _decode_spec = msgspec.msgpack.Decoder(EnvironmentSpec).decode
@@ -104,11 +108,29 @@ class Environment:
     def exec_module(self, module: types.ModuleType) -> None:
         if bytecode := self._spec.modules[module.__name__].bytecode:
             exec(marshal.loads(bytecode), module.__dict__)
+        if values := self._spec.module_values.get(module.__name__):
+            _assign_globals(module.__dict__, deserialize_value(values))
 
     def get_source(self, name: str) -> str | None:
         """Supply the lines of tracebacks."""
         source = self._spec.modules[name].compressed_source
         return importlib.util.decode_source(zlib.decompress(source)) if source else None
+
+
+def _assign_globals(namespace: dict[str, Any], values: dict[str, Any]) -> None:
+    """Assign `values`. Containers change in place, since a default argument may alias them."""
+    used_containers: dict[int, object] = {}
+    replacements: dict[int, object] = {}
+    for name, value in values.items():
+        current: Any = namespace.get(name)
+        is_container = type(value) in (list, dict, set) and type(current) is type(value)
+        if is_container and id(value) not in replacements and id(current) not in used_containers:
+            used_containers[id(current)] = replacements[id(value)] = current
+            # An unchanged container keeps its nested objects. `==` would equate 1 and True.
+            if repr(current) != repr(value):
+                current.clear()
+                (current.extend if type(value) is list else current.update)(value)
+        namespace[name] = replacements.get(id(value), value)
 
 
 _active_environment: Environment | None = None

@@ -47,7 +47,7 @@ class _ModuleScan:
         self._pending_names = list(root_names)
         self._found_modules: dict[str, ShippedModule] = {}
         self._compiled_package_names: set[str] = set()
-        for path in filter(_is_local_path, map(os.fspath, sys.path)):
+        for path in filter(is_local_path, map(os.fspath, sys.path)):
             self._watch_path(path or os.curdir)
         while self._pending_names:
             self._visit_name(self._pending_names.pop())
@@ -93,7 +93,7 @@ class _ModuleScan:
         self._loaded_modules[name] = sys.modules.get(name)
         file_path, search_paths = location = _locate_module(name, parent_paths)
         paths = [file_path] if file_path else search_paths
-        return location if paths and all(map(_is_local_path, paths)) else None
+        return location if paths and all(map(is_local_path, paths)) else None
 
     def _add_module(self, name: str, file_path: str | None, search_paths: list[str] | None) -> None:
         for path in search_paths or ():
@@ -159,7 +159,7 @@ def _locate_module(name: str, parent_paths: list[str] | None) -> _Location:
     )
 
 
-def _is_local_path(path: str) -> bool:
+def is_local_path(path: str) -> bool:
     path += os.sep
     is_installed = "/site-packages/" in path or "/dist-packages/" in path
     return not is_installed and not path.startswith(_STANDARD_LIBRARY_PREFIX)

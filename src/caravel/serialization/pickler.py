@@ -28,6 +28,7 @@ class CodeReferences:
 
     def __init__(self) -> None:
         self.module_names: set[str] = set()
+        self.definition_names: set[str] = set()  # Of functions and classes pickled by name.
         self.code_objects: set[tuple[types.CodeType, str]] = set()  # Each with its `__package__`.
         self.class_tokens: dict[type, str] = {}
 
@@ -81,6 +82,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reduction is NotImplemented or len(reduction) != _BY_VALUE_REDUCTION_LENGTH:
             if self._references is not None:
                 self._references.module_names.add(cls.__module__)
+                self._references.definition_names.update(cls.__qualname__.split("."))
             return reduction
         if self._references is not None:
             self._references.class_tokens[cls] = register_class(cls)
@@ -114,3 +116,4 @@ def _record_references(references: CodeReferences, value: Any, is_importable: bo
         references.code_objects.add((value.__code__, value.__globals__.get("__package__") or ""))
     elif callable(value) and isinstance(name := getattr(value, "__module__", None), str):
         references.module_names.add(name)
+        references.definition_names.update(str(getattr(value, "__qualname__", "")).split("."))

@@ -1,0 +1,178 @@
+"""Finds the module-level names whose values belong to each process, without running any code.
+
+Names are matched without their modules, so an alias or an attribute access needs no resolution.
+"""
+
+import ast
+import collections
+import dis
+import functools
+import types
+import zlib
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+
+_MUTATING_METHOD_NAMES = frozenset({*dir(list), *dir(dict), *dir(set)}).difference(
+    dir(tuple), dir(frozenset), dir(types.MappingProxyType)
+)
+_PROCESS_DEPENDENT_NAMES = ("__file__", "cwd", "home", "expanduser")
+_DETERMINISTIC_PACKAGE_NAMES = frozenset(
+    {"collections", "copy", "itertools", "json", "math", "pathlib", "string", "tomllib", "typing"}
+)
+_NAME_LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_ATTR", "LOAD_METHOD")
+
+
+class NameUsage(NamedTuple):
+    mentioned: set[str]
+    assigned: set[str]  # As an attribute, or through a `global` statement.
+    mutated: set[str]  # In place.
+
+
+class ModuleNames(NamedTuple):
+    per_process: set[str]  # Derived from the process, or written by tasks or other imports.
+    written_by_function: dict[str, set[str]]  # Only for the functions that no task uses.
+
+
+class _Statement(NamedTuple):
+    bound_names: set[str]
+    usage: NameUsage
+    is_definition: bool = False  # Its code runs only if one of `bound_names` is used.
+    imported_package: str | None = None  # Empty for a relative import.
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def scan_names(
+    code: types.CodeType, skipped_code: frozenset[types.CodeType] = frozenset()
+) -> NameUsage:
+    """Return the global and attribute names of `code` and its nested functions."""
+    usage = NameUsage(set(code.co_names), set(), set())
+    # In `a.b[key] = value`, the loads of `a` and `b` start at the same column as the store.
+    chains: dict[object, list[str]] = collections.defaultdict(list)
+    for instruction in dis.get_instructions(code):
+        operation, name, positions = instruction.opname, instruction.argval, instruction.positions
+        chain = chains[positions and (positions.lineno, positions.col_offset)]
+        if "self" in chain:
+            continue
+        if operation in ("STORE_GLOBAL", "STORE_ATTR"):
+            usage.assigned.add(name)
+        elif operation in ("STORE_SUBSCR", "STORE_SLICE", "DELETE_SUBSCR"):
+            usage.mutated.update(chain)
+        elif operation in _NAME_LOADS or name == "self":
+            if name in _MUTATING_METHOD_NAMES:
+                usage.mutated.update(chain)
+            chain.append(name)
+    if "setattr" in code.co_names:
+        usage.assigned.update(item for item in code.co_consts if type(item) is str)
+    for constant in code.co_consts:
+        if isinstance(constant, types.CodeType) and constant not in skipped_code:
+            for names, nested_names in zip(usage, scan_names(constant, skipped_code), strict=True):
+                names.update(nested_names)
+    return usage
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def classify_module_names(
+    module_names: tuple[str, ...],
+    compressed_sources: tuple[bytes, ...],
+    task_names: frozenset[str],
+    task_code: frozenset[types.CodeType],
+) -> ModuleNames:
+    """`task_names` and `task_code` are the definitions that a run pickles by name and by value."""
+    known_packages = {None, "", *module_names, *_DETERMINISTIC_PACKAGE_NAMES}
+    statements = [item for source in compressed_sources if source for item in _scan_source(source)]
+    dependencies: dict[str, set[str]] = collections.defaultdict(set)
+    dependents: dict[str, set[str]] = collections.defaultdict(set)
+    external_names = set(_PROCESS_DEPENDENT_NAMES)
+    import_roots: set[str] = set()
+    for statement in statements:
+        for name in statement.bound_names:
+            dependencies[name] |= statement.usage.mentioned
+        for name in statement.usage.mentioned:
+            dependents[name] |= statement.bound_names
+        if statement.imported_package not in known_packages:
+            external_names |= statement.bound_names
+        if not statement.is_definition:
+            import_roots |= statement.usage.mentioned
+
+    task_usages = [scan_names(code) for code in task_code]
+    task_roots = task_names.union(*(usage.mentioned for usage in task_usages))
+    used_by_tasks = _find_reachable_names(task_roots, dependencies)
+    used_by_imports = _find_reachable_names(import_roots, dependencies)
+    derived_names = _find_reachable_names(external_names, dependents)
+    names = derived_names.union(*(usage.assigned | usage.mutated for usage in task_usages))
+    for bound_names, usage, is_definition, _ in statements:
+        if not is_definition:
+            names |= usage.mutated
+        elif bound_names & used_by_tasks:
+            names |= usage.mutated | usage.assigned
+        elif bound_names & used_by_imports:
+            names |= usage.mutated | (usage.assigned if bound_names & derived_names else set())
+    written_by_function: dict[str, set[str]] = {}
+    for bound_names, usage, is_definition, _ in statements:
+        if is_definition and (usage.assigned or usage.mutated):
+            for name in bound_names - used_by_tasks:
+                written_by_function.setdefault(name, set()).update(usage.assigned, usage.mutated)
+    return ModuleNames(names, written_by_function)
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _scan_source(compressed_source: bytes) -> list[_Statement]:
+    tree = ast.parse(zlib.decompress(compressed_source))
+    tree.body = [node for node in tree.body if not _is_main_guard(node)]
+    statements = []
+    for node in tree.body:
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef):
+            statements.append(_Statement({node.name}, _scan_statement(node), is_definition=True))
+            for decorator in node.decorator_list:
+                expression = ast.copy_location(ast.Expr(decorator), decorator)
+                statements.append(_Statement(set(), _scan_statement(expression)))
+        elif not isinstance(node, ast.Import | ast.ImportFrom):
+            names = (item for item in ast.walk(node) if isinstance(item, ast.Name))
+            bound_names = {name.id for name in names if isinstance(name.ctx, ast.Store)}
+            statements.append(_Statement(bound_names, _scan_statement(node)))
+    # Top-level code that fills the module's own container is part of that container's definition.
+    own_names = {name for statement in statements for name in statement.bound_names}
+    for index, (bound_names, usage, is_definition, _) in enumerate(statements):
+        if not is_definition:
+            statements[index] = _Statement(
+                bound_names | (usage.mutated & own_names),
+                usage._replace(mutated=usage.mutated - own_names),
+            )
+    return statements + _scan_imports(tree)
+
+
+def _scan_imports(tree: ast.Module) -> list[_Statement]:
+    statements = []
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            for alias in node.names:
+                package_name = name = alias.name.partition(".")[0]
+                if isinstance(node, ast.ImportFrom):
+                    package_name = "" if node.level else (node.module or "").partition(".")[0]
+                usage = NameUsage({name}, set(), set())
+                statements.append(_Statement({alias.asname or name}, usage, True, package_name))
+    return statements
+
+
+def _scan_statement(node: ast.stmt) -> NameUsage:
+    return scan_names(compile(ast.Module([node], []), "<statement>", "exec", dont_inherit=True))
+
+
+def _is_main_guard(node: ast.stmt) -> bool:
+    return (
+        isinstance(node, ast.If)
+        and not node.orelse
+        and ast.unparse(node.test) == "__name__ == '__main__'"
+    )
+
+
+def _find_reachable_names(root_names: Iterable[str], edges: Mapping[str, set[str]]) -> set[str]:
+    names = set(root_names)
+    pending_names = list(names)
+    while pending_names:
+        new_names = edges.get(pending_names.pop(), set()) - names
+        names |= new_names
+        pending_names += new_names
+    return names
