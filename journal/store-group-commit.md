@@ -10,8 +10,8 @@ interpreter was CPython 3.11.7 configured without `--enable-optimizations`.
 
 ## Batching policy
 
-A command that finds no entry in flight is proposed at the end of its loop iteration. Otherwise it
-waits for that entry, unless enough commands are queued to start another.
+In the first design, a command that finds no entry in flight is proposed at the end of its loop
+iteration. Otherwise it waits for that entry, unless enough commands are queued to start another.
 
 `python -m benchmarks.shard_throughput --repeats 1 --runs 32`, three alternating runs each. The
 variants are constants in `store/leader/batcher.py`.
@@ -49,6 +49,67 @@ and SQLite 0.2%, so the guess that archiving to SQLite would matter was wrong.
 
 None was adopted. The patches are in `experiments/store-group-commit/`; the packed records deserve
 another measurement on an idle machine. Throughput beyond one leader's comes from more shards.
+
+## Fewer rounds below saturation
+
+The tests above saturate a shard, so its entries are large. At peak (15,000 tasks/s on 2 shards) they
+are small, and leaders cost 150 µs and followers 120 µs per task. The goal was half. **That was not
+shown:** followers gained 10 to 15%, and leaders nothing measurable.
+
+1. **Round interval.** A round starts no sooner after the previous one than 3% of the shortest queued
+   task's duration, and waits 5 ms at most. A lone no-op chain never waits.
+2. **Deferred application.** A follower applies entries after its acknowledgement, in groups of 16
+   entries or 32 KiB, or at its next 50 ms tick.
+3. **Backlog interval.** Short tasks wait 20 µs per ready task of their runs, also 5 ms at most.
+
+The variants, the command and the caveats are in [scheduling-variants.md](scheduling-variants.md). At
+its 2,500 tasks/s on one shard, every cost per task is higher than at peak.
+
+| Variant | Leader, µs per task | Both followers | Commit time on the critical path, ms |
+|---|---|---|---|
+| `entry-per-command` (syncs are still shared) | 354 | 417 | 29 |
+| Neither 1 nor 2 | 269 | 267 | 229 (starved of CPU) |
+| Only 1 (`eager-followers`) | 274 | 262 | 73 |
+| Only 2 (`no-round-interval`) | 266 | 256 | 222 (starved of CPU) |
+| 1 and 2, two runs | 269; 277 | 224; 235 | 33; 30 |
+| 1 and 2, later commit | 246 | 203 | 26 |
+| `round-interval-20ms`, later commit | 203 | 126 | 86 |
+| `sleeping-leader` | not measured | | |
+
+A starved machine makes rounds longer by itself, which hides the gain. One pair of 12 s runs gave 314
+and 340 µs without change 1, and 281 and 272 µs with it. An interval of 20 ms saves more, but p50
+slowdown was 1.09 instead of 1.05.
+
+The guess that rounds dominate was wrong for the leader. After change 1, 38% of its time is system
+calls, mostly to read and answer each worker's message, and about a third of its interpreter time is
+`apply_batch`. A follower spends 70% of its interpreter time there.
+
+## No-op throughput
+
+The target is 100,000 tasks/s. **It was missed: the best result is 49,008.**
+
+A profile showed about 20 tasks per round on 16 slots, although a thousand tasks were ready. A worker
+reserves a slot for the successor of its most urgent task, so at the end of each stage all its slots
+waited for a round. Change 4 makes no reservation when the next task's run has tasks under 1 ms.
+
+`run_variant.py VARIANT benchmarks.throughput --shards 1 --workers 2 --slots 4 --clients 1 --streams 8
+--runs 24 --repeats 1`, two alternating runs. The load average was about 270 for the first figure of the
+first three rows, and about 100 otherwise.
+
+| Variant | tasks/s | Leader, µs per task | Both followers |
+|---|---|---|---|
+| Neither 3 nor 4 | 5,202; 7,879 | 90; 83 | 98; 84 |
+| Only 3 (`always-reserve`) | 6,163; 5,030 | 90; 107 | 99; 112 |
+| Only 4 (`no-backlog-interval`) | 7,288; 11,989 | 79; 68 | 85; 78 |
+| Both | 10,438; 12,701 | 66; 62 | 69; 66 |
+
+Change 3 gains nothing without change 4, because a longer round then idles the slots for longer.
+
+`python -m benchmarks.throughput --runs 320 --repeats 1` (5 shards, 16 x 4 slots) beside about 4 cores of
+other work gave 38,156 tasks/s in the warm-up and then 49,008. A task cost 332 µs: worker 110, executor 86,
+leaders 63, followers 60, client 13. At that cost 32 fully used cores allow 96,000 tasks/s, and about a
+third of them were idle. Beside 11 or more busy cores, `--workers 20` gave 33,876 to 43,249. No run
+had the machine to itself.
 
 ## Chosen by reasoning, not measured
 
