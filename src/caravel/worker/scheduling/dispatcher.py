@@ -19,6 +19,8 @@ FETCH_RESERVATION_S = 0.5
 MIN_FETCH_BYTES_PER_S = 5e6
 MAX_FETCH_RESERVATION_S = 20.0
 COMMIT_RESERVATION_S = 0.1
+# With slower commits, holding slots for successors while tasks are queued costs capacity.
+MAX_SLOT_IDLE_S = 0.02
 DURATION_SMOOTHING = 0.1
 NOMINAL_COMMIT_LATENCY_S = 0.001
 
@@ -47,6 +49,7 @@ class Dispatcher:
         self.is_draining = False
         self.mean_duration_s = 0.4
         self.executed_task_count = 0
+        self._commit_latency_s = 0.0
         self._worker_id = worker_id
         self._host = host
         self._runner = runner
@@ -170,7 +173,7 @@ class Dispatcher:
             return
         self.executed_task_count += 1
         self.mean_duration_s += DURATION_SMOOTHING * (output.duration_s - self.mean_duration_s)
-        task.state = TaskState.REPORTING
+        task.state, task.reported_at = TaskState.REPORTING, self._host.get_time()
         task.output = output
         task.run.has_short_tasks = output.duration_s < NOMINAL_COMMIT_LATENCY_S
         self.slots.release(task)
@@ -186,19 +189,21 @@ class Dispatcher:
         self._commands.send_command(command, self._handle_report_result, task)
         if self._needs_reservation(spec, output) and self.slots.count_free():
             # Keep the slot for the successor, which would otherwise wait or leave its input.
-            self.slots.occupy(task, self._host.get_time() + COMMIT_RESERVATION_S)
+            self.slots.occupy(task, task.reported_at + COMMIT_RESERVATION_S)
         self._on_change()
 
     def _needs_reservation(self, spec: TaskSpec, output: TaskOutput) -> bool:
         if not self.queue.entries or output.size >= LARGE_OUTPUT_SIZE:
             return True
+        if self._commit_latency_s > MAX_SLOT_IDLE_S:
+            return self.queue.is_urgent_deadline(spec.deadline)
         # A short task frees the slot again before the commit's result arrives.
         next_task = self.queue.peek()
         return spec.deadline < next_task.spec.deadline and not next_task.run.has_short_tasks
 
     def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
         if task := self._find_task(spec):
-            task.state = TaskState.REPORTING
+            task.state, task.reported_at = TaskState.REPORTING, self._host.get_time()
             self.slots.release(task)
             request_id = self._commands.generate_request_id()
             command = FailAttempt(
@@ -210,6 +215,7 @@ class Dispatcher:
     def _handle_report_result(self, task: LocalTask, result: CommandResult) -> None:
         if task.state is not TaskState.REPORTING:
             return
+        self._commit_latency_s = self._host.get_time() - task.reported_at
         if result.are_receipts_stale and task.output:
             task.state = TaskState.RUNNING
             self.slots.release(task)

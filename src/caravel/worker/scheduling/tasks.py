@@ -53,6 +53,7 @@ class LocalTask:
     state: TaskState = TaskState.DELAYED
     move_size: int | None = None  # Caches the bytes that moving the task would transfer.
     has_fetch: bool = False
+    reported_at: float = 0.0
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
 
