@@ -108,7 +108,7 @@ def buffer_unsynced_wal_writes():
     def write_and_sync(wal_file):
         while Path(os.environ["FAULT_DIRECTORY"], BLOCKED_SYNC_FILE_NAME).exists():
             time.sleep(0.02)
-        while wal_file.unsynced_writes:
+        while vars(wal_file).get("unsynced_writes"):
             write(wal_file, *wal_file.unsynced_writes.pop(0))
         sync(wal_file)
 
