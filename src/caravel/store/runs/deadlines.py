@@ -12,7 +12,11 @@ DEPTH_SLACK_FRACTION = 0.4
 MAX_LEAD_S = 4.0
 PRIORITY_STEP_S = 3600.0
 RUN_SIZE_WEIGHT = 7.0
-USER_BACKLOG_WEIGHT = 2.0
+# A shard sees only its part of a user's backlog. The weight grows with that part, so that a large
+# backlog is never overdue and so never precedes the new runs of other users.
+MIN_BACKLOG_WEIGHT = 2.0
+BACKLOG_WEIGHT_PER_S = 3.0
+MAX_BACKLOG_WEIGHT = 32.0
 
 
 def compute_levels(plan: Plan) -> list[int]:
@@ -36,8 +40,10 @@ def compute_base_deadline(
     now: float, priority: int, task_count: int, user_task_count: int, slot_count: int
 ) -> float:
     """Add slack in proportion to the cluster time of the run and of its user's backlog."""
-    weighted_count = RUN_SIZE_WEIGHT * task_count + USER_BACKLOG_WEIGHT * user_task_count
-    slack_s = weighted_count * NOMINAL_TASK_DURATION_S / max(slot_count, 1)
+    task_s = NOMINAL_TASK_DURATION_S / max(slot_count, 1)
+    backlog_s = user_task_count * task_s
+    backlog_weight = min(MIN_BACKLOG_WEIGHT + BACKLOG_WEIGHT_PER_S * backlog_s, MAX_BACKLOG_WEIGHT)
+    slack_s = RUN_SIZE_WEIGHT * task_count * task_s + backlog_weight * backlog_s
     return now + slack_s - priority * PRIORITY_STEP_S
 
 

@@ -49,6 +49,8 @@ class Dispatcher:
         self.is_draining = False
         self.mean_duration_s = 0.4
         self.executed_task_count = 0
+        # No task has ended since the worker was idle, so a queued task would wait a whole duration.
+        self.is_in_first_wave = True
         self._commit_latency_s = 0.0
         self._worker_id = worker_id
         self._host = host
@@ -66,6 +68,8 @@ class Dispatcher:
 
     def start_tasks(self) -> None:
         queue, slots = self.queue, self.slots
+        if not slots.expiry_times and not queue.entries:
+            self.is_in_first_wave = True
         if self._isolated_task is not None:
             self._advance_isolation(self._isolated_task)
         while queue.entries and slots.count_free() > 0 and self._isolated_task is None:
@@ -172,6 +176,7 @@ class Dispatcher:
         if not (task := self._find_task(spec)):
             return
         self.executed_task_count += 1
+        self.is_in_first_wave = False
         self.mean_duration_s += DURATION_SMOOTHING * (output.duration_s - self.mean_duration_s)
         task.state, task.reported_at = TaskState.REPORTING, self._host.get_time()
         task.output = output

@@ -19,6 +19,8 @@ from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
 TREE_ARITY = 8
 MAX_FORWARD_COUNT = 2
+# A burst fills whole neighborhoods, where no pull would reach a queued task.
+MAX_FIRST_WAVE_FORWARD_COUNT = 40
 MIN_JOIN_SAVING_SIZE = 8 * MIB
 
 
@@ -73,6 +75,8 @@ class Placer:
         tickets, share_count = delegation.tickets, delegation.share_count
         keep_count = max(dispatcher.count_spare_slots(), 0)
         forward_count = delegation.forward_count + (keep_count == 0)
+        is_spreading = dispatcher.is_in_first_wave and not dispatcher.queue.entries
+        forward_limit = MAX_FIRST_WAVE_FORWARD_COUNT if is_spreading else MAX_FORWARD_COUNT
         if not share_count:
             share_count = math.ceil(len(tickets) / max(self.worker_count, len(self._neighbors) + 1))
         if dispatcher.is_draining:
@@ -81,13 +85,13 @@ class Placer:
             # Its tasks take the first free slot of several workers, not several slots of one.
             keep_count, forward_count = share_count, 0
         elif not self._neighbors or (
-            forward_count > MAX_FORWARD_COUNT and len(tickets) <= max(slot_count, share_count)
+            forward_count > forward_limit and len(tickets) <= max(slot_count, share_count)
         ):
             keep_count = len(tickets)
         elif share_count > slot_count:
             # The fan-out exceeds the whole cluster, so every worker queues its share.
             keep_count = share_count
-        elif forward_count > MAX_FORWARD_COUNT and len(self._neighbors) == 1:
+        elif forward_count > forward_limit and len(self._neighbors) == 1:
             # A range cannot be split over one neighbor, so it would be forwarded forever.
             keep_count = slot_count
         attachments = delegation.attachments
@@ -162,7 +166,9 @@ class Placer:
         if holder is None or size - sizes[self._worker_id] < MIN_JOIN_SAVING_SIZE:
             return False
         ticket = spec.deadline, spec.task_index, spec.epoch
-        self._host.send_to_peer(holder, Delegate(run.run_id, [ticket], MAX_FORWARD_COUNT))
+        self._host.send_to_peer(
+            holder, Delegate(run.run_id, [ticket], MAX_FIRST_WAVE_FORWARD_COUNT)
+        )
         return True
 
     def delegate_waiting_tasks(self) -> None:

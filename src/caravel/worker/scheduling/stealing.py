@@ -55,15 +55,12 @@ class WorkStealer:
         self._is_recheck_scheduled = False
         # The dispatcher's `executed_task_count`, and when that value was first seen.
         self._progress = -1, 0.0
-        self._executed_count_when_idle = 0
 
     def balance_backlog(self) -> None:
         if self._queue.entries:
             self._announce_backlog()
             return
         self._informed_count = 0
-        if not self._dispatcher.slots.expiry_times:
-            self._executed_count_when_idle = self._dispatcher.executed_task_count
         if self._backlogs and (spare_count := self._dispatcher.count_spare_slots()) > 0:
             self._pull_tasks(spare_count)
 
@@ -72,13 +69,12 @@ class WorkStealer:
         now, neighbors = self._host.get_time(), self._neighbors
         wait_s = self._estimate_queue_wait()
         target_count = max(len(self._queue.entries), int(wait_s / WAIT_PER_ANNOUNCEMENT_S))
-        if self._dispatcher.executed_task_count == self._executed_count_when_idle:
-            # One burst filled every slot, so the queue would wait for a whole task duration.
-            target_count = len(neighbors)
         if now > self._announcement_expiry_time:
             target_count = max(target_count, 2 * self._informed_count)
             self._informed_count = 0
-        if now < self._busy_cluster_until:
+        if self._dispatcher.is_in_first_wave:
+            target_count = len(neighbors)
+        elif now < self._busy_cluster_until:
             target_count = min(target_count, BUSY_CLUSTER_ANNOUNCEMENT_COUNT)
         target_count = min(target_count, len(neighbors))
         if target_count <= self._informed_count or not (backlog := self._describe_backlog()):
