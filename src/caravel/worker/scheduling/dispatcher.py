@@ -68,8 +68,6 @@ class Dispatcher:
 
     def start_tasks(self) -> None:
         queue, slots = self.queue, self.slots
-        if not slots.expiry_times and not queue.entries:
-            self.is_in_first_wave = True
         if self._isolated_task is not None:
             self._advance_isolation(self._isolated_task)
         while queue.entries and slots.count_free() > 0 and self._isolated_task is None:
@@ -97,6 +95,8 @@ class Dispatcher:
         """Forget a task. If it was queued, `queue.purge_removed_tasks` must follow."""
         self.slots.release(task)
         task.remove()
+        if not self.slots.expiry_times and not self.queue.entries:
+            self.is_in_first_wave = True
 
     def release_run(self, run: LocalRun) -> None:
         run.is_released = True
