@@ -62,5 +62,5 @@ rolled-back disks, and partitions, also one-way.
 
 The traceback made the first campaign exit with 1. A replica found its history file malformed at a
 write, in a campaign that corrupts disks. It exited, restarted as damaged and caught up. The fault
-tests had meanwhile found the same path ([fault-harness.md](fault-harness.md)): a replica now checks
-the whole file at its start, and reports a disk error in one line.
+tests had meanwhile found the same exit path ([fault-harness.md](fault-harness.md)), and a replica
+now reports a disk error in one line.

@@ -1,0 +1,116 @@
+# Scaling out to 4,000 workers
+
+## Problem
+
+On one machine, the cores run out at about 1,000 workers, a round trip is free and TLS is off. Costs
+that grow with the cluster stay hidden there. The goal was the single machine's slowdown (p50 1.1,
+p99 1.5) at 1,000 and 4,000 workers, and a CPU time per task within 20% across sizes.
+
+## Set-up
+
+Virtual machines (AMD EPYC) with TLS on. Each worker machine has 4 cores and 40 workers of 8 slots.
+Each store machine has 6 or 8 cores, and from 4 shards on one leader and two followers. The load is
+the mix at 15 tasks/s per worker, with a worker killed every 10 s and every result checked.
+
+```sh
+caravel worker --count 40 --slots 8 --name worker-$MACHINE &
+python -m benchmarks.scale_out measure $! --output cpu.json --kill-at 5   # workers and stores
+python -m benchmarks.scale_out load --cluster cluster.toml --workers 4000 --rate 60000 \
+    --machine-index 0 --machine-count 2 --output load.json                # clients
+python -m benchmarks.scale_out report */*.json
+```
+
+These machines are slower than a fleet would be. Their network is a user-space tunnel on their own
+cores: a round trip takes 2 to 5 ms even when idle, and on a leader's machine the tunnel and the
+guest's agent use more than a core. Steal time was mostly under 10%, and reached 37% on single machines.
+Processors differ between machines by up to a factor of 2.
+
+## Results
+
+Commit `fcc9e5d`, 40 s of arrivals, one figure per seed. Every run was correct.
+
+| Workers | 250 | 1,000 | 3,920 |
+|---|---|---|---|
+| Tasks/s, shards | 3,750, 1 | 15,000, 4 | 60,000, 16 |
+| Worker, store and client machines | 7, 3, 1 | 25, 4, 1 | 98, 16, 2 |
+| Runs | 401 | 1,501 | 4,225 |
+| p50 slowdown | 1.26, 1.30, 1.31 | 1.12, 1.22, 1.13 | 1.26, 1.26 |
+| p99 slowdown | 2.38, 2.88, 3.31 | 1.71, 1.99, 1.79 | 2.00, 1.87 |
+| Ideal p99 | 1.59, 1.63, 1.57 | 1.09, 1.10, 1.05 | 1.04, 1.01 |
+| CPU per task, Caravel's processes, ms | 1.93, 1.87, 1.86 | 2.33, 2.33, 2.28 | 2.50, 2.40 |
+| Of that (seed 2): worker, executor, store, client | 1.16, 0.40, 0.29, 0.02 | 1.51, 0.44, 0.35, 0.02 | 1.55, 0.44, 0.38, 0.03 |
+| CPU per task, whole machines, ms | 3.49, 3.34, 3.33 | 3.91, 3.94, 3.84 | 4.46, 4.32 |
+| Seed 2 with 1 ms added each way: p50, p99 | 1.34, 2.56 | 1.23, 2.08 | not run |
+
+Two of the 100 worker machines failed during set-up, so 3,920 workers carried the load of 4,000. An
+earlier run of 30 s on all 100 (`651a51b`, with message counters) gave p50 1.17, p99 2.41 and 2.69 ms.
+
+**The slowdown goal is missed at both sizes.** The tail is mostly the seismology trace, a fan-out and a
+join with a short critical path, on which a fixed delay weighs most. At 1,000 workers and seed 1, a mean
+critical path has 3.8 s of execution, 0.8 s of commits and queueing, and 0.15 s of submission and
+reading. How much of that a real network would remove was not measured.
+
+**CPU per task grows by 5% from 1,000 to 4,000 workers, but by 30% from 250,** which misses the 20%. Most
+of the step is in the workers, between one shard and four. Polling more shards is one cause. The 250
+workers also ran on other machines, at 9 per core; the two effects were not separated.
+
+## Steps at 1,000 workers
+
+Single runs of 25 s with the same 335 arrivals (ideal p99: 1.10), except for the first row.
+
+| State | Shards | p50 | p99 | Caravel's CPU per task |
+|---|---|---|---|---|
+| Libraries shipped with every run by mistake (30 s, no warm-up) | 2 | 6.18 | 16.6 | 3.76 ms |
+| Libraries in `site-packages` | 2 | 1.69 | 3.61 | 2.64 ms |
+| Twice the shards, two leaders on one machine | 4 | 1.21 | 2.24 | 2.90 ms |
+| Balanced leaders, shards polled in turn (no warm-up) | 4 | 1.14 | 2.27 | 3.11 ms |
+| Announcements in proportion to the backlog, and other per-task savings | 4 | 1.14 | 1.84 | 2.49 ms |
+
+**The first result was a set-up error.** The libraries were installed with `pip install --target`,
+so the client took them for the user's own modules and shipped 3.6 MB. Every worker read that blob from
+the replicas, which saturated their links. The first guess, page faults of fresh virtual machines,
+was wrong; a profile of a leader showed `read_chunk`. The limit is real, however: code is not
+relayed, so a new version costs the store its size times the worker count.
+
+**Two shards do not carry 15,000 tasks/s here.** Both leaders were at 100% of a core. A leader
+received 5.4 packets per task, TCP acknowledgements included, and a third of its profile was
+socket writes, TLS and the event loop. Group commit amortizes the log, but not that. At 3,750 tasks/s
+per shard a leader still uses 70 to 90% of a core, so all sizes use that ratio.
+
+**Most pulls found nothing.** Counting messages by type gave, per task, 0.67 announcements, 0.81 pulls
+and as many replies, against 0.31 claims. After the change in [placement.md](placement.md) they were
+0.37 and 0.28, and the messages between workers fell from 2.5 to 1.1 per task.
+
+## What grew with the cluster
+
+**Heartbeats.** Under load every worker takes part in some run of every shard, and it sent each shard
+a heartbeat every 0.7 s. That is 0.1 per task with one shard, and would be 1.5 with 16: more than the
+commits. Now a shard gets a heartbeat when the worker owns a task there that it does not hold, or
+holds one and has sent nothing for 0.5 s. Two further shards are polled in turn. Up to two shards
+nothing changes. With 16 shards the count was 0.72 per task, including the idle time between runs; the
+old rule was not run at that size. The price: a paused worker that only holds outputs is suspected
+after 2 s per two shards. A reader of such an output still gives up on it after 1.5 s.
+
+**Accepting connections.** After a leader was killed, its shard's runs were delayed by 5 to 8.6 s,
+although the shard needed only one election. A server of uvloop accepts one connection per event loop
+iteration (10 of 100 waiting connections in 10 iterations), and the iterations of a new leader are
+long. `transport/acceptor.py` accepts 64 per iteration.
+
+| 1,000 workers at 15,000 tasks/s, one run each | Largest delay of a run on that shard | p99 slowdown |
+|---|---|---|
+| No leader fault (any shard) | 2.5 s | 1.84 |
+| Leader killed, one connection per iteration | 8.6 s or more | 5.68 |
+| Leader killed, batches | 3.4 s | 2.26 |
+| Leader paused for 5 s, batches | 4.4 s | 2.50 |
+
+**Leader balance.** `caravel shard balance` chose greedily, shard by shard. With each shard on three of
+four machines, it left two leaders on one machine and none on another. It now searches for chains of
+transfers.
+
+## Measurement errors to avoid
+
+- The first run after a start touches new memory on every machine at once. Five of 100 machines
+  did not answer fetches for over 1.5 s then. All results follow a warm-up run.
+- `py-spy --native` stops the process for each sample. On a loaded leader that caused an election.
+- Clocks differ by up to tens of milliseconds, so time moves between the `commit` and `queue` phases of
+  a critical path. Their sum and the slowdown, which one client's clock measures, are unaffected.
