@@ -87,3 +87,4 @@ only 2 of 2,000 seeds, so it has a scripted case instead.
 | `system`, `b38a2a9` | 90,000 | 2, described above |
 | `system`, `33931f2`, with both fixed | 100,000 | 0 |
 | `raft`, `33931f2` | 100,000 | 0 |
+| `system`, `deccdd5`, other seeds | 100,000 | 0 |
