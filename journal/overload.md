@@ -28,3 +28,13 @@ election and p50 2.0, on a machine that was quieter too.
 Workers at nice 8 and executors at nice 10 looked like a free way to protect the store. The run queue
 then held 700 processes while 20% of the CPU time was idle: this kernel packs light tasks onto few
 cores by weight. Without nice, p50 went from 2.0 to 1.5. It was removed.
+
+The replicas' own session was then tested by itself at peak, one run each on the same arrivals:
+
+| Replicas | Their wait per wake | Workers' wait per wake | p50 slowdown |
+|---|---|---|---|
+| In their own session (kept) | 0.14 ms | 3 to 10 ms | 2.2 |
+| In the workers' session | 1.1 to 1.5 ms | 0.9 to 1.4 ms | 3.1 |
+| On 4 dedicated cores | 0.5 ms | 3.4 ms | 1.8 |
+
+Repeats of the first row ranged from 1.4 to 2.2, so dedicated cores showed no gain.

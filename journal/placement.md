@@ -52,3 +52,33 @@ Two further changes followed from that:
   from 0.83 to 0.62. This helps only outputs up to 64 KiB.
 
 Together: 2.37 to 1.08 messages per task, at p99 1.23 to 1.25.
+
+## Queue order, with the latencies of a loaded machine
+
+The table above used 1 ms messages and 5 ms commits. With the 4 ms and 18 ms that the loaded machine
+shows (722 runs, ideal p99 1.24), order did matter. The slowest real runs were the shallow ones.
+
+| Change | p50 | p99 |
+|---|---|---|
+| None | 1.086 | 1.60 |
+| Stages of 0.65 s, not 0.425 s | 1.099 | 1.65 |
+| Slack of 40% of the run's depth | 1.087 | 1.54 |
+| Both (kept, with 0.6 s) | 1.101 | 1.47 |
+| Both, double slack for size, and a quarter for backlog | 1.087 | 1.47 |
+
+## What only the real cluster showed
+
+- **Announcement storms.** When every worker had a queue, each renewed its announcement to all
+  neighbors: 2.1 messages per task, on a machine that was already saturated. A worker whose neighbors
+  have backlogs now informs 6. Informing 2 gave 0.84 messages but left slots idle (model p99 1.80,
+  against 1.51 with 4 or 6). Announcements now last at least 0.4 s.
+- **Reserved slots under slow commits.** With 90 ms commits, slots held for successors cost a fifth of
+  the capacity. Above 20 ms only an urgent task keeps its slot. One run each gave p50 1.73 before and
+  1.42 after, on a machine whose own variation is as large.
+- **A 5,000-way fan-out on an idle cluster** started 99% of its tasks in 0.14 s and the last after
+  1.6 s. Raising the forwarding limit to 12 and then 40 changed nothing, which was the clue: the origin
+  had just finished a task, so it did not count as filled by the burst, and it queued the ranges that
+  passed through. With that fixed the last task starts after 112 ms.
+- **A flooding user won.** Slack was twice the user's backlog as one shard sees it, at the nominal
+  rate. The backlog drained more slowly than that, became overdue and preceded everybody. A weight that
+  grows with the backlog took other users' small runs from p99 15.6 to 1.88.

@@ -54,3 +54,16 @@ def test_backlog_of_a_previously_idle_worker_is_announced_to_every_neighbor():
     scheduler.placer.accept_result(task, CommandResult(0, specs, []))
     scheduler.handle_tick()
     assert {call.args[0] for call in host.send_to_peer.call_args_list} == peer_ids
+
+
+def test_origin_of_a_burst_forwards_a_range_instead_of_queueing_it():
+    scheduler, host = create_full_scheduler()
+    root, successor = (
+        Mock(run_id=RUN_ID, task_index=index, deadline=0.0, inputs=[], is_isolated=False)
+        for index in (0, 1)
+    )
+    scheduler.handle_store_message(0, CommandResult(0, [root], []))
+    scheduler.dispatcher.handle_task_success(root, Mock(duration_s=0.1, size=8))
+    scheduler.handle_store_message(0, CommandResult(1, [successor], []))
+    scheduler.handle_peer_message("peer:1/b", Delegate(RUN_ID, [(0.0, 2, 1)], forward_count=5))
+    assert host.send_to_peer.call_args.args[1].tickets == [(0.0, 2, 1)]
