@@ -58,6 +58,7 @@ def test_backlog_of_a_previously_idle_worker_is_announced_to_every_neighbor():
 
 def test_origin_of_a_burst_forwards_a_range_instead_of_queueing_it():
     scheduler, host = create_full_scheduler()
+    scheduler.placer.worker_count = 100
     root, successor = (
         Mock(run_id=RUN_ID, task_index=index, deadline=0.0, inputs=[], is_isolated=False)
         for index in (0, 1)

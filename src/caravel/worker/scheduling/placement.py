@@ -75,8 +75,9 @@ class Placer:
         tickets, share_count = delegation.tickets, delegation.share_count
         keep_count = max(dispatcher.count_spare_slots(), 0)
         forward_count = delegation.forward_count + (keep_count == 0)
-        is_spreading = dispatcher.is_in_first_wave and not dispatcher.queue.entries
-        forward_limit = MAX_FIRST_WAVE_FORWARD_COUNT if is_spreading else MAX_FORWARD_COUNT
+        forward_limit = MAX_FORWARD_COUNT
+        if dispatcher.is_in_first_wave and not dispatcher.queue.entries:
+            forward_limit = min(MAX_FIRST_WAVE_FORWARD_COUNT, self.worker_count)
         if not share_count:
             share_count = math.ceil(len(tickets) / max(self.worker_count, len(self._neighbors) + 1))
         if dispatcher.is_draining:
