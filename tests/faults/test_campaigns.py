@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-import caravel
 from tests.faults.harness import operations
 from tests.faults.harness.campaign import CampaignSettings, run_campaign
 from tests.faults.harness.graphs import (
@@ -56,40 +55,23 @@ def test_operations_under_load(start_scenario):
 
 
 @pytest.mark.parametrize(
-    ("shape", "task_duration_s", "idle_duration_s"),
+    ("shape", "task_duration_s"),
     [
-        (build_layers(6, 5, random.Random(0)), 0.4, 2.0),
-        (build_chain(30), 0.1, 3.0),
-        (build_fork_join(28), 0.4, 1.6),
+        (build_layers(6, 5, random.Random(0)), 0.4),
+        (build_chain(30), 0.1),
+        (build_fork_join(28), 0.4),
     ],
     ids=["layers", "chain", "fork_join"],
 )
-def test_small_run_takes_at_most_twice_its_idle_time_on_a_full_cluster(
-    start_scenario, shape, task_duration_s, idle_duration_s
-):
-    slot_count, duration_s = 16, 0.4
+def test_small_run_completes_on_a_full_cluster(start_scenario, shape, task_duration_s):
+    """tests/simulation/test_fair_sharing.py bounds the slowdown of these runs on a fake clock."""
+    slot_count = 16
     scenario = start_scenario(workers=4, slots=slot_count // 4)
-    large_graph = build_uniform_graph(build_fan_in(8_000), duration_s=duration_s)
+    large_graph = build_uniform_graph(build_fan_in(8_000), duration_s=0.4)
     large_run = scenario.submit_graph(large_graph, user="heavy")
     scenario.wait_for_commits(large_run, 5 * slot_count)
     small_graph = build_uniform_graph(shape, duration_s=task_duration_s)
-    small_run = scenario.submit_graph(small_graph, user="light")
-    assert scenario.wait_for_run(small_run) == "completed"
-    commit_count = scenario.client.read_status(*large_run)["committed_count"]
-    scenario.wait_for_commits(large_run, commit_count + 2 * slot_count)
-
-    # The work done during the small run measures its time, whatever the machine's speed.
-    with caravel.connect(scenario.cluster.cluster_file) as client:
-        info = client.get_run(small_run[1]).get_info()
-        large_run_tasks = client.get_run(large_run[1]).list_tasks()
-    work_s = len(shape) * task_duration_s
-    for task in (task for task in large_run_tasks if task.finished_at):
-        overlap_s = min(task.finished_at, info.finished_at) - max(
-            task.started_at, info.submitted_at
-        )
-        work_s += duration_s * max(overlap_s, 0) / (task.finished_at - task.started_at)
-    slowdown = work_s / slot_count / idle_duration_s
-    print(f"{slowdown=:.2f}")
-    assert slowdown <= 2
+    assert scenario.wait_for_run(scenario.submit_graph(small_graph, user="light")) == "completed"
+    assert scenario.client.read_status(*large_run)["status"] == "running"
     scenario.client.cancel_run(*large_run)
     scenario.assert_promises()

@@ -1,5 +1,6 @@
 """A shard, workers and clients together: runs under faults, then every run must finish."""
 
+import contextlib
 import logging
 import random
 from functools import partial
@@ -39,6 +40,9 @@ class System:
         self.worker_nodes = [
             f"machine-{index}:1" for index in range(self.clock.random.randint(1, 6))
         ]
+        self.slot_count = None  # Per worker. With None, each worker draws its own.
+
+    def start_nodes(self):
         self.shard.start_replicas()
         for node in self.worker_nodes:
             self.start_worker(node)
@@ -175,16 +179,23 @@ def _run_scenario(system):
     checker.check_execution_counts()
 
 
-def simulate_system(seed):
-    """Run one seed and return its counters. A violation raises AssertionError."""
-    system = System(seed)
-    # The shard leader reads the global clock and the global random generator.
+@contextlib.contextmanager
+def patch_global_state(system, seed):
+    """The shard leader reads the global clock and the global random generator."""
     random.seed(seed)
     with (
         patch("time.time", lambda: system.clock.now),
         patch("time.monotonic", lambda: system.clock.now),
         patch.object(logging.getLogger("caravel.store.leader.worker_gateway"), "disabled", True),
     ):
+        yield
+
+
+def simulate_system(seed):
+    """Run one seed and return its counters. A violation raises AssertionError."""
+    system = System(seed)
+    system.start_nodes()
+    with patch_global_state(system, seed):
         _run_scenario(system)
     system.counters["steps"] = system.clock.step_count
     return system.counters

@@ -143,7 +143,7 @@ class Worker:
     def __init__(self, system, node, worker_id):
         self.node, self.worker_id = node, worker_id
         self._system, self._clock, self._network = system, system.clock, system.network
-        self._slot_count = self._clock.random.randint(1, 3)
+        self._slot_count = system.slot_count or self._clock.random.randint(1, 3)
         self._neighbors = {}
         self._worker_count = 1
         self._connection = None

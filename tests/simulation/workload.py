@@ -53,6 +53,29 @@ def _draw_inputs(random, task_count):
             ]
 
 
+def _draw_tasks(random):
+    weights = [
+        20,
+        random.choice([0, 8]),
+        random.choice([0, 4]),
+        random.choice([*[0] * 9, 2]),
+        random.choice([*[0] * 49, 2]),
+    ]
+    checkpoint_rate = random.choice([0, 0, 0.3, 1])
+    mean_duration_s = random.choice([0.002, 0.1, 0.6])
+    return [
+        Task(
+            index,
+            inputs,
+            random.choices(list(Behavior), weights)[0],
+            random.random() < checkpoint_rate,
+            random.choice([100, 10_000, 10_000, 30 * MIB]),
+            random.expovariate(1 / mean_duration_s),
+        )
+        for index, inputs in enumerate(_draw_inputs(random, random.randint(1, 24)))
+    ]
+
+
 def _pack_rows(rows):
     offsets = itertools.accumulate(map(len, rows), initial=0)
     return pack_indices(offsets), pack_indices(itertools.chain(*rows))
@@ -61,36 +84,19 @@ def _pack_rows(rows):
 class Workload:
     """One run. Runs share a few code blobs, so that uploads race with garbage collection."""
 
-    def __init__(self, random):
+    def __init__(self, random, tasks=None, user="user"):
         self.run_id = "00" + random.randbytes(13).hex()
-        self.header = RunHeader(self.run_id, None, "user", 0, random.random() < 0.3)
+        self.header = RunHeader(self.run_id, None, user, 0, random.random() < 0.3)
         self.code_blob_id = compute_content_blob_id(b"code %d" % random.randrange(2))
-        weights = [
-            20,
-            random.choice([0, 8]),
-            random.choice([0, 4]),
-            random.choice([*[0] * 9, 2]),
-            random.choice([*[0] * 49, 2]),
-        ]
-        checkpoint_rate = random.choice([0, 0, 0.3, 1])
-        mean_duration_s = random.choice([0.002, 0.1, 0.6])
-        self.tasks = [
-            Task(
-                index,
-                inputs,
-                random.choices(list(Behavior), weights)[0],
-                random.random() < checkpoint_rate,
-                random.choice([100, 10_000, 10_000, 30 * MIB]),
-                random.expovariate(1 / mean_duration_s),
-            )
-            for index, inputs in enumerate(_draw_inputs(random, random.randint(1, 24)))
-        ]
-        self._successors = [
-            [other.index for other in self.tasks if task.index in other.inputs]
-            for task in self.tasks
-        ]
+        self.tasks = tasks or _draw_tasks(random)
+        self._successors = [[] for _ in self.tasks]
+        for task in self.tasks:
+            for index in task.inputs:
+                self._successors[index].append(task.index)
         self.output_indices = [
-            index for index, row in enumerate(self._successors) if not row or random.random() < 0.05
+            index
+            for index, row in enumerate(self._successors)
+            if not row or (tasks is None and random.random() < 0.05)
         ]
 
     def compute_sequential_digests(self):
