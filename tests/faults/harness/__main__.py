@@ -7,11 +7,13 @@ import tempfile
 import threading
 from pathlib import Path
 
+from caravel.cluster.resources import resolve_worker_resources
 from tests.faults.harness.campaign import CampaignSettings, run_campaign
 from tests.faults.harness.checker import check_history
 from tests.faults.harness.cluster import DEFAULT_MEMORY_LIMIT, FaultCluster
 from tests.faults.harness.load import Load, LoadSettings
 from tests.faults.harness.patches import FREQUENT_MAINTENANCE, build_patch_environment
+from tests.faults.harness.peak import run_peak_check
 
 
 def parse_arguments():
@@ -43,7 +45,15 @@ def parse_arguments():
         "--frequent-maintenance", action="store_true", help="snapshot and collect blobs often"
     )
 
-    for command in (load, campaign):
+    peak = commands.add_parser("peak", help="faults and check beside benchmarks.mix")
+    peak.set_defaults(run_command=run_peak_command, task_directory=None)
+    peak.add_argument("--directory", type=Path, required=True, help="new, for records and logs")
+    peak.add_argument("--workers", type=int, default=1000)
+    peak.add_argument("--slots", type=int, default=8)
+    peak.add_argument("--shards", type=int, default=2)
+    peak.add_argument("--task-rate", type=float, default=15_000, help="tasks/s of the mix")
+
+    for command in (load, campaign, peak):
         command.add_argument("--duration", type=float, default=60, help="seconds")
         command.add_argument("--concurrency", type=int, default=LoadSettings.concurrency)
         command.add_argument(
@@ -93,6 +103,18 @@ def run_campaign_command(arguments):
         report, growth_rows = run_campaign(cluster, settings, build_load_settings(arguments))
     if arguments.operations:
         print(*growth_rows, sep="\n")
+    return print_report(report)
+
+
+def run_peak_command(arguments):
+    slots, memory_limit = resolve_worker_resources(arguments.workers, arguments.slots, None)
+    sizes = {"workers": arguments.workers, "slots": slots}
+    mix_options = sizes | {"rate": arguments.task_rate, "seed": arguments.seed}
+    load_settings = build_load_settings(arguments)
+    with FaultCluster(
+        arguments.directory, **sizes, shards=arguments.shards, memory_limit=memory_limit
+    ) as cluster:
+        report = run_peak_check(cluster, arguments.duration, mix_options, load_settings)
     return print_report(report)
 
 

@@ -34,16 +34,35 @@ def run_campaign(cluster, settings, load_settings):
     sampler = ResourceSampler(cluster)
     with Load(cluster.cluster_file, cluster.directory, load_settings):
         _Schedule(cluster, settings, sampler).run_threads()
-    report = check_history([cluster.directory])
-    for name in cluster.specs:
-        if (exit_code := cluster.get_process(name).exit_code) is not None:
-            report.add_violation("exit", f"{name} exited with exit_code={exit_code}")
+    report = check_cluster(cluster)
     growth_rows = sampler.summarize_growth()
     if settings.has_operations and settings.duration_s >= _MIN_SOAK_DURATION_S:
         for row in growth_rows:
             if not row.is_flat:
                 report.add_violation("growth", str(row))
     return report, growth_rows
+
+
+def check_cluster(cluster):
+    """Return the checker's report, with a violation for each node that has exited."""
+    report = check_history([cluster.directory])
+    for name in cluster.specs:
+        if (exit_code := cluster.get_process(name).exit_code) is not None:
+            report.add_violation("exit", f"{name} exited with exit_code={exit_code}")
+    return report
+
+
+def run_step(cluster, record_type, function, generator, waits_for_store):
+    """Run and record a fault or an operation, and return whether it succeeded."""
+
+    def call_function():
+        function(cluster, generator)
+        if waits_for_store:
+            cluster.wait_until_recovered()
+
+    fields = {"name": function.__name__, "unix_time": time.time()}
+    record = record_call(cluster.directory, CLUSTER_KEY, record_type, call_function, **fields)
+    return "error" not in record
 
 
 class _Schedule:
@@ -119,12 +138,5 @@ class _Schedule:
                 return
 
     def _run_step(self, record_type, function, generator, waits_for_store):
-        def call_function():
-            function(self._cluster, generator)
-            if waits_for_store:
-                self._cluster.wait_until_recovered()
-
-        fields = {"name": function.__name__, "unix_time": time.time()}
-        directory = self._cluster.directory
-        if "error" in record_call(directory, CLUSTER_KEY, record_type, call_function, **fields):
+        if not run_step(self._cluster, record_type, function, generator, waits_for_store):
             self._stop_request.set()  # A further fault could exceed the tolerated bounds.

@@ -1,6 +1,7 @@
 """Faults within the tolerated bounds. Each function injects one and undoes it."""
 
 import contextlib
+import math
 import random
 import shutil
 import signal
@@ -33,6 +34,11 @@ def create_fixed_generator(duration_s, before_recovery=lambda: None):
 
 def kill_worker(cluster, generator):
     _kill_nodes(cluster, generator, [generator.choice(cluster.list_workers())])
+
+
+def kill_tenth_of_workers(cluster, generator):
+    names = cluster.list_workers()
+    _kill_nodes(cluster, generator, generator.sample(names, math.ceil(len(names) / 10)))
 
 
 def kill_half_of_workers(cluster, generator):
