@@ -57,7 +57,8 @@ Tasks are not preempted, so a step that widens waits for one of them to end.
 The test first measured time as the number of the large run's commits. Those come in rounds of 16,
 which is an error of up to 0.2 in the slowdown. It now sums each task's overlap with the small run. The
 limit and the workload are unchanged. With the first measure, the layers exceeded 2 in 1 of 12 runs with
-the slot kept, and in 0 of 36 with both changes.
+the slot kept, and in 0 of 36 with both changes. The limit is now tested on the fake clock
+([final-check.md](final-check.md)).
 
 ## Seeded bugs
 
