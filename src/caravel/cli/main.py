@@ -1,6 +1,7 @@
 """The entry point of the `caravel` command."""
 
 import importlib.metadata
+import io
 import sys
 from typing import Annotated
 
@@ -44,7 +45,17 @@ shard_commands.register_commands(app)
 user_commands.register_commands(app)
 
 
+def _buffer_stdout() -> None:
+    """With PYTHONUNBUFFERED, Python drops the rest of a write that a signal interrupts."""
+    stdout = sys.stdout
+    if isinstance(raw_file := getattr(stdout, "buffer", None), io.RawIOBase):
+        sys.stdout = io.TextIOWrapper(
+            io.BufferedWriter(raw_file), stdout.encoding, stdout.errors, line_buffering=True
+        )
+
+
 def main() -> None:
+    _buffer_stdout()
     try:
         app(prog_name="caravel")
     except (CaravelError, OSError) as error:

@@ -1,0 +1,23 @@
+"""Standard output of the command line."""
+
+import json
+import os
+import select
+import signal
+import subprocess
+import sys
+
+SCRIPT = """
+from caravel.cli import main, output
+main.app = lambda **_: output.print_json(list(range(200_000)))
+main.main()
+"""
+
+
+def test_unbuffered_output_survives_an_interrupted_write():
+    with subprocess.Popen([sys.executable, "-u", "-c", SCRIPT], stdout=subprocess.PIPE) as process:
+        select.select([process.stdout], [], [])
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        process.send_signal(signal.SIGCONT)
+        assert len(json.load(process.stdout)) == 200_000
