@@ -46,6 +46,19 @@ Four soaks of 7 minutes at about 40 runs/s on two shards separated them (`--work
 A replica now uses one arena. The cache stays, because it is bounded and saves a SQLite lookup for
 each worker of each finished run. No full hour was run after this change.
 
+**That lowered the heap but has not been shown to flatten it.** In a 14-minute soak at the same rate
+(`5ca0007`, 35,582 runs), the means over two minutes were 60.3, 89.2, 97.6, 101.4, 104.5, 107.3 and
+109.6 MiB. The cache of run IDs was not yet full. A soak of several hours must show where it ends.
+
+## Truncated JSON
+
+The 14-minute soak failed: the checker reported 1,882 reads of lost runs, whose examples all say
+"was deleted". The output of one `caravel delete --older-than --json` had ended after 96 KiB, with exit
+code 0, so the harness had no record of that deletion. With `PYTHONUNBUFFERED`, Python drops the rest of
+an interrupted write to a pipe. `tests/unit/test_cli_output.py` reproduces that with SIGSTOP; what
+interrupted the write in the soak is unknown. The command line now buffers its output by line. The soak
+was not repeated.
+
 ## 30-minute fault campaigns
 
 ```sh
@@ -59,6 +72,7 @@ rolled-back disks, and partitions, also one-way.
 | Commit, seed | Runs | Executions (repeated) | Restored outputs | Longest run | Violations of P1 to P5 | Tracebacks |
 |---|---|---|---|---|---|---|
 | `b92c146`, 1 | 52,437 | 1,053,495 (5,606) | 4,508 | 21.3 s | 0 | 1 |
+| `fcc9e5d`, 2 | 50,180 | 1,004,949 (5,020) | 3,787 | 20.2 s | 0 | 0 |
 
 The traceback made the first campaign exit with 1. A replica found its history file malformed at a
 write, in a campaign that corrupts disks. It exited, restarted as damaged and caught up. The fault
