@@ -11,7 +11,6 @@ DOCS_DIRECTORY = Path(__file__).parents[1] / "docs"
 AXIS_LABELS = {
     "slowdown": ("Offered tasks/s", "p99 run slowdown"),
     "scale-out": ("Workers, on separate machines", "Mix tasks/s"),
-    "no-op": ("Workers, on one machine", "No-op tasks/s"),
 }
 
 
@@ -20,7 +19,7 @@ def main() -> None:
     with (DOCS_DIRECTORY / "performance.csv").open() as file:
         for row in csv.DictReader(file):
             series[row["plot"], row["series"]].append((float(row["x"]), float(row["y"])))
-    figure = Figure(figsize=(14, 4), layout="constrained")
+    figure = Figure(figsize=(11, 4), layout="constrained")
     axes_by_plot = dict(zip(AXIS_LABELS, figure.subplots(1, len(AXIS_LABELS)), strict=True))
     for (plot_name, label), points in series.items():
         axes_by_plot[plot_name].loglog(*zip(*sorted(points), strict=True), "o-", label=label)
