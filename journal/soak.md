@@ -26,6 +26,9 @@ violation and no client error, and the longest run took 2.1 s.
 | Worker heap (10 workers), MiB | 22.7 | 23.3 | 23.6 | 23.7 | 23.8 | 23.9 |
 | Worker descriptors | 99.7 | 101.9 | 101.9 | 102.6 | 103.3 | 103.4 |
 
+A second hour (`2efdc23`) gave replica heaps of 79.1, 95.8, 99.6, 103.0, 105.5 and 108.6 MiB. Its
+checker was stopped before it had a verdict.
+
 ## The replicas' heap
 
 It passed the harness's bound of 10% from the third quarter to the last, but it was not flat. The
