@@ -74,7 +74,8 @@ def install_scheduler():
 
 def main():
     command = [sys.executable, "-m", "pytest", "-q", "-n", "4", "--disable-warnings"]
-    command += ["-p", "tests.dask_suite", "--pyargs", *TEST_MODULES, *sys.argv[1:]]
+    # A long traceback prints arguments, and those of `test_memmap` are unmapped by then.
+    command += ["--tb=short", "-p", "tests.dask_suite", "--pyargs", *TEST_MODULES, *sys.argv[1:]]
     with (
         caravel.LocalCluster(workers=4, slots=2) as cluster,
         tempfile.TemporaryDirectory() as working_directory,
