@@ -139,6 +139,7 @@ MAX_CACHED_FUNCTION_COUNT = 256
 # Runs share a worker's cache of functions and environments. A larger blob is stored per run.
 MAX_CODE_CACHE_SIZE = 64 * MIB
 MAX_CACHED_CODE_BLOB_SIZE = 4 * MIB
+MAX_SENT_CODE_BLOB_COUNT = 2048  # The IDs that a leader records per worker, to send a blob once.
 MAX_CONCURRENT_BLOB_READS = 4
 # An executor is replaced when its memory has grown by its slot's share of the worker's memory
 # limit, but no sooner than at this size.

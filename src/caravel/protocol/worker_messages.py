@@ -1,7 +1,7 @@
 """Messages between a worker and a shard leader."""
 
 from caravel.protocol.client_messages import Redirect
-from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.structs import Message
 from caravel.protocol.tasks import (
     Attachment,
@@ -88,6 +88,12 @@ class CommandResult(Message):
     retry_delay_s: float = 0.0
 
 
+class CodeBlobs(Message):
+    """Functions and environments of the specs that follow. It saves the worker a blob read."""
+
+    blobs: dict[BlobId, bytes]
+
+
 class OutputsMoved(Message):
     """The current locations of outputs that the recipient reported in `RestoreOutputs`."""
 
@@ -131,6 +137,7 @@ class Delegate(Message):
 
 StoreToWorker = (
     CommandResult
+    | CodeBlobs
     | OutputsMoved
     | OutputsConsumed
     | Ownership

@@ -17,7 +17,7 @@ from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
 from caravel.protocol.peer_messages import HandOver
-from caravel.protocol.worker_messages import DrainRequest, Membership, StoreToWorker
+from caravel.protocol.worker_messages import CodeBlobs, DrainRequest, Membership, StoreToWorker
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
@@ -92,6 +92,10 @@ class WorkerNode:
         self._scheduler.handle_tick()
 
     def _handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
+        if type(message) is CodeBlobs:
+            for blob_id, data in message.blobs.items():
+                self._runner.blobs.add_code(blob_id, data)
+            return
         if type(message) is Membership:
             self._network.update_shards(message.shards)
             self._overlay.handle_membership(message)

@@ -5,8 +5,10 @@ import random
 from collections import Counter
 
 from caravel.protocol.client_messages import WorkerInfo
-from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.worker_messages import Heartbeat, Register
+from caravel.protocol.identifiers import BlobId, WorkerId
+from caravel.protocol.limits import MAX_SENT_CODE_BLOB_COUNT
+from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register
 from caravel.transport.connection import Connection
 
 PEER_SAMPLE_SIZE = 32
@@ -26,6 +28,19 @@ class WorkerSession:
     heartbeat_at: float = 0.0
     silent_tick_count: int = 0
     announced_worker_count: int = 0
+    known_blob_ids: set[BlobId | None] = dataclasses.field(default_factory=set)
+
+    def send_code(self, template: TaskTemplate, inline_blobs: dict[BlobId, bytes]) -> None:
+        """Send the inline code that is new to the worker, which reads any other code itself."""
+        if len(self.known_blob_ids) >= MAX_SENT_CODE_BLOB_COUNT:
+            self.known_blob_ids.clear()
+        blobs = {}
+        for blob_id in (template.function_blob_id, template.environment_blob_id):
+            if blob_id not in self.known_blob_ids and blob_id in inline_blobs:
+                blobs[blob_id] = inline_blobs[blob_id]
+            self.known_blob_ids.add(blob_id)
+        if blobs:
+            self.connection.send(CodeBlobs(blobs))
 
     def build_info(self) -> WorkerInfo:
         registration, heartbeat = self.registration, self.heartbeat

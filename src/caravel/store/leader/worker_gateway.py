@@ -8,6 +8,7 @@ from collections.abc import Callable
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.worker_messages import (
+    CommandResult,
     Heartbeat,
     Membership,
     Register,
@@ -59,8 +60,18 @@ class WorkerGateway:
     def send_messages(self, outbox: list[tuple[WorkerId, StoreToWorker]]) -> None:
         sessions = self.registry.sessions
         for worker_id, message in outbox:
-            if (session := sessions.get(worker_id)) is not None:
-                session.connection.send(message)
+            if (session := sessions.get(worker_id)) is None:
+                continue
+            if type(message) is CommandResult:
+                known_ids = session.known_blob_ids
+                for spec in message.specs:
+                    template = spec.template
+                    if (
+                        template.function_blob_id not in known_ids
+                        or template.environment_blob_id not in known_ids
+                    ) and (run := self._state.table.runs.get(spec.run_id)):
+                        session.send_code(template, run.record.plan.inline_blobs)
+            session.connection.send(message)
 
     def handle_releases(self, worker_ids: list[WorkerId]) -> None:
         self._releasing_ids.difference_update(worker_ids)

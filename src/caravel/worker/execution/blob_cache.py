@@ -17,6 +17,8 @@ from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey, build_blob_key
 from caravel.worker.execution.blob_retries import retry_blob_transfer
 
+_ENTRY_OVERHEAD_SIZE = 256
+
 
 class BlobCache:
     """Code stays on the heap for later runs. Literals and large code go to the object store."""
@@ -31,6 +33,13 @@ class BlobCache:
         self._semaphores: defaultdict[tuple[int, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_BLOB_READS)
         )
+
+    def add_code(self, blob_id: BlobId, data: bytes) -> None:
+        if blob_id not in self._code:
+            self._code[blob_id] = data
+            self._code_size += len(data) + _ENTRY_OVERHEAD_SIZE
+            while self._code_size > MAX_CODE_CACHE_SIZE:
+                self._code_size -= len(self._code.popitem(last=False)[1]) + _ENTRY_OVERHEAD_SIZE
 
     def get_code(self, blob_id: BlobId) -> bytes | None:
         data = self._code.get(blob_id)
@@ -101,8 +110,5 @@ class BlobCache:
         data = await retry_blob_transfer(run_id, read_once)
         if is_literal or len(data) > MAX_CACHED_CODE_BLOB_SIZE:
             await self._store.add_data(build_blob_key(run_id, blob_id), data, is_primary=False)
-        elif blob_id not in self._code:
-            self._code[blob_id] = bytes(data)
-            self._code_size += len(data)
-            while self._code_size > MAX_CODE_CACHE_SIZE:
-                self._code_size -= len(self._code.popitem(last=False)[1])
+        else:
+            self.add_code(blob_id, bytes(data))

@@ -58,7 +58,7 @@ class TaskRunner:
         )
         self._store = self.data_plane.store
         self._blob_client = blob_client
-        self._blobs = BlobCache(blob_client, self._store)
+        self.blobs = BlobCache(blob_client, self._store)
         self._pool: ExecutorPool[_PinnedExecution] = ExecutorPool(
             settings, self._store.arena_descriptor, self
         )
@@ -75,7 +75,7 @@ class TaskRunner:
 
     def fetch_inputs(self, spec: TaskSpec, source_hint: WorkerId | None) -> bool:
         start = time.monotonic()
-        if not self._blobs.has_blobs(spec):
+        if not self.blobs.has_blobs(spec):
             fetch = self._start_fetch(spec.run_id, spec.inputs, source_hint)
             self._start_coroutine(spec, self._complete_fetch(spec, fetch, start))
             return False
@@ -140,7 +140,7 @@ class TaskRunner:
 
     def release_run(self, run_id: RunId) -> None:
         self._coroutines.cancel_group(run_id)
-        self._blobs.cancel_reads(run_id)
+        self.blobs.cancel_reads(run_id)
         self._pool.cancel_run(run_id)
         self.data_plane.release_run(run_id)
         self._fetch_durations.pop(run_id, None)
@@ -213,7 +213,7 @@ class TaskRunner:
         self, spec: TaskSpec, fetch: asyncio.Future[_FetchResult] | None, start: float
     ) -> None:
         try:
-            await self._blobs.fetch_blobs(spec)
+            await self.blobs.fetch_blobs(spec)
         except StorageFullError as error:
             self._handle_fetch_end(spec, start, [], error)
             return
@@ -235,7 +235,7 @@ class TaskRunner:
 
     def _build_heap_execution(self, spec: TaskSpec) -> _PinnedExecution | None:
         """Handle the common case: all that `spec` reads is on the heap, and so needs no pin."""
-        code = self._blobs.get_template_code(spec.template)
+        code = self.blobs.get_template_code(spec.template)
         if code is None or spec.literal_blob_ids:
             return None
         inputs = self._store.read_heap_inputs(spec.run_id, spec.inputs)
@@ -256,7 +256,7 @@ class TaskRunner:
         if template.environment_blob_id is not None:
             blob_ids.append(template.environment_blob_id)
         for blob_id in blob_ids:
-            data = self._blobs.get_code(blob_id)
+            data = self.blobs.get_code(blob_id)
             if data is None:
                 stored_keys[len(sources)] = build_blob_key(run_id, blob_id)
             sources.append(data or b"")
