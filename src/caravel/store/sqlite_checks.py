@@ -1,7 +1,8 @@
-"""Recognizes damage in a SQLite file, which has no checksums of its own."""
+"""Opens SQLite files and recognizes damage in them. SQLite has no checksums of its own."""
 
 import contextlib
 import sqlite3
+from pathlib import Path
 
 from caravel.protocol.errors import CorruptStateError
 
@@ -12,6 +13,15 @@ _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 # A damaged file header or record header. These errors have no code of their own.
 _CORRUPTION_MESSAGES = ("unsupported file format", "Could not decode to UTF-8")
 _SCHEMA_QUERY = "SELECT type, name, tbl_name, sql FROM sqlite_master ORDER BY name"
+# The text of a batch statement varies with its row count, and its compiled form retains up to 1 MB.
+# With the default of 128 the heap grows for hours, as rare batch sizes occur (journal/soak.md).
+_MAX_CACHED_STATEMENT_COUNT = 8
+
+
+def open_connection(path: Path) -> sqlite3.Connection:
+    return sqlite3.connect(
+        path, check_same_thread=False, cached_statements=_MAX_CACHED_STATEMENT_COUNT
+    )
 
 
 def is_corruption_error(error: Exception) -> bool:

@@ -12,7 +12,12 @@ from pathlib import Path
 from caravel.file_system import sync_path
 from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.storage import get_partition_name
-from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error, verify_schema
+from caravel.store.sqlite_checks import (
+    SQLITE_ERRORS,
+    is_corruption_error,
+    open_connection,
+    verify_schema,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -87,8 +92,8 @@ class BlobTable:
             raise OSError(errno.EIO, f"cannot use path={self._path}: {error}") from error
 
     def _connect(self) -> None:
-        self._writer = sqlite3.connect(self._path, check_same_thread=False)
-        self._reader = sqlite3.connect(self._path, check_same_thread=False)
+        self._writer = open_connection(self._path)
+        self._reader = open_connection(self._path)
         self._writer.executescript(_SETUP_SCRIPT)
         verify_schema(self._writer, _SETUP_SCRIPT)
         sync_path(self._path.parent)
