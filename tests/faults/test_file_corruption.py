@@ -84,6 +84,54 @@ def test_damaged_history(history_data, is_checked_at_start, tmp_path, monkeypatc
     assert not errors, "\n".join(map(str, errors.items()))
 
 
+def read_replay_state(path):
+    """Return every lookup that decides the outcome of a log entry."""
+    with contextlib.closing(run_history.RunHistory(path)) as history:
+        history.open(min_index=0)
+        return [
+            (
+                history.get_keyed_run_id(change_index, "ada", "target-key"),
+                history.get_run_state(change_index, "target-kept"),
+                history.get_run_state(change_index, "target-deleted"),
+                history.find_referenced_blobs(change_index, [b"target-kept", b"target-deleted"]),
+                history.list_referenced_blobs(b"", 10),
+            )
+            for change_index in range(1, 7)
+        ]
+
+
+def test_damaged_keys_tombstones_and_blob_references(tmp_path, monkeypatch):
+    def raise_error(error):
+        raise error
+
+    monkeypatch.setattr(run_history, "abort_process", raise_error)
+    monkeypatch.setattr(database, "MAX_FULLY_CHECKED_SIZE", 0)
+    path = tmp_path / "history.sqlite"
+    with contextlib.closing(run_history.RunHistory(path)) as history:
+        history.open(min_index=0)
+        history.add_key(2, "ada", "target-key", "target-kept")
+        for index, run_id in enumerate(["target-kept", "target-deleted"], start=3):
+            info = RunInfo(run_id, None, "ada", 0, RunStatus.COMPLETED, 1, 1, 1.0, 2.0, None, [])
+            history.add_run(index, RunResult(info, [], b""), b"", {run_id.encode()})
+        history.delete_run(5, "target-deleted")
+        asyncio.run(history.sync())
+    original_data, expected_state = path.read_bytes(), read_replay_state(path)
+    offsets = set()
+    for match in re.finditer(b"target-(key|kept|deleted)", original_data):
+        cell_count_offset = match.start() // 4096 * 4096 + 4
+        offsets.update(range(match.start() - 5, match.start() + 1), [cell_count_offset])
+        offsets.update(range(match.end(), min(match.end() + 2, len(original_data))))
+    detection_count = 0
+    for offset, data in generate_damaged_copies(original_data, sorted(offsets)):
+        database.remove_database(path)
+        path.write_bytes(data)
+        try:
+            assert read_replay_state(path) == expected_state, f"undetected damage at {offset=}"
+        except CorruptStateError:
+            detection_count += 1
+    assert detection_count > len(offsets) // 4
+
+
 def test_damaged_blob_table_opens_and_accepts_repairs(tmp_path):
     blobs = {bytes([index]) * 33: memoryview(bytes([index]) * 100) for index in range(20)}
     path = tmp_path / "original.sqlite"

@@ -1,14 +1,17 @@
+import _sqlite3
 import asyncio
 import contextlib
+import ctypes
 import itertools
 import random
 import sqlite3
 
+import msgspec
 import pytest
 
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, RunStatus
 from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
-from caravel.store.history import database
+from caravel.store.history import database, schema
 from caravel.store.history.run_history import RunHistory, matches_query
 
 NAMES = [None, "flood", "flood-map", "Flood", "100%", "100_", "crop'--", "ü", "üb"]
@@ -27,11 +30,11 @@ def history(path):
         yield run_history
 
 
-def add_run(history, index, archive=b"archive-bytes"):
+def add_run(history, index, archive=b"archive-bytes", blob_ids=()):
     choose = random.Random(index).choice
     name, user, status = choose(NAMES), choose(["ada", "bob"]), choose(STATUSES)
     info = RunInfo(str(index), name, user, 0, status, 1, 1, float(index), float(index), None, [])
-    history.add_run(index, RunResult(info, [], b""), archive, set())
+    history.add_run(index, RunResult(info, [], b""), archive, set(blob_ids))
     return info
 
 
@@ -111,6 +114,63 @@ def test_unknown_schema_version_is_refused(history, path):
         connection.executescript("PRAGMA user_version = 99; PRAGMA application_id = 99")
     with pytest.raises(IncompatibleVersionError, match="schema_version=99"):
         history.open(min_index=0)
+
+
+def test_version_2_file_is_migrated_with_all_its_rows(path, monkeypatch):
+    info = RunInfo("kept", None, "ada", 0, RunStatus.COMPLETED, 1, 1, 1.0, 2.0, None, [])
+    deleted_info = msgspec.structs.replace(info, id="deleted")
+    changes = database.ChangeSet(
+        last_index=4,
+        runs={
+            "kept": database.RunRow(2, info, {b"a"}, b"info", b"result", b"archive"),
+            "deleted": database.RunRow(3, deleted_info, {b"b"}, b"info", b"result", b"archive"),
+        },
+        tombstones={"deleted": (3, 4)},
+        keys={("ada", "key"): ("kept", 1)},
+    )
+    with contextlib.closing(database.connect_database(path)) as connection:
+        connection.executescript(schema.MIGRATION_SCRIPTS[2])
+        database.write_changes(connection, changes)
+
+    with contextlib.closing(RunHistory(path)) as history:
+        with monkeypatch.context() as patches:
+            failing_script = schema.MIGRATION_SCRIPTS[3].replace("COMMIT", "SELECT interruption()")
+            patches.setitem(schema.MIGRATION_SCRIPTS, 3, failing_script)
+            with pytest.raises(sqlite3.OperationalError, match="interruption"):
+                history.open(min_index=0)
+        for min_index in (0, 4):
+            history.open(min_index)
+            assert history.get_keyed_run_id(4, "ada", "key") == "kept"
+            assert history.get_run_state(4, "deleted") == "deleted"
+            assert history.find_referenced_blobs(3, [b"a", b"b"]) == {b"a", b"b"}
+            assert history.find_referenced_blobs(4, [b"a", b"b"]) == {b"a"}
+            assert asyncio.run(history.read_detail("kept", "archive")) == b"archive"
+
+
+def test_pruned_file_keeps_later_references_and_refuses_an_older_snapshot(history, path):
+    for index in (1, 2):
+        add_run(history, index, blob_ids=[bytes([index])])
+    history.delete_run(3, "1")
+    history.delete_run(4, "2")
+    history.prune_references(min_replay_index=3)
+    asyncio.run(history.sync())
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        rows = connection.execute("SELECT blob_id FROM released_references").fetchall()
+    assert rows == [(b"\2",)]
+    history.open(min_index=3)
+    assert history.find_referenced_blobs(3, [b"\1", b"\2"]) == {b"\2"}
+    assert history.get_run_state(4, "1") == "deleted"
+    with pytest.raises(CorruptStateError, match="requires change_index=2"):
+        history.open(min_index=2)
+
+
+def test_batches_of_many_sizes_retain_little_sqlite_memory(history):
+    get_used_size = ctypes.CDLL(getattr(_sqlite3, "__file__", None)).sqlite3_memory_used
+    blob_ids = [index.to_bytes(17) for index in range(512)]
+    initial_size = get_used_size()
+    for blob_count in range(384, 512):
+        history.find_referenced_blobs(1, blob_ids[:blob_count])
+    assert get_used_size() - initial_size < 4_000_000
 
 
 def test_failed_export_raises_an_error_that_the_snapshot_sender_retries(history, tmp_path):

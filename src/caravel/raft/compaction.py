@@ -60,6 +60,7 @@ class SnapshotManager:
         tasks: BackgroundTasks,
         deliver_request: Callable[[SnapshotRequest], None],
     ) -> None:
+        self.durable_index = 0  # No restart loads an older snapshot.
         self._store = store
         self._core = core
         self._state_machine = state_machine
@@ -89,6 +90,7 @@ class SnapshotManager:
 
     def handle_snapshot_durable(self, snapshot: SnapshotMetadata) -> None:
         """Remove older snapshots, now that the WAL refers to `snapshot`."""
+        self.durable_index = snapshot.index
         self._tasks.start(self._remove_snapshots(snapshot.index))
 
     def start_transfer(self, replica_index: int, request: SnapshotRequest) -> None:

@@ -140,6 +140,10 @@ class RaftNode:
         return self._applier.applied_index
 
     @property
+    def durable_snapshot_index(self) -> int:
+        return self._snapshots.durable_index
+
+    @property
     def addresses(self) -> list[str]:
         return self._network.addresses
 
@@ -226,7 +230,11 @@ class RaftNode:
         self._is_step_pending = True
         try:
             self._flush_effects()
-            if can_defer and is_follower and self.is_verified:
+            # Loading a received snapshot replaces files that a restart on the older one needs.
+            is_snapshot_unsynced = core.log.snapshot.index > max(
+                self._applier.applied_index, self._snapshots.durable_index
+            )
+            if is_follower and (is_snapshot_unsynced or (can_defer and self.is_verified)):
                 self._is_step_pending = False
                 return
             self._applier.apply_entries()

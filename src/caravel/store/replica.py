@@ -46,6 +46,7 @@ class Replica:
         ledger = BlobLedger(len(addresses))
         self.state = ShardState(RunHistory(directory / HISTORY_FILE_NAME), ledger)
         self._empty_snapshot = ShardSnapshot(ledger.encode_snapshot())
+        self._last_snapshot_indices = (0, 0)  # Its log index and its change index.
         identity = build_shard_identity(config, shard_index)
         self.raft: RaftNode = RaftNode(
             identity, directory, replica_index, addresses, config.credentials, listener, self
@@ -98,6 +99,11 @@ class Replica:
         await self._blobs.wait_until_complete()
 
     def save_snapshot(self, directory: Path) -> Awaitable[None]:
+        # Pruning lags by one snapshot, so a transfer of the one before has exported the history.
+        log_index, change_index = self._last_snapshot_indices
+        if log_index <= self.raft.durable_snapshot_index:
+            self.state.history.prune_references(change_index)
+        self._last_snapshot_indices = (self.raft.applied_index, self.state.change_index)
         return write_snapshot(directory, self.state.capture_snapshot(), self.state.history)
 
     async def export_files(self, directory: Path) -> None:

@@ -40,7 +40,8 @@ from caravel.store.runs.table import RunTable, RunTableSnapshot
 
 logger = logging.getLogger(__name__)
 
-MAX_RECENTLY_FINISHED_COUNT = 20_000
+# Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
+MAX_RECENTLY_FINISHED_COUNT = 4096
 
 
 class ShardSnapshot(Record):
@@ -80,7 +81,7 @@ class ShardState:
         self.table = RunTable(self._context, snapshot.table)
         self.users = {user.credential_id: user for user in snapshot.users}
         self.shard_addresses = dict(snapshot.shard_addresses)
-        self._change_index = snapshot.change_index
+        self.change_index = snapshot.change_index
         self._active_blob_counts = Counter(
             blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
         )
@@ -89,7 +90,7 @@ class ShardState:
         return ShardSnapshot(
             self.ledger.encode_snapshot(),
             table_snapshot or self.table.create_snapshot(),
-            self._change_index,
+            self.change_index,
             list(self.users.values()),
             dict(self.shard_addresses),
         )
@@ -155,8 +156,8 @@ class ShardState:
         context.finished_records.clear()
 
     def _advance_change_index(self) -> int:
-        self._change_index += 1
-        return self._change_index
+        self.change_index += 1
+        return self.change_index
 
     def _apply_shard_command(self, command: ClientCommand | ReleaseWorker | CollectBlobs) -> None:
         if isinstance(command, ClientCommand):
@@ -224,10 +225,10 @@ class ShardState:
             return header.run_id
         if key is None:
             return None
-        return self.history.get_keyed_run_id(self._change_index, header.user, key)
+        return self.history.get_keyed_run_id(self.change_index, header.user, key)
 
     def get_history_state(self, run_id: RunId) -> HistoryState:
-        return self.history.get_run_state(self._change_index, run_id)
+        return self.history.get_run_state(self.change_index, run_id)
 
     def count_ready_tasks(self, run_id: RunId) -> int:
         run = self.table.runs.get(run_id)
@@ -248,7 +249,7 @@ class ShardState:
 
     def find_referenced_blobs(self, blob_ids: Sequence[BlobId]) -> set[BlobId]:
         active_ids = self._active_blob_counts.keys() & blob_ids
-        return active_ids | self.history.find_referenced_blobs(self._change_index, blob_ids)
+        return active_ids | self.history.find_referenced_blobs(self.change_index, blob_ids)
 
     def list_referenced_blobs(self, after_id: BlobId, limit: int) -> list[BlobId]:
         blob_ids = self.history.list_referenced_blobs(after_id, limit)

@@ -1,4 +1,4 @@
-"""The history file: its schema and its SQL. Every function blocks."""
+"""The queries and writes of the history file. Every function blocks."""
 
 import contextlib
 import dataclasses
@@ -11,57 +11,18 @@ from pathlib import Path
 from typing import Any, Literal
 
 from caravel.protocol.client_messages import ListRuns, RunInfo
-from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
+from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
 from caravel.protocol.limits import KIB, MIB
-from caravel.store.sqlite_checks import verify_schema
+from caravel.store.history.schema import MIRROR_INDEX_CLAUSES, PRIMARY_INDEX_CLAUSES, migrate_schema
+from caravel.store.sqlite_checks import open_connection
 
-# Any change to the text of a CREATE statement needs a new version: see `verify_schema`.
-SCHEMA_VERSION = 2
 # A larger file is checked as it is read, so that the restart time does not grow with the history.
 MAX_FULLY_CHECKED_SIZE = 128 * MIB
 # A name prefix with more matches than this is found sooner by a scan in time order.
 MAX_SORTED_NAME_MATCH_COUNT = 10_000
 MIN_COMPRESSED_SIZE = 16 * KIB
 _ROWS_PER_STATEMENT = 1000
-
-_SCHEMA = f"""
-PRAGMA auto_vacuum = FULL;
-PRAGMA journal_mode = WAL;
-BEGIN;
-CREATE TABLE progress (written_index INTEGER NOT NULL);
-INSERT INTO progress VALUES (0);
-CREATE TABLE runs (
-    run_id TEXT PRIMARY KEY, finished_index INTEGER NOT NULL, user TEXT NOT NULL,
-    status TEXT NOT NULL, name BLOB, submitted_at REAL NOT NULL, info BLOB NOT NULL
-);
-CREATE INDEX runs_by_time ON runs (submitted_at, name);
-CREATE INDEX runs_by_user ON runs (user, submitted_at, name);
-CREATE INDEX runs_by_status ON runs (status, submitted_at, name);
-CREATE INDEX runs_by_user_status ON runs (user, status, submitted_at, name);
-CREATE INDEX runs_by_name ON runs (name, submitted_at, user, status);
-CREATE TABLE run_details (run_id TEXT PRIMARY KEY, result BLOB NOT NULL, archive BLOB NOT NULL);
-CREATE TABLE blob_references (
-    blob_id BLOB, run_id TEXT, PRIMARY KEY (blob_id, run_id)
-) WITHOUT ROWID;
-CREATE INDEX blob_references_by_run ON blob_references (run_id);
--- The references of deleted runs, for the replay of entries older than the deletion.
-CREATE TABLE released_references (
-    blob_id BLOB, deleted_index INTEGER, finished_index INTEGER,
-    PRIMARY KEY (blob_id, deleted_index, finished_index) ON CONFLICT IGNORE
-) WITHOUT ROWID;
-CREATE TABLE tombstones (
-    run_id TEXT PRIMARY KEY, finished_index INTEGER NOT NULL, deleted_index INTEGER NOT NULL
-) WITHOUT ROWID;
-CREATE TABLE idempotency_keys (
-    user TEXT, key TEXT, run_id TEXT NOT NULL, change_index INTEGER NOT NULL,
-    PRIMARY KEY (user, key)
-) WITHOUT ROWID;
-PRAGMA user_version = {SCHEMA_VERSION};
--- A second copy, which tells a damaged version from that of another release.
-PRAGMA application_id = {SCHEMA_VERSION};
-COMMIT;
-"""
 
 DetailColumn = Literal["result", "archive"]
 
@@ -86,6 +47,7 @@ class ChangeSet:
     tombstones: dict[RunId, tuple[int, int]] = dataclasses.field(default_factory=dict)
     # (user, key) -> (run_id, change_index)
     keys: dict[tuple[str, str], tuple[RunId, int]] = dataclasses.field(default_factory=dict)
+    min_replay_index: int = 0
     size: int = 0
 
 
@@ -114,7 +76,7 @@ def _unpack_value(run_id: RunId, value: object) -> bytes:
 
 
 def connect_database(path: Path) -> sqlite3.Connection:
-    connection = sqlite3.connect(path, check_same_thread=False)
+    connection = open_connection(path)
     connection.execute("PRAGMA synchronous = FULL")
     connection.execute(f"PRAGMA journal_size_limit = {64 * MIB}")
     return connection
@@ -123,21 +85,37 @@ def connect_database(path: Path) -> sqlite3.Connection:
 def prepare_database(path: Path) -> int:
     """Create or check the file at `path`, and return the last change index that it holds."""
     with contextlib.closing(connect_database(path)) as connection:
-        (version,) = connection.execute("PRAGMA user_version").fetchone()
-        (version_copy,) = connection.execute("PRAGMA application_id").fetchone()
-        if version != version_copy and SCHEMA_VERSION in (version, version_copy):
-            raise CorruptStateError(f"schema_version={version} differs from {version_copy=}")
-        if version == 0:
-            connection.executescript(_SCHEMA)
-        elif version != SCHEMA_VERSION:
-            raise IncompatibleVersionError(
-                f"{path} has schema_version={version}, and this release reads only "
-                f"{SCHEMA_VERSION}; run the release that wrote it"
-            )
-        verify_schema(connection, _SCHEMA)
+        migrate_schema(connection, path)
         if path.stat().st_size <= MAX_FULLY_CHECKED_SIZE:
             _check_integrity(connection)
-        return int(connection.execute("SELECT written_index FROM progress").fetchone()[0])
+        statement = "SELECT written_index FROM progress {progress}"
+        return int(_select_mirrored(connection, statement, ())[0][0])
+
+
+def read_min_replay_index(connection: sqlite3.Connection) -> int:
+    match connection.execute("SELECT min_replay_index FROM replay_limit").fetchall():
+        case [(int(min_replay_index),)]:
+            return min_replay_index
+    raise CorruptStateError("the table replay_limit does not hold one integer")
+
+
+def _select_mirrored(
+    connection: sqlite3.Connection, statement: str, parameters: Sequence[Any]
+) -> list[tuple[Any, ...]]:
+    """Return the rows of `statement` if the tables and their mirrors give the same ones.
+
+    `{TABLE}` in `statement` marks the position of that table's index clause.
+    """
+    # One statement reads both copies from one snapshot, while another thread writes.
+    rows = connection.execute(
+        f"SELECT 0, * FROM ({statement.format_map(PRIMARY_INDEX_CLAUSES)}) UNION ALL "
+        f"SELECT 1, * FROM ({statement.format_map(MIRROR_INDEX_CLAUSES)})",
+        parameters,
+    ).fetchall()
+    primary_rows, mirror_rows = ([row[1:] for row in rows if row[0] == copy] for copy in (0, 1))
+    if primary_rows != mirror_rows:
+        raise CorruptStateError("a table of the history differs from its mirror index")
+    return primary_rows
 
 
 def _check_integrity(connection: sqlite3.Connection) -> None:
@@ -188,6 +166,12 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
         for table in ("runs", "run_details", "blob_references"):
             statement = f"DELETE FROM {table} WHERE run_id IN (VALUES %s)"
             _execute_with_rows(connection, statement, deleted_run_ids)
+        if changes.min_replay_index:
+            for statement in (
+                "DELETE FROM released_references WHERE deleted_index <= ?",
+                "UPDATE replay_limit SET min_replay_index = max(min_replay_index, ?)",
+            ):
+                connection.execute(statement, (changes.min_replay_index,))
         connection.execute("UPDATE progress SET written_index = ?", (changes.last_index,))
 
 
@@ -212,14 +196,11 @@ def read_run_indices(
     connection: sqlite3.Connection, run_id: RunId
 ) -> tuple[int, int | None] | None:
     """Return the change indices at which the run finished and was deleted."""
-    row: tuple[int, int | None] | None = connection.execute(
-        "SELECT finished_index, NULL FROM runs WHERE run_id = :run_id UNION ALL "
-        "SELECT finished_index, deleted_index FROM tombstones WHERE run_id = :run_id",
-        {"run_id": run_id},
-    ).fetchone()
-    if row is None:
-        _verify_absence(connection, run_id)
-    return row
+    statement = (
+        "SELECT finished_index, NULL FROM runs {runs} WHERE run_id = ?1 UNION ALL "
+        "SELECT finished_index, deleted_index FROM tombstones {tombstones} WHERE run_id = ?1"
+    )
+    return next(iter(_select_mirrored(connection, statement, (run_id,))), None)
 
 
 def _verify_absence(connection: sqlite3.Connection, run_id: RunId) -> None:
@@ -236,11 +217,12 @@ def _verify_absence(connection: sqlite3.Connection, run_id: RunId) -> None:
 def read_keyed_run_id(
     connection: sqlite3.Connection, user: str, key: str, max_index: int
 ) -> RunId | None:
-    row = connection.execute(
-        "SELECT run_id FROM idempotency_keys WHERE user = ? AND key = ? AND change_index <= ?",
-        (user, key, max_index),
-    ).fetchone()
-    return None if row is None else str(row[0])
+    statement = (
+        "SELECT run_id FROM idempotency_keys {idempotency_keys} "
+        "WHERE user = ?1 AND key = ?2 AND change_index <= ?3"
+    )
+    rows = _select_mirrored(connection, statement, (user, key, max_index))
+    return str(rows[0][0]) if rows else None
 
 
 def read_detail(
@@ -302,21 +284,16 @@ def find_referenced_blobs(
     candidates = ",".join(f"(?{index + 3})" for index in range(len(blob_ids)))
     statement = f"""
         SELECT column1 AS blob_id FROM (VALUES {candidates}) WHERE EXISTS (
-            SELECT 1 FROM blob_references AS reference CROSS JOIN runs USING (run_id)
+            SELECT 1 FROM blob_references AS reference {{blob_references}}
+            CROSS JOIN runs {{runs}} USING (run_id)
             WHERE reference.blob_id = column1 AND finished_index <= ?1
             AND run_id NOT IN (SELECT value FROM json_each(?2))
         ) OR EXISTS (
-            SELECT 1 FROM released_references AS reference
+            SELECT 1 FROM released_references AS reference {{released_references}}
             WHERE reference.blob_id = column1 AND deleted_index > ?1 AND finished_index <= ?1
         )"""
     parameters = [change_index, json.dumps(list(excluded_run_ids)), *blob_ids]
-    return set(_select_blob_ids(connection, statement, parameters))
-
-
-def _select_blob_ids(
-    connection: sqlite3.Connection, statement: str, parameters: list[Any]
-) -> list[BlobId]:
-    return [blob_id for (blob_id,) in connection.execute(statement, parameters)]
+    return {blob_id for (blob_id,) in _select_mirrored(connection, statement, parameters)}
 
 
 def read_blob_ids(
@@ -327,9 +304,9 @@ def read_blob_ids(
     statement = """
         WITH RECURSIVE found (blob_id) AS (
             VALUES (?1) UNION ALL SELECT (
-                SELECT blob_id FROM blob_references WHERE blob_id > found.blob_id
+                SELECT blob_id FROM blob_references {blob_references} WHERE blob_id > found.blob_id
                 AND run_id NOT IN (SELECT value FROM json_each(?2)) ORDER BY blob_id LIMIT 1
             ) FROM found WHERE blob_id IS NOT NULL LIMIT ?3 + 1
         ) SELECT blob_id FROM found WHERE blob_id > ?1"""
     parameters = [after_id, json.dumps(list(excluded_run_ids)), limit]
-    return _select_blob_ids(connection, statement, parameters)
+    return [blob_id for (blob_id,) in _select_mirrored(connection, statement, parameters)]

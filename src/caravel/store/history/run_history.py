@@ -61,17 +61,19 @@ class RunHistory:
         self._resources = contextlib.ExitStack()
 
     def open(self, min_index: int) -> None:
-        """Raise CorruptStateError unless the file is intact and reaches `min_index`."""
+        """Raise CorruptStateError unless the file is intact and fits a snapshot at `min_index`."""
         self.close()
         try:
             self._written_index = database.prepare_database(self._path)
+            with contextlib.closing(database.connect_database(self._path)) as connection:
+                min_replay_index = database.read_min_replay_index(connection)
         except SQLITE_ERRORS as error:
             if is_corruption_error(error):
                 raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
             raise
-        if self._written_index < min_index:
+        if not min_replay_index <= min_index <= self._written_index:
             raise CorruptStateError(
-                f"{self._path} ends at change_index={self._written_index}, "
+                f"{self._path} has change indices {min_replay_index} to {self._written_index}, "
                 f"and the snapshot requires change_index={min_index}"
             )
         sync_path(self._path.parent)
@@ -126,6 +128,10 @@ class RunHistory:
         indices = self._get_run_indices(run_id)
         if indices is not None and indices[1] is None:
             self._get_change_set(change_index).tombstones[run_id] = (indices[0], change_index)
+
+    def prune_references(self, min_replay_index: int) -> None:
+        """With the next write, delete what only a replay from before `min_replay_index` reads."""
+        self._changes[-1].min_replay_index = min_replay_index
 
     def _get_change_set(self, change_index: int) -> ChangeSet:
         if change_index <= self._written_index:
