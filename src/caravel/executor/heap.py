@@ -9,7 +9,14 @@ import sys
 import time
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, madvise
-from caravel.protocol.limits import GIB, KIB, MAX_EXECUTOR_GROWTH_LIMIT, MIN_EXECUTOR_GROWTH_LIMIT
+from caravel.protocol.limits import (
+    GIB,
+    KIB,
+    LARGE_OUTPUT_SIZE,
+    MAX_EXECUTOR_GROWTH_LIMIT,
+    MIB,
+    MIN_EXECUTOR_GROWTH_LIMIT,
+)
 
 _M_TRIM_THRESHOLD = -1
 _M_TOP_PAD = -2
@@ -20,6 +27,9 @@ _MAX_TOP_PAD_SIZE = 2 * GIB - HUGE_PAGE_SIZE  # `mallopt` takes an int.
 _CHECK_INTERVAL_S = 0.002
 # Faulting 60 MB in again takes about 1% of this interval.
 TRIM_INTERVAL_S = 3.0
+# Huge pages fault in at least 30 times as fast as they are released. Until an executor releases
+# them, the other executors must use fresh pages. See journal/fresh-pages.md.
+_RELEASED_SIZE_PER_S = 256 * MIB
 _MIN_TRIM_SIZE = 512 * KIB
 # Total size by object size: one entry for malloc, and one for each size class of pymalloc.
 _FILLER_SIZES = {KIB: 2048 * KIB} | dict.fromkeys(range(8, 480, 16), 96 * KIB)
@@ -68,19 +78,19 @@ class HeapMonitor:
         self._size_limit: int | None = None
         self._next_check_cpu_s = 0.0
         self._trimmed_size = self._measure_anonymous_size()
-        self._next_trim_time = 0.0
+        self._next_trim_time = self._release_time = 0.0
 
     def prepare_heap(self, payload_size: int) -> None:
         """Let the next allocations use huge pages, if the task has `payload_size` bytes of values.
 
         This reserves only addresses. It lasts until the next trim.
         """
-        if payload_size < HUGE_PAGE_SIZE:
+        if payload_size < LARGE_OUTPUT_SIZE:
             return
         size = max(self._retained_size, payload_size + self._retained_size // 4)
         size = min(size, _MAX_TOP_PAD_SIZE)
         if size > self._huge_range_size and (address := _malloc(size)):
-            self._huge_range_size = size
+            self._huge_range_size, self._release_time = size, time.monotonic()
             # Without the padding, `free` would unmap the range, and the advice with it.
             _mallopt(_M_TOP_PAD, size)
             madvise(address - address % mmap.PAGESIZE, size, mmap.MADV_HUGEPAGE)
@@ -107,7 +117,20 @@ class HeapMonitor:
         self.is_trim_pending = size - self._trimmed_size > _MIN_TRIM_SIZE
         if self.is_trim_pending and time.monotonic() >= self._next_trim_time:
             self.trim_heap()
+        elif self._huge_range_size:
+            self._release_huge_pages(size - self._trimmed_size)
         return True
+
+    def _release_huge_pages(self, grown_size: int) -> None:
+        """Release the free pages of the huge range. Unlike a trim, this keeps the advice."""
+        now = time.monotonic()
+        allowed_size = (now - self._release_time) * _RELEASED_SIZE_PER_S
+        size = self._huge_range_size
+        if 2 * HUGE_PAGE_SIZE < grown_size <= allowed_size and (address := _malloc(size)):
+            start = address + -address % HUGE_PAGE_SIZE
+            madvise(start, (address + size - start) & -HUGE_PAGE_SIZE, mmap.MADV_DONTNEED)
+            _free(address)
+            self._release_time = now
 
     def trim_heap(self) -> None:
         if self._huge_range_size:

@@ -5,15 +5,20 @@ import gc
 import mmap
 import os
 import weakref
+from typing import Any
 
+from caravel.executor.mapped_bytes import MappedBytes
 from caravel.executor.mappings import AlignedMapping
 from caravel.protocol.executor_messages import DataSource, FileRange
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MIN_EXECUTOR_GROWTH_LIMIT
+from caravel.serialization.values import BUFFER_ALIGNMENT, deserialize_value, is_aligned_bytes
 
 _PAGEMAP_ENTRY_SIZE = 8
 # The last byte of a pagemap entry has bits for present (0x80), swapped (0x40) and file-backed
 # (0x20). These values describe a page that is not a private copy.
 _UNCOPIED_PAGE_FLAGS = bytes(flags for flags in range(256) if flags & 0x20 or not flags & 0xC0)
+# With more inputs, a new mapping costs less than checking each input for writes.
+_MAX_CHECKED_VIEW_COUNT = 64
 
 
 class _PrivateMapping:
@@ -24,6 +29,11 @@ class _PrivateMapping:
         self.size = self._mapping.size
         self._exporter_type = ctypes.c_ubyte * self.size
         self._views: list[tuple[FileRange, weakref.ref[object]]] = []
+        self._bytes_objects: dict[int, tuple[FileRange, MappedBytes]] = {}  # By offset.
+
+    def get_view(self, source: FileRange) -> memoryview:
+        """Return a view that user code must not receive, because it is not tracked."""
+        return self._mapping.view[source.offset : source.offset + source.size]
 
     def create_view(self, source: FileRange) -> memoryview:
         # Every array or view derived from the result keeps `exporter` alive.
@@ -31,16 +41,26 @@ class _PrivateMapping:
         self._views.append((source, weakref.ref(exporter)))
         return memoryview(exporter).cast("B")[source.offset : source.offset + source.size]
 
+    def create_bytes(self, source: FileRange) -> bytes:
+        if source.offset not in self._bytes_objects:
+            mapped = MappedBytes(self.get_view(source), BUFFER_ALIGNMENT)
+            self._bytes_objects[source.offset] = source, mapped
+        return self._bytes_objects[source.offset][1].value
+
     def list_referenced_ranges(self) -> list[FileRange]:
-        return [source for source, exporter in self._views if exporter() is not None]
+        return [source for source, exporter in self._views if exporter() is not None] + [
+            source for source, mapped in self._bytes_objects.values() if mapped.is_referenced()
+        ]
 
     def detach_range(self, source: FileRange) -> None:
         """Copy every page of `source`, so that later writes to the file do not show through."""
         first_bytes = slice(source.offset, source.offset + source.size, mmap.PAGESIZE)
         self._mapping.view[first_bytes] = self._mapping.view[first_bytes].tobytes()
 
-    def revert_writes(self) -> None:
-        """Drop the pages that the task modified. Unmodified ranges keep their page tables."""
+    def prepare_reuse(self) -> bool:
+        """Forget the task's ranges. Return False if a page may differ from the file."""
+        if self._bytes_objects or len(self._views) > _MAX_CHECKED_VIEW_COUNT:
+            return False
         with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
             address = self._mapping.address
             for source, _ in self._views:
@@ -51,8 +71,9 @@ class _PrivateMapping:
                 )
                 flags = entries[_PAGEMAP_ENTRY_SIZE - 1 :: _PAGEMAP_ENTRY_SIZE]
                 if flags.translate(None, _UNCOPIED_PAGE_FLAGS):
-                    self._mapping.advise_range(mmap.MADV_DONTNEED, source.offset, source.size)
+                    return False
         self._views.clear()
+        return True
 
 
 class InputReader:
@@ -62,55 +83,78 @@ class InputReader:
         self._arena_descriptor = arena_descriptor
         self._arena_mapping: _PrivateMapping | None = None
         self._task_mappings: set[_PrivateMapping] = set()
+        # A `bytes` that user code kept has no reference to its own mapping.
+        self._detached_mappings: list[_PrivateMapping] = []
+
+    def load_value(self, source: DataSource) -> Any:
+        if isinstance(source, bytes):
+            return deserialize_value(source)
+        if source.size <= MAX_COPIED_INPUT_SIZE:
+            return deserialize_value(self._copy_range(source))
+        mapping = self._map_range(source)
+        if is_aligned_bytes(mapping.get_view(source)):
+            return mapping.create_bytes(source)
+        return deserialize_value(mapping.create_view(source))
 
     def read_input(self, source: DataSource) -> memoryview:
         if isinstance(source, bytes):
             return memoryview(bytearray(source))
-        if source.path is None:
-            return self._read_range(self._arena_descriptor, source)
-        with open(source.path, "rb", buffering=0) as file:
-            return self._read_range(file.fileno(), source)
+        if source.size <= MAX_COPIED_INPUT_SIZE:
+            return self._copy_range(source)
+        return self._map_range(source).create_view(source)
 
     def copy_data(self, source: DataSource) -> bytes:
         return source if isinstance(source, bytes) else bytes(self.read_input(source))
 
     def release_inputs(self) -> bool:
         """Let the worker recycle the task's inputs. False means that no other task may run here."""
+        if self._detached_mappings:
+            is_referenced = _PrivateMapping.list_referenced_ranges
+            self._detached_mappings = list(filter(is_referenced, self._detached_mappings))
         if not self._task_mappings:
             return True
-        mappings, self._task_mappings = self._task_mappings, set()
+        mappings = self._task_mappings
         for generation in (1, 2):
             if any(mapping.list_referenced_ranges() for mapping in mappings):
                 gc.collect(generation)
         detached_size = 0
         for mapping in mappings:
             # User code kept these inputs, for example in a global cache.
-            for source in mapping.list_referenced_ranges():
-                detached_size += source.size
+            if kept_sources := mapping.list_referenced_ranges():
+                detached_size += sum(source.size for source in kept_sources)
                 if detached_size > MIN_EXECUTOR_GROWTH_LIMIT:
                     return False
-                mapping.detach_range(source)
-                if mapping is self._arena_mapping:
-                    self._arena_mapping = None
-            if mapping is self._arena_mapping:
-                mapping.revert_writes()
+                for source in kept_sources:
+                    mapping.detach_range(source)
+                self._detached_mappings.append(mapping)
+            if mapping is self._arena_mapping and (kept_sources or not mapping.prepare_reuse()):
+                self._arena_mapping = None
+        mappings.clear()
         return True
 
-    def _read_range(self, descriptor: int, source: FileRange) -> memoryview:
-        if source.size <= MAX_COPIED_INPUT_SIZE:
-            view = memoryview(bytearray(source.size))
-            view = view[: os.preadv(descriptor, [view], source.offset)]
+    def _copy_range(self, source: FileRange) -> memoryview:
+        view = memoryview(bytearray(source.size))
+        if source.path is None:
+            read_size = os.preadv(self._arena_descriptor, [view], source.offset)
         else:
-            mapping = self._map_file(descriptor, source)
-            self._task_mappings.add(mapping)
-            view = mapping.create_view(source)
-        if len(view) != source.size:
-            raise OSError(f"{source} ends after {len(view)} bytes")
+            with open(source.path, "rb", buffering=0) as file:
+                read_size = os.preadv(file.fileno(), [view], source.offset)
+        _check_size(source, read_size)
         return view
 
-    def _map_file(self, descriptor: int, source: FileRange) -> _PrivateMapping:
+    def _map_range(self, source: FileRange) -> _PrivateMapping:
         if source.path is not None:
-            return _PrivateMapping(descriptor)
-        if self._arena_mapping is None or self._arena_mapping.size < source.offset + source.size:
-            self._arena_mapping = _PrivateMapping(descriptor)
-        return self._arena_mapping
+            with open(source.path, "rb", buffering=0) as file:
+                mapping = _PrivateMapping(file.fileno())
+        else:
+            if self._arena_mapping is None:
+                self._arena_mapping = _PrivateMapping(self._arena_descriptor)
+            mapping = self._arena_mapping
+        _check_size(source, mapping.size - source.offset)
+        self._task_mappings.add(mapping)
+        return mapping
+
+
+def _check_size(source: FileRange, available_size: int) -> None:
+    if available_size < source.size:
+        raise OSError(f"{source} ends after {available_size} bytes")

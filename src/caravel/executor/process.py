@@ -38,7 +38,7 @@ from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import KIB, MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.tasks import FailureKind
 from caravel.serialization.calls import describe_arguments, load_arguments
-from caravel.serialization.values import deserialize_value, serialize_value
+from caravel.serialization.values import serialize_output
 from caravel.transport.framing import FrameDecoder, FrameEncoder, get_decoder
 
 _RECEIVE_SIZE = 96 * KIB
@@ -128,7 +128,7 @@ class Executor:
 
     def execute_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Run `task`. Only this frame refers to the task's values, so they end with it."""
-        read_input = self._reader.read_input
+        load_value = self._reader.load_value
         input_count = len(task.inputs) - task.literal_count
         error_prefix = "cannot load the function: "
         try:
@@ -145,9 +145,7 @@ class Executor:
             for index in range(input_count):
                 # Each source is freed at once, so that a wide join needs memory for one copy only.
                 source, task.inputs[index] = task.inputs[index], b""
-                values.append(
-                    deserialize_value(source if type(source) is bytes else read_input(source))
-                )
+                values.append(load_value(source))
             literals = self._read_literals(task) if task.literal_count else []
             args, kwargs = load_arguments(task.arguments, values, literals)
             error_prefix = ""
@@ -157,7 +155,7 @@ class Executor:
             result = function(*args, **kwargs)
             duration_s = time.monotonic() - start
             error_prefix = "cannot serialize the return value: "
-            segments = serialize_value(result)
+            segments = serialize_output(result, task.expected_digest)
             size = sum(map(len, segments))
             if size <= MAX_HEAP_OBJECT_SIZE:
                 data = b"".join(segments)

@@ -50,6 +50,7 @@ class ExecuteTask(Message):
     inputs: list[DataSource]  # The outputs of other tasks, then the literals.
     literal_count: int
     should_report_start: bool = False
+    expected_digest: bytes | None = None  # Set if the task recomputes a lost output.
 
 
 class OutputAllocated(Message):

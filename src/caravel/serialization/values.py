@@ -4,7 +4,9 @@
 2. a canonical pickle;
 3. the buffer count, the sizes of a canonical pickle and of each buffer, then the pickle, then the
    buffers, each aligned to `BUFFER_ALIGNMENT`;
-4. the content of a `bytes` object.
+4. the content of a `bytes` object;
+5. padding to `BUFFER_ALIGNMENT`, the content of a large `bytes` object and a NUL, which an executor
+   can use without a copy.
 """
 
 import io
@@ -13,15 +15,19 @@ import struct
 from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.identifiers import compute_digest
+from caravel.protocol.limits import KIB
 from caravel.serialization.canonical import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, CanonicalPickler
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
 
 BUFFER_ALIGNMENT = 64
+MIN_ALIGNED_BYTES_SIZE = 512 * KIB
 
 _SCALAR_FORMAT = b"\x01"
 _PICKLE_FORMAT = b"\x02"
 _BUFFERS_FORMAT = b"\x03"
 _BYTES_FORMAT = b"\x04"
+_ALIGNED_BYTES_FORMAT = b"\x05"
 _BUFFERS_HEADER = struct.Struct("<cIQ")
 
 
@@ -39,6 +45,8 @@ def serialize_value(
     """
     value_type = type(value)
     if value_type is bytes:
+        if len(value) >= MIN_ALIGNED_BYTES_SIZE:
+            return [_ALIGNED_BYTES_FORMAT.ljust(BUFFER_ALIGNMENT, b"\0"), value, b"\0"]
         is_small = len(value) < MIN_OUT_OF_BAND_SIZE
         return [_BYTES_FORMAT + value] if is_small else [_BYTES_FORMAT, value]
     if value_type in NUMBER_TYPES or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
@@ -61,6 +69,18 @@ def serialize_value(
     return segments
 
 
+def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | memoryview]:
+    """Like `serialize_value`, but a recomputed output keeps the format of its commit."""
+    is_restored_bytes = expected_digest is not None and type(value) is bytes
+    if is_restored_bytes and compute_digest(_BYTES_FORMAT + value) == expected_digest:
+        return [_BYTES_FORMAT, value]
+    return serialize_value(value)
+
+
+def is_aligned_bytes(data: memoryview) -> bool:
+    return data[:1] == _ALIGNED_BYTES_FORMAT
+
+
 def deserialize_value(data: memoryview | bytes) -> Any:
     """Load a value. Arrays are writable: they alias `data`, or copy it if it is read-only."""
     value_format = data[:1]
@@ -70,6 +90,8 @@ def deserialize_value(data: memoryview | bytes) -> Any:
         return bytes(data[1:])
     if value_format == _PICKLE_FORMAT:
         return _CanonicalUnpickler(io.BytesIO(data[1:])).load()
+    if value_format == _ALIGNED_BYTES_FORMAT:
+        return bytes(memoryview(data)[BUFFER_ALIGNMENT:-1])
     if value_format != _BUFFERS_FORMAT:
         raise IncompatibleVersionError(
             f"value_format={bytes(value_format)!r} is unknown; use the cluster's Caravel version"

@@ -29,8 +29,8 @@ _SCARCE_SHARE = 0.5
 _SPILL_SHARE = 0.8
 _SPILL_RETRY_DELAY_S = 5.0
 # A cache beyond both of these is evicted before the arena grows, because fresh pages are costly.
-_CACHE_SHARE = 0.25
-_MIN_CACHE_LIMIT = 512 * MIB
+_CACHE_SHARE = 1 / 16
+_MIN_CACHE_LIMIT = 128 * MIB
 
 
 class _RunObjects:

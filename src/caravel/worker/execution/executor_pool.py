@@ -155,7 +155,11 @@ class ExecutorPool(Generic[ExecutionT]):
                 executor.send(AddInputs(inputs[start : start + _INPUTS_PER_MESSAGE]))
             inputs = []
         literal_count, has_timeout = len(spec.literal_blob_ids), template.timeout_s is not None
-        executor.send(ExecuteTask(key, code, spec.arguments, inputs, literal_count, has_timeout))
+        executor.send(
+            ExecuteTask(
+                key, code, spec.arguments, inputs, literal_count, has_timeout, spec.expected_digest
+            )
+        )
         if template.timeout_s is not None:
             # A timeout replaces the executor, so imports that counted would fail every attempt.
             load_timeout_s = max(template.timeout_s, MIN_TASK_LOAD_TIMEOUT_S)
