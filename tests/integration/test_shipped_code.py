@@ -1,6 +1,7 @@
 """Code, literals and environment variables travel with a run and stay apart from other runs."""
 
 import concurrent.futures
+import datetime
 import operator
 import os
 import subprocess
@@ -401,13 +402,10 @@ def test_per_process_module_state_does_not_travel(cluster, tmp_path):
     assert run_script(cluster, tmp_path, source, modules) == "True ['fast', 2, ['tasks']]"
 
 
-def test_oversized_module_assignment_warns(cluster, tmp_path):
-    source = """
-        import settings, warnings
-        settings.TABLE = list(range(5000))
-        with warnings.catch_warnings(record=True) as records:
-            client.submit(caravel.task(lambda: settings.TABLE).bind()).result(timeout=120)
-        print(records[0].message)
-    """
-    output = run_script(cluster, tmp_path, source, {"settings.py": "TABLE = []"})
-    assert "settings.TABLE" in output
+def test_time_zone_applies_to_its_run_only(client):
+    get_hour = caravel.task(lambda: datetime.datetime.fromtimestamp(0).hour)
+    nodes = [get_hour.bind() for _ in range(16)]
+    expected = client.submit(nodes).result(timeout=120)
+    run = client.submit(nodes, environment_variables={"TZ": "JST-9"})
+    assert run.result(timeout=120) == [9] * 16
+    assert client.submit(nodes).result(timeout=120) == expected

@@ -8,9 +8,8 @@ lasts, like the package, as long as the executor.
 import os
 import sys
 from types import FrameType
-from weakref import WeakKeyDictionary
 
-from caravel.serialization.environment import Environment, activate_environment
+from caravel.serialization.environment import Environment, assign_variables
 
 _Variables = dict[str, str | None]
 
@@ -20,7 +19,7 @@ class VariableTracker:
         self._is_task_running = False
         self._values_before_task: _Variables = {}
         self._values_before_modules: _Variables = {}
-        self._module_variables: WeakKeyDictionary[Environment, _Variables] = WeakKeyDictionary()
+        self._environment: Environment | None = None
 
     def track_assignments(self) -> None:
         """Observe `os.environ`. Unlike an audit hook or a comparison, this is free when unused."""
@@ -40,13 +39,19 @@ class VariableTracker:
         os.environ.__class__ = TrackedEnviron
 
     def switch_environment(self, environment: Environment | None) -> None:
-        _assign_variables(self._values_before_modules)
-        self._values_before_modules = {}
-        activate_environment(environment)
-        if environment is not None and (variables := self._module_variables.get(environment)):
-            for name in variables:
-                self._values_before_modules.setdefault(name, os.environ.get(name))
-            _assign_variables(variables)
+        """Replace the active environment of this process. None restores the process's own."""
+        if self._values_before_modules:
+            assign_variables(self._values_before_modules)
+            self._values_before_modules = {}
+        if self._environment is not None:
+            self._environment.deactivate()
+        self._environment = environment
+        if environment is not None:
+            environment.activate()
+            if variables := environment.module_variables:
+                for name in variables:
+                    self._values_before_modules.setdefault(name, os.environ.get(name))
+                assign_variables(variables)
 
     def begin_task(self) -> None:
         self._is_task_running = True
@@ -55,14 +60,14 @@ class VariableTracker:
         self._is_task_running = False
         if self._values_before_task:
             variables, self._values_before_task = self._values_before_task, {}
-            _assign_variables(variables)
+            assign_variables(variables)
 
     def _record_assignment(self, name: str, previous_value: str | None, value: str | None) -> None:
         loader = _find_importing_loader()
         if isinstance(loader, Environment):
             previous_value = self._values_before_task.pop(name, previous_value)
             self._values_before_modules.setdefault(name, previous_value)
-            self._module_variables.setdefault(loader, {})[name] = value
+            loader.module_variables[name] = value
         elif loader is None and self._is_task_running:
             self._values_before_task.setdefault(name, previous_value)
 
@@ -75,14 +80,6 @@ def _find_importing_loader() -> object:
             return frame.f_globals.get("__loader__")
         frame = frame.f_back
     return None
-
-
-def _assign_variables(variables: _Variables) -> None:
-    for name, value in variables.items():
-        if value is None:
-            os.environ.pop(name, None)
-        else:
-            os.environ[name] = value
 
 
 variable_tracker = VariableTracker()

@@ -25,7 +25,7 @@ from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.serialization.environment import EnvironmentSpec, serialize_environment
 from caravel.serialization.local_modules import collect_local_modules
-from caravel.serialization.module_values import collect_module_values
+from caravel.serialization.module_values import ModuleValueCollector
 from caravel.serialization.pickler import CodeReferences, serialize_classes
 from caravel.serialization.values import serialize_value
 
@@ -53,10 +53,8 @@ def compile_outputs(
     blobs = _BlobTable()
     node_tasks = [node.task for node in graph.nodes]
     function_blob_ids = _add_functions(node_tasks, references, blobs)
-    class_definitions = _serialize_classes(references)
-    modules = collect_local_modules(references)
-    module_values = collect_module_values(modules, references)
-    spec = EnvironmentSpec(modules, class_definitions, variables, module_values)
+    spec = _build_environment(references, variables)
+    class_definitions = spec.class_definitions
     is_empty = not (spec.modules or class_definitions or variables)
     environment_blob_id = None if is_empty else blobs.add_blob(serialize_environment(spec))
     templates, template_indices = _build_templates(function_blob_ids, environment_blob_id)
@@ -155,6 +153,22 @@ def _get_function_key(function: object) -> Hashable:
     if type(function) is types.MethodType:
         return id(function.__func__), id(function.__self__)
     return id(function)
+
+
+def _build_environment(references: CodeReferences, variables: dict[str, str]) -> EnvironmentSpec:
+    """The objects of a module may need further code, so this repeats until they add none."""
+    while True:
+        class_definitions = _serialize_classes(references)
+        spec = EnvironmentSpec(collect_local_modules(references), class_definitions, variables)
+        reference_count = references.count_references()
+        if spec.modules:
+            collector = ModuleValueCollector(spec.modules, references)
+            for module_name in spec.modules:
+                if values := collector.collect_module(module_name):
+                    spec.module_values[module_name] = values
+            spec.module_objects = collector.serialize_objects()
+        if references.count_references() == reference_count:
+            return spec
 
 
 def _serialize_classes(references: CodeReferences) -> bytes:

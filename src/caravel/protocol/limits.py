@@ -29,9 +29,9 @@ MAX_RETAINED_DASK_RUN_SIZE = 64 * MIB  # Of one client's completed, unnamed Dask
 MAX_CONCURRENT_OUTPUT_READS = 16
 # Entries in each of the client's caches of local modules and class definitions.
 MAX_CODE_CACHE_ENTRY_COUNT = 4096
-# Totals for one module-level value that travels with its module.
+# A larger module-level value travels only if the submitting code writes it.
 MAX_MODULE_VALUE_ITEM_COUNT = 1000
-MAX_MODULE_VALUE_STRING_LENGTH = 64 * KIB
+MAX_MODULE_VALUE_SIZE = 64 * KIB
 
 # --- Cluster and transport ---
 

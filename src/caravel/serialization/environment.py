@@ -1,20 +1,21 @@
 """A run's modules, classes and environment variables, and how an executor switches between them."""
 
-import contextlib
 import importlib.machinery
 import importlib.util
 import marshal
 import os
 import sys
+import time
 import types
 import zlib
-from typing import Any
+from collections.abc import Mapping
 
 import msgspec
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.structs import Record
 from caravel.serialization.classes import activate_classes, load_classes
+from caravel.serialization.value_merge import ModuleObjects, assign_globals, assign_objects
 from caravel.serialization.values import deserialize_value
 
 # The format version, then the bytecode version.
@@ -36,6 +37,7 @@ class EnvironmentSpec(Record):
     variables: dict[str, str]
     # By module name, the serialized dict of the client's plain globals.
     module_values: dict[str, bytes] = msgspec.field(default_factory=dict)
+    module_objects: ModuleObjects | None = None
 
 
 _decode_spec = msgspec.msgpack.Decoder(EnvironmentSpec).decode
@@ -45,6 +47,7 @@ class Environment:
     """One loaded `EnvironmentSpec`. While active, it is the finder and loader of its modules."""
 
     def __init__(self, spec: EnvironmentSpec) -> None:
+        self.module_variables: dict[str, str | None] = {}  # Set during imports of its modules.
         self._spec = spec
         self._package_names = {name.partition(".")[0] for name in spec.modules}
         self._requested_names: set[str] = set()
@@ -52,37 +55,72 @@ class Environment:
         self._shadowed_modules: dict[str, types.ModuleType] = {}
         self._shadowed_variables: dict[str, str | None] = {}
         self._classes: dict[str, type] | None = None
+        self._unassigned_objects = spec.module_objects
 
     def activate(self) -> None:
-        for name, value in self._spec.variables.items():
-            self._shadowed_variables[name] = os.environ.get(name)
-            os.environ[name] = value
-        if not sys.modules.keys().isdisjoint(self._package_names):
-            for name in list(sys.modules):
-                if name.partition(".")[0] in self._package_names:
-                    self._shadowed_modules[name] = sys.modules.pop(name)
-        sys.modules.update(self._inactive_modules)
+        if self._spec.variables:
+            self._shadowed_variables = {name: os.environ.get(name) for name in self._spec.variables}
+            assign_variables(self._spec.variables)
+        modules = sys.modules
+        for package_name in self._package_names:
+            if package_name in modules:
+                for name in list(modules):
+                    if name.partition(".")[0] == package_name:
+                        self._shadowed_modules[name] = modules.pop(name)
+        modules.update(self._inactive_modules)
         sys.meta_path.insert(0, self)
-        if self._classes is None:
+        if self._classes is None and self._spec.class_definitions:
             self._classes = load_classes(self._spec.class_definitions)
-        activate_classes(self._classes)
+        if self._classes:
+            activate_classes(self._classes)
+        if self._unassigned_objects is not None:
+            assign_objects(self._unassigned_objects)
+            self._unassigned_objects = None
 
     def deactivate(self) -> None:
         """Undo `activate`, also one that raised."""
-        activate_classes({})
-        with contextlib.suppress(ValueError):
+        if self._classes:
+            activate_classes({})
+        if self in sys.meta_path:
             sys.meta_path.remove(self)
-        self._inactive_modules = {
-            name: sys.modules.pop(name) for name in self._requested_names if name in sys.modules
-        }
-        sys.modules.update(self._shadowed_modules)
-        self._shadowed_modules.clear()
-        while self._shadowed_variables:
-            name, value = self._shadowed_variables.popitem()
-            if value is None:
-                os.environ.pop(name, None)
-            else:
-                os.environ[name] = value
+        modules = sys.modules
+        self._inactive_modules = {}
+        for name in self._requested_names:
+            if name in modules:
+                self._inactive_modules[name] = modules.pop(name)
+        if self._shadowed_modules:
+            modules.update(self._shadowed_modules)
+            self._shadowed_modules = {}
+        if self._shadowed_variables:
+            assign_variables(self._shadowed_variables)
+            self._shadowed_variables = {}
+
+    def import_module(self, name: str) -> None:
+        """Import `name` if it is shipped.
+
+        This is the recipe "Approximating importlib.import_module()" of the `importlib` docs. In an
+        executor it costs a fraction of the import system. See journal/code-versions.md.
+        """
+        if name in sys.modules or name not in self._spec.modules:
+            return
+        parent_name, _, child_name = name.rpartition(".")
+        self.import_module(parent_name)
+        if name in sys.modules or (spec := self.find_spec(name)) is None:
+            return
+        module = sys.modules[name] = types.ModuleType(name)
+        namespace = vars(module)
+        namespace.update(__spec__=spec, __loader__=self, __package__=parent_name)
+        if spec.origin is not None:
+            namespace.update(__file__=spec.origin, __cached__=None)
+        if spec.submodule_search_locations is not None:
+            namespace.update(__path__=spec.submodule_search_locations, __package__=name)
+        try:
+            self.exec_module(module)
+        except BaseException:
+            sys.modules.pop(name, None)
+            raise
+        if parent_name:
+            setattr(sys.modules[parent_name], child_name, sys.modules[name])
 
     def find_spec(
         self, name: str, path: object = None, target: object = None
@@ -109,7 +147,7 @@ class Environment:
         if bytecode := self._spec.modules[module.__name__].bytecode:
             exec(marshal.loads(bytecode), module.__dict__)
         if values := self._spec.module_values.get(module.__name__):
-            _assign_globals(module.__dict__, deserialize_value(values))
+            assign_globals(module.__dict__, deserialize_value(values))
 
     def get_source(self, name: str) -> str | None:
         """Supply the lines of tracebacks."""
@@ -117,23 +155,15 @@ class Environment:
         return importlib.util.decode_source(zlib.decompress(source)) if source else None
 
 
-def _assign_globals(namespace: dict[str, Any], values: dict[str, Any]) -> None:
-    """Assign `values`. Containers change in place, since a default argument may alias them."""
-    used_containers: dict[int, object] = {}
-    replacements: dict[int, object] = {}
-    for name, value in values.items():
-        current: Any = namespace.get(name)
-        is_container = type(value) in (list, dict, set) and type(current) is type(value)
-        if is_container and id(value) not in replacements and id(current) not in used_containers:
-            used_containers[id(current)] = replacements[id(value)] = current
-            # An unchanged container keeps its nested objects. `==` would equate 1 and True.
-            if repr(current) != repr(value):
-                current.clear()
-                (current.extend if type(value) is list else current.update)(value)
-        namespace[name] = replacements.get(id(value), value)
-
-
-_active_environment: Environment | None = None
+def assign_variables(variables: Mapping[str, str | None]) -> None:
+    """Set environment variables, and delete those whose value is None."""
+    for name, value in variables.items():
+        if value is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = value
+    if "TZ" in variables:
+        time.tzset()  # The C library caches the time zone.
 
 
 def serialize_environment(spec: EnvironmentSpec) -> bytes:
@@ -141,20 +171,10 @@ def serialize_environment(spec: EnvironmentSpec) -> bytes:
 
 
 def load_environment(data: bytes) -> Environment:
-    """Decode `data`. No user code runs before `activate_environment`."""
+    """Decode `data`. No user code runs before `Environment.activate`."""
     if not data.startswith(_HEADER):
         raise IncompatibleVersionError(
             f"environment_header={data[: len(_HEADER)].hex()} differs from {_HEADER.hex()}; "
             f"use the workers' versions of Caravel and Python ({sys.version.split()[0]})"
         )
     return Environment(_decode_spec(data[len(_HEADER) :]))
-
-
-def activate_environment(environment: Environment | None) -> None:
-    """Replace the active environment of this process. None restores the process's own."""
-    global _active_environment
-    if _active_environment is not None:
-        _active_environment.deactivate()
-    _active_environment = environment
-    if environment is not None:
-        environment.activate()

@@ -1,17 +1,22 @@
-"""Collects the plain data of local modules, so that tasks see what the client assigned to them."""
+"""Collects the globals of local modules, so that tasks see the client's changes to them."""
 
+import contextlib
+import enum
+import gc
+import inspect
+import os
 import pathlib
 import sys
-import threading
 import types
-import warnings
 from typing import Any
 
-from caravel.protocol.limits import MAX_MODULE_VALUE_ITEM_COUNT, MAX_MODULE_VALUE_STRING_LENGTH
+from caravel.protocol.errors import SerializationError
+from caravel.protocol.limits import MAX_MODULE_VALUE_ITEM_COUNT, MAX_MODULE_VALUE_SIZE
+from caravel.serialization.client_writes import ClientWrites, get_attributes
 from caravel.serialization.environment import ShippedModule
-from caravel.serialization.local_modules import is_local_path
-from caravel.serialization.name_scan import ModuleNames, classify_module_names, scan_names
+from caravel.serialization.name_scan import classify_module_names
 from caravel.serialization.pickler import CodeReferences
+from caravel.serialization.value_merge import DEFAULTS_ATTRIBUTE_NAMES, AttributePath, ModuleObjects
 from caravel.serialization.values import serialize_value
 
 _CONTAINER_TYPES = frozenset({tuple, list, set, frozenset, dict})
@@ -19,61 +24,146 @@ _PLAIN_TYPES = _CONTAINER_TYPES.union(
     {types.NoneType, bool, int, float, complex, str, bytes, range},
     {pathlib.PosixPath, pathlib.PurePosixPath},
 )
+_CODE_TYPES = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType)
+# Copies of a generator would all yield the same numbers, and a copy of a mapping has no file.
+_PER_PROCESS_MODULE_PREFIXES = ("random.", "numpy.random.", "mmap.", "os.")
 
 
-def collect_module_values(
-    modules: dict[str, ShippedModule], references: CodeReferences
-) -> dict[str, bytes]:
-    """Return, by module name, the serialized globals that replace those of a worker's import."""
-    if not modules:
-        return {}
-    task_code = frozenset(code for code, _ in references.code_objects)
-    module_names = classify_module_names(
-        tuple(modules),
-        tuple(module.compressed_source for module in modules.values()),
-        frozenset(references.definition_names),
-        task_code,
-    )
-    written_names = _find_names_written_by_callers(module_names, task_code)
-    serialized_values = {}
-    for module_name in modules:
-        values = {}
-        for name, value in list(getattr(sys.modules.get(module_name), "__dict__", {}).items()):
-            if type(value) not in _PLAIN_TYPES or name.startswith("__"):
+class ModuleValueCollector:
+    """Selects the values that replace those of a worker's import. See docs/code-and-values.md."""
+
+    def __init__(self, modules: dict[str, ShippedModule], references: CodeReferences) -> None:
+        task_code = frozenset(code for code, _ in references.code_objects)
+        self._references = references
+        self._names = classify_module_names(
+            tuple(modules),
+            tuple(module.compressed_source for module in modules.values()),
+            frozenset(references.definition_names),
+            task_code,
+        )
+        self._writes = ClientWrites(self._names, task_code)
+        self._paths: list[AttributePath] = []
+        self._objects: list[object] = []
+        self._functions: list[tuple[str, str, Any]] = []  # Each with its module's and its own name.
+
+    def collect_module(self, module_name: str) -> bytes:
+        """Return the serialized dict of the module's plain data, and record its other objects."""
+        module = sys.modules.get(module_name)
+        plain_values = {}
+        for name, value in list(get_attributes(module).items()):
+            if name.startswith("__"):
                 continue
-            if name in module_names.per_process and name not in written_names:
+            if type(value) in _PLAIN_TYPES and _is_small_plain_data(value):
+                if name not in self._names.per_process or name in self._writes.names:
+                    plain_values[name] = value
+            elif not self._names.is_used_by_tasks(name):
                 continue
-            if _is_small_plain_data(value):
-                values[name] = value
-            elif name in written_names:
-                warnings.warn(
-                    f"tasks do not see changes to {module_name}.{name}: it is not plain data of "
-                    f"at most {MAX_MODULE_VALUE_ITEM_COUNT} items and "
-                    f"{MAX_MODULE_VALUE_STRING_LENGTH} characters; pass it as an argument",
-                    RuntimeWarning,
-                    stacklevel=1,
-                )
-        if values:
-            serialized_values[module_name] = b"".join(serialize_value(values))
-    return serialized_values
+            elif name in self._writes.assigned_names or not _is_definition(name, value):
+                self._add_object(module_name, module, name, value)
+            elif issubclass(type(value), type) and value.__module__ == module_name:
+                self._add_class_attributes(module_name, value)
+            elif callable(value) and value.__module__ == module_name:
+                self._functions.append((module_name, name, value))
+        return b"".join(serialize_value(plain_values)) if plain_values else b""
+
+    def serialize_objects(self) -> ModuleObjects | None:
+        """Serialize the recorded objects. This adds the code that they need to the references."""
+        if not self._paths:
+            return None
+        self._add_defaults()
+        segments = serialize_value(self._objects, self._references)
+        return ModuleObjects(self._paths, b"".join(segments))
+
+    def _add_defaults(self) -> None:
+        """A default argument may be an assigned global's current object, or its previous one."""
+        rows = zip(self._paths, self._objects, strict=True)
+        assigned_types = {type(value) for path, value in rows if path.is_assigned}
+        for module_name, function_name, function in self._functions:
+            for name in DEFAULTS_ATTRIBUTE_NAMES:
+                defaults = getattr(inspect.unwrap(function), name, None)
+                if not assigned_types.isdisjoint(map(type, gc.get_referents(defaults))):
+                    path = AttributePath(module_name, function_name, name, False)
+                    self._add_if_portable(path, defaults, None)
+
+    def _add_class_attributes(self, module_name: str, cls: type) -> None:
+        for name, value in [] if issubclass(cls, enum.Enum) else list(vars(cls).items()):
+            is_method = hasattr(type(value), "__get__")
+            if not name.startswith(("__", "_abc_")) and (
+                not is_method or name in self._writes.assigned_names
+            ):
+                self._add_object(module_name, cls, name, value)
+
+    def _add_object(self, module_name: str, owner: Any, name: str, value: Any) -> None:
+        names, writes = self._names, self._writes
+        class_name = owner.__name__ if isinstance(owner, type) else None
+        is_assigned = name in writes.assigned_names
+        if value is os.environ or (name in names.installed and not is_assigned):
+            return
+        path = AttributePath(module_name, class_name, name, is_assigned)
+        if writes.is_written(owner, name, value) and name not in names.written_by_tasks:
+            _require_serializable(".".join(filter(None, (module_name, class_name, name))), value)
+            self._paths.append(path)
+            self._objects.append(value)
+        elif writes.may_be_written(name, value) or (
+            class_name and writes.may_be_written(class_name, owner)
+        ):
+            self._add_if_portable(path, value, None)
+        elif names.per_process_objects.isdisjoint((name, class_name)):
+            self._add_if_portable(path, value, MAX_MODULE_VALUE_SIZE)
+
+    def _add_if_portable(self, path: AttributePath, value: object, size_limit: int | None) -> None:
+        # Nothing shows that `value` has changed, so an error leaves the worker's own object.
+        with contextlib.suppress(Exception):
+            if _is_portable(value, size_limit):
+                size = sum(map(len, serialize_value(value)))
+                if size_limit is None or size <= size_limit:
+                    self._paths.append(path)
+                    self._objects.append(value)
 
 
-def _find_names_written_by_callers(
-    module_names: ModuleNames, task_code: frozenset[types.CodeType]
-) -> set[str]:
-    """Scan the user's code on the stacks of this thread and the main thread."""
-    names: set[str] = set()
-    for thread_id in {threading.get_ident(), threading.main_thread().ident or 0}:
-        frame = sys._current_frames().get(thread_id)
-        while frame is not None:
-            is_internal = str(frame.f_globals.get("__name__")).startswith("caravel.")
-            if not is_internal and is_local_path(frame.f_code.co_filename):
-                usage = scan_names(frame.f_code, task_code)
-                names.update(usage.assigned, usage.mutated)
-                for name in module_names.written_by_function.keys() & usage.mentioned:
-                    names |= module_names.written_by_function[name]
-            frame = frame.f_back
-    return names
+def _is_definition(name: str, value: object) -> bool:
+    """Return whether an `import`, `def` or `class` statement binds `name` to `value`."""
+    if issubclass(type(value), types.ModuleType):
+        return True
+    if issubclass(type(value), _CODE_TYPES) or "__wrapped__" in get_attributes(value):
+        return getattr(value, "__name__", None) == name and value.__module__ != "__main__"
+    return False
+
+
+def _require_serializable(full_name: str, value: object) -> None:
+    try:
+        serialize_value(value)
+        if type(value) is types.FunctionType and value.__module__ != "__main__":
+            attribute = getattr(sys.modules.get(value.__module__), value.__qualname__, None)
+            if value.__globals__.get("__name__") == "__main__" and attribute is value:
+                raise TypeError("a script's wrapper has the name of the function that it replaces")
+    except Exception as error:
+        raise SerializationError(
+            f"tasks use {full_name} and would not see this program's change to it, because it "
+            f"cannot be serialized ({error}); pass the setting as an argument, or create the "
+            "object in the task"
+        ) from error
+
+
+def _is_portable(value: object, size_limit: int | None) -> bool:
+    """Return whether `value` has no per-process part and, by an estimate, is within the limit."""
+    items: list[Any] = [value]
+    item_ids = {id(value)}
+    size = 0
+    for item in items:
+        item_type = type(item)
+        if issubclass(item_type, _CODE_TYPES):
+            continue
+        if f"{item_type.__module__}.".startswith(_PER_PROCESS_MODULE_PREFIXES):
+            return False
+        size += sys.getsizeof(item)
+        if size > MAX_MODULE_VALUE_SIZE:
+            return size_limit is None
+        for referent in gc.get_referents(item):
+            if id(referent) not in item_ids:
+                item_ids.add(id(referent))
+                items.append(referent)
+    return True
 
 
 def _is_small_plain_data(value: object) -> bool:
@@ -91,4 +181,4 @@ def _is_small_plain_data(value: object) -> bool:
             string_length += len(item)
         elif item_type not in _PLAIN_TYPES:
             return False
-    return string_length <= MAX_MODULE_VALUE_STRING_LENGTH
+    return string_length <= MAX_MODULE_VALUE_SIZE

@@ -7,6 +7,7 @@ import ast
 import collections
 import dis
 import functools
+import itertools
 import types
 import zlib
 from collections.abc import Iterable, Mapping
@@ -17,10 +18,16 @@ from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 _MUTATING_METHOD_NAMES = frozenset({*dir(list), *dir(dict), *dir(set)}).difference(
     dir(tuple), dir(frozenset), dir(types.MappingProxyType)
 )
-_PROCESS_DEPENDENT_NAMES = ("__file__", "cwd", "home", "expanduser")
+_PROCESS_DEPENDENT_NAMES = (
+    *("__file__", "cwd", "home", "expanduser"),
+    *("now", "utcnow", "today", "random", "default_rng", "__version__"),
+)
 _DETERMINISTIC_PACKAGE_NAMES = frozenset(
     {"collections", "copy", "itertools", "json", "math", "pathlib", "string", "tomllib", "typing"}
+    | {"abc", "dataclasses", "datetime", "decimal", "enum", "fractions", "functools", "operator"}
+    | {"re", "types", "attr", "attrs", "pydantic", "numpy", "pandas"}
 )
+_DYNAMIC_ACCESS_NAMES = ("getattr", "globals", "vars", "__dict__", "eval")
 _NAME_LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_ATTR", "LOAD_METHOD")
 
 
@@ -28,11 +35,19 @@ class NameUsage(NamedTuple):
     mentioned: set[str]
     assigned: set[str]  # As an attribute, or through a `global` statement.
     mutated: set[str]  # In place.
+    called: set[str]  # In a call whose result is unused, such as `model.fit(data)`.
 
 
 class ModuleNames(NamedTuple):
     per_process: set[str]  # Derived from the process, or written by tasks or other imports.
     written_by_function: dict[str, set[str]]  # Only for the functions that no task uses.
+    per_process_objects: set[str]  # Adds the receivers of call statements in tasks and imports.
+    written_by_tasks: set[str]
+    used_by_tasks: set[str]
+    installed: set[str]  # Imported from a package that does not travel.
+
+    def is_used_by_tasks(self, name: str) -> bool:
+        return not self.used_by_tasks.isdisjoint((name, *_DYNAMIC_ACCESS_NAMES))
 
 
 class _Statement(NamedTuple):
@@ -47,16 +62,19 @@ def scan_names(
     code: types.CodeType, skipped_code: frozenset[types.CodeType] = frozenset()
 ) -> NameUsage:
     """Return the global and attribute names of `code` and its nested functions."""
-    usage = NameUsage(set(code.co_names), set(), set())
+    usage = NameUsage(set(code.co_names), set(), set(), set())
     # In `a.b[key] = value`, the loads of `a` and `b` start at the same column as the store.
     chains: dict[object, list[str]] = collections.defaultdict(list)
-    for instruction in dis.get_instructions(code):
+    for instruction, next_instruction in itertools.pairwise(dis.get_instructions(code)):
         operation, name, positions = instruction.opname, instruction.argval, instruction.positions
         chain = chains[positions and (positions.lineno, positions.col_offset)]
         if "self" in chain:
             continue
         if operation in ("STORE_GLOBAL", "STORE_ATTR"):
             usage.assigned.add(name)
+            usage.mutated.update(chain if operation == "STORE_ATTR" else ())
+        elif operation.startswith("CALL") and next_instruction.opname == "POP_TOP":
+            usage.called.update(chain[:-1])
         elif operation in ("STORE_SUBSCR", "STORE_SLICE", "DELETE_SUBSCR"):
             usage.mutated.update(chain)
         elif operation in _NAME_LOADS or name == "self":
@@ -86,6 +104,7 @@ def classify_module_names(
     dependents: dict[str, set[str]] = collections.defaultdict(set)
     external_names = set(_PROCESS_DEPENDENT_NAMES)
     import_roots: set[str] = set()
+    installed_names: set[str] = set()
     for statement in statements:
         for name in statement.bound_names:
             dependencies[name] |= statement.usage.mentioned
@@ -93,6 +112,8 @@ def classify_module_names(
             dependents[name] |= statement.bound_names
         if statement.imported_package not in known_packages:
             external_names |= statement.bound_names
+        if statement.imported_package and statement.imported_package not in module_names:
+            installed_names |= statement.bound_names
         if not statement.is_definition:
             import_roots |= statement.usage.mentioned
 
@@ -101,20 +122,28 @@ def classify_module_names(
     used_by_tasks = _find_reachable_names(task_roots, dependencies)
     used_by_imports = _find_reachable_names(import_roots, dependencies)
     derived_names = _find_reachable_names(external_names, dependents)
-    names = derived_names.union(*(usage.assigned | usage.mutated for usage in task_usages))
+    names = set(derived_names)
+    called_names: set[str] = set()
     for bound_names, usage, is_definition, _ in statements:
         if not is_definition:
             names |= usage.mutated
+            called_names |= usage.called
         elif bound_names & used_by_tasks:
-            names |= usage.mutated | usage.assigned
+            task_usages.append(usage)
         elif bound_names & used_by_imports:
             names |= usage.mutated | (usage.assigned if bound_names & derived_names else set())
+            called_names |= usage.called
+    written_by_tasks = {name for item in task_usages for name in item.assigned | item.mutated}
+    names |= written_by_tasks
+    object_names = names.union(called_names, *(usage.called for usage in task_usages))
     written_by_function: dict[str, set[str]] = {}
     for bound_names, usage, is_definition, _ in statements:
         if is_definition and (usage.assigned or usage.mutated):
             for name in bound_names - used_by_tasks:
                 written_by_function.setdefault(name, set()).update(usage.assigned, usage.mutated)
-    return ModuleNames(names, written_by_function)
+    return ModuleNames(
+        names, written_by_function, object_names, written_by_tasks, used_by_tasks, installed_names
+    )
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -151,7 +180,7 @@ def _scan_imports(tree: ast.Module) -> list[_Statement]:
                 package_name = name = alias.name.partition(".")[0]
                 if isinstance(node, ast.ImportFrom):
                     package_name = "" if node.level else (node.module or "").partition(".")[0]
-                usage = NameUsage({name}, set(), set())
+                usage = NameUsage({name}, set(), set(), set())
                 statements.append(_Statement({alias.asname or name}, usage, True, package_name))
     return statements
 

@@ -32,6 +32,9 @@ class CodeReferences:
         self.code_objects: set[tuple[types.CodeType, str]] = set()  # Each with its `__package__`.
         self.class_tokens: dict[type, str] = {}
 
+    def count_references(self) -> int:
+        return sum(map(len, vars(self).values()))
+
 
 class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """`references` is None for a task's output, which can add no code to its run."""

@@ -1,0 +1,124 @@
+"""Tasks see the client's changes to the objects of local modules, or the submission is refused."""
+
+import textwrap
+
+import pytest
+
+from tests.integration.test_shipped_code import run_script
+
+SETTINGS = """
+import dataclasses, enum, os, threading
+from os import environ
+import numpy as np
+
+class Mode(enum.Enum):
+    SLOW, FAST = 1, 2
+
+@dataclasses.dataclass
+class Config:
+    threshold: int = 1
+    def fit(self, values):
+        self.threshold = max(values)
+
+class Limits:
+    SIZE = 1
+
+MISSING = object()
+CONFIG = Config()
+HOST_CONFIG = Config(len(os.sep))
+PRESETS = {"small": Config(2), "large": Config(3), "none": MISSING}
+ACTIVE = PRESETS["small"]
+KERNEL = np.zeros(3)
+MODE = Mode.SLOW
+TABLE = []
+HANDLERS = {"pid": lambda: PID == os.getpid()}
+PID = os.getpid()
+LOCK = threading.Lock()
+GENERATOR = np.random.default_rng()
+
+def register(function):
+    HANDLERS[function.__name__] = function
+
+def scale(value):
+    return value
+
+def read_settings(config=CONFIG, kernel=KERNEL, default=MISSING):
+    with LOCK:
+        return repr([
+            config, CONFIG, HOST_CONFIG, PRESETS["small"], ACTIVE, ACTIVE is PRESETS["large"],
+            kernel, KERNEL, MODE, len(TABLE), Limits.SIZE, scale(1), PRESETS["none"] is default,
+            {name: handler() for name, handler in HANDLERS.items()},
+        ])
+
+def read_process_state():
+    return GENERATOR.random(), environ.get("CLIENT_SECRET")
+"""
+CHANGES = [
+    "settings.CONFIG.threshold = 5",
+    "settings.CONFIG.fit([6, 7])",
+    "settings.KERNEL[1] = 2",
+    "settings.MODE = settings.Mode.FAST",
+    "settings.Limits.SIZE = 8",
+    "settings.ACTIVE = settings.PRESETS['large']",
+    "settings.scale = lambda value: 2 * value",
+]
+# These need a statement that the scan finds.
+SCANNED_CHANGES = [
+    "settings.CONFIG = settings.Config(9)",
+    "settings.KERNEL = settings.np.ones(100_000)",
+    "settings.TABLE = list(range(5000))",
+    "settings.HOST_CONFIG.fit([4])",
+    "settings.register(importlib.import_module('plugin').get_name)",
+]
+MODULES = {"settings.py": SETTINGS, "plugin.py": "def get_name(): return 'plugin'"}
+PROLOGUE = """
+import settings
+results = set()
+def compare_results():
+    node = caravel.task(settings.read_settings).bind()
+    result = client.submit(node).result(timeout=120)
+    assert result == caravel.run_sequential(node), result
+    results.add(result)
+compare_results()
+"""
+
+
+@pytest.mark.parametrize(
+    ("template", "changes"),
+    [
+        ("{0}", CHANGES + SCANNED_CHANGES),
+        ("globals().setdefault('_ih', []).append({0!r}); exec({0!r})", CHANGES + SCANNED_CHANGES),
+        ("exec({0!r})", CHANGES),
+    ],
+    ids=["script", "earlier_cell", "unscanned_code"],
+)
+def test_result_equals_a_sequential_run_after_each_change(cluster, tmp_path, template, changes):
+    steps = [f"{template.format(change)}\ncompare_results()\n" for change in changes]
+    source = PROLOGUE + "".join(steps) + "print(len(results))"
+    assert run_script(cluster, tmp_path, source, MODULES) == str(len(changes) + 1)
+
+
+def test_unserializable_change_is_refused_only_if_tasks_use_it(cluster, tmp_path):
+    source = """
+        import threading
+        settings.UNUSED = settings.LOCK = threading.Lock()
+        client.submit(caravel.task(settings.scale).bind(1)).result(timeout=120)
+        try:
+            client.submit(caravel.task(settings.read_settings).bind())
+        except caravel.SerializationError as error:
+            print(error)
+    """
+    output = run_script(cluster, tmp_path, "import settings" + textwrap.dedent(source), MODULES)
+    assert output.startswith("tasks use settings.LOCK and would not see")
+
+
+def test_generator_and_environment_of_the_client_do_not_travel(cluster, tmp_path):
+    source = """
+        import os, settings
+        os.environ["CLIENT_SECRET"] = "secret"
+        settings.GENERATOR.shuffle([1, 2])
+        node = caravel.task(settings.read_process_state).bind()
+        number, secret = client.submit(node).result(timeout=120)
+        print(number == settings.GENERATOR.random(), secret)
+    """
+    assert run_script(cluster, tmp_path, source, MODULES) == "False None"
