@@ -134,3 +134,22 @@ def test_exception_in_a_pipeline_file_shows_only_its_frames(run_command, tmp_pat
 
 def test_user_command_lists_credentials_by_default(run_command):
     assert run_command("user", "--json") == run_command("user", "list", "--json")
+
+
+def test_refused_delete_command_deletes_nothing(run_command, client, tmp_path):
+    final_run = client.submit(add.bind(1, 2))
+    active_run = client.submit(wait_for_file.bind(tmp_path / "release"))
+    final_run.wait()
+    assert (
+        "--older-than" in run_command("delete", final_run.id, "--user", "ada", exit_code=2).stderr
+    )
+    assert active_run.id in run_command("delete", final_run.id, active_run.id, exit_code=1).stderr
+    active_run.cancel()
+    assert final_run.result() == 3
+
+
+def test_variable_without_a_value_comes_from_the_environment(run_command, monkeypatch):
+    arguments = ["submit", "pipeline.py:build_squares", "2", "--env", "SCALE"]
+    assert "'SCALE' is not set" in run_command(*arguments, exit_code=2).stderr
+    monkeypatch.setenv("SCALE", "7")
+    assert run_command("result", run_command(*arguments, "--json")["id"], "--json") == [0, 7]

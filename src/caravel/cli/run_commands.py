@@ -1,6 +1,7 @@
 """The commands that submit, wait for, cancel, retry and delete runs."""
 
 import contextlib
+import os
 import re
 import sys
 import time
@@ -24,6 +25,7 @@ from caravel.client.results import describe_failure
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import RunInfo
+from caravel.protocol.errors import RunStateError
 
 FAILED_EXIT_CODE = 1
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
@@ -52,9 +54,7 @@ def submit_pipeline(
     target: Annotated[str, typer.Argument(metavar="FILE.py:FUNCTION", help="Returns the graph.")],
     arguments: Annotated[
         list[str] | None,
-        typer.Argument(
-            metavar="ARG", help="Strings, unless annotated as int, float, bool or Path."
-        ),
+        typer.Argument(metavar="ARG", help="Converted to the parameters' annotated types."),
     ] = None,
     name: Annotated[str | None, typer.Option(help="Default: the function's name.")] = None,
     priority: Annotated[int, typer.Option(help="From -100 to 100; higher starts sooner.")] = 0,
@@ -63,7 +63,11 @@ def submit_pipeline(
     ] = None,
     assignments: Annotated[
         list[str] | None,
-        typer.Option("--env", metavar="NAME=VALUE", help="An environment variable of the tasks."),
+        typer.Option(
+            "--env",
+            metavar="NAME[=VALUE]",
+            help="An environment variable of the tasks. Default value: this process's.",
+        ),
     ] = None,
     finish_branches: Annotated[
         bool, typer.Option("--finish-branches", help="After a failure, run the unaffected tasks.")
@@ -140,17 +144,27 @@ def delete_runs(
     """Delete final runs and their outputs."""
     if bool(run_ids) == (older_than is not None):
         raise typer.BadParameter("give either run IDs or --older-than")
+    if run_ids and user is not None:
+        raise typer.BadParameter("requires --older-than", param_hint="--user")
     principal = load_cluster_config(cluster_file).credentials.principal
     if user is None and principal.role == "user":
         user = principal.name
     with open_client(cluster_file) as client:
         if older_than is not None:
             run_ids = _find_finished_runs(client, time.time() - _parse_age(older_than), user)
-        # Finding all runs first means that a mistyped ID deletes nothing.
+        # Checking all runs first means that a wrong ID deletes nothing.
         runs = [client.get_run(run_id) for run_id in run_ids or []]
+        if older_than is None:
+            _require_final_runs(runs)
         for run in runs:
             run.delete()
     print_report({"deleted": [run.id for run in runs]}, f"Deleted runs: {len(runs)}", as_json)
+
+
+def _require_final_runs(runs: list[Run[Any]]) -> None:
+    for run in runs:
+        if not (status := run.get_status()).is_final:
+            raise RunStateError(f"run_id={run.id} is {status}; cancel it before deleting it")
 
 
 def _find_finished_runs(client: Client, finished_before: float, user: str | None) -> list[str]:
@@ -159,7 +173,10 @@ def _find_finished_runs(client: Client, finished_before: float, user: str | None
 
 
 def _report_new_run(run: Run[Any], wait: bool, timeout_s: float | None, as_json: bool) -> None:
-    if not wait or not as_json:
+    if wait and as_json:
+        # Standard output has one JSON document, and an interrupted wait must not lose the ID.
+        print_text(f"Submitted run {run.id}", is_error=True)
+    else:
         print_report({"id": run.id}, run.id, as_json)
     if wait:
         info = wait_for_completion(run, timeout_s)
@@ -180,9 +197,11 @@ def _print_run_status(info: RunInfo, as_json: bool) -> None:
 
 def _parse_assignment(assignment: str) -> tuple[str, str]:
     name, separator, value = assignment.partition("=")
-    if not name or not separator:
-        raise typer.BadParameter("must have the form NAME=VALUE", param_hint="--env")
-    return name, value
+    if separator:
+        return name, value
+    if name not in os.environ:
+        raise typer.BadParameter(f"{name!r} is not set; pass NAME=VALUE", param_hint="--env")
+    return name, os.environ[name]
 
 
 def _parse_age(text: str) -> float:

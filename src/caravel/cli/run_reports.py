@@ -100,7 +100,7 @@ def show_result(
     elif as_json:
         try:
             print_json(value)
-        except TypeError as error:
+        except (TypeError, ValueError, RecursionError) as error:
             raise SerializationError(
                 f"the result has no JSON form ({error}); use --output"
             ) from None

@@ -9,14 +9,14 @@ from typing import Any
 
 import msgspec
 
-_CONTROL_CHARACTERS = re.compile(r"[\x00-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069\ud800-\udfff]")
+_CONTROL_SEQUENCES = re.compile(r"\r\n|[\x00-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069\ud800-\udfff]")
 
 
 def escape_control_characters(text: str, *, is_single_line: bool = False) -> str:
     """Replace the characters that a terminal would interpret by their Python escapes."""
-    preserved_characters = "" if is_single_line else "\n\t"
-    return _CONTROL_CHARACTERS.sub(
-        lambda match: match[0] if match[0] in preserved_characters else ascii(match[0])[1:-1], text
+    preserved_sequences = () if is_single_line else ("\n", "\r\n", "\t")
+    return _CONTROL_SEQUENCES.sub(
+        lambda match: match[0] if match[0] in preserved_sequences else ascii(match[0])[1:-1], text
     )
 
 
@@ -24,8 +24,8 @@ def convert_to_builtins(value: Any) -> Any:
     """Return `value` as JSON-compatible types, with named fields for positional structs."""
     if value is None or type(value) in (str, int, bool):
         return value
-    if hasattr(value, "tolist"):  # NumPy arrays and scalars.
-        value = value.tolist()
+    if hasattr(type(value), "tolist"):
+        value = _convert_array(value)
     if isinstance(value, float):
         return value if math.isfinite(value) else None
     if dataclasses.is_dataclass(type(value)):
@@ -33,10 +33,35 @@ def convert_to_builtins(value: Any) -> Any:
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.asdict(value)
     if isinstance(value, dict):
-        return {str(key): convert_to_builtins(item) for key, item in value.items()}
+        return {key: convert_to_builtins(item) for key, item in _convert_keys(value).items()}
     if isinstance(value, list | tuple | set | frozenset):
         return [convert_to_builtins(item) for item in value]
-    return str(value) if isinstance(value, PurePath) else msgspec.to_builtins(value)
+    return msgspec.to_builtins(value, enc_hook=_convert_to_string)
+
+
+def _convert_array(array: Any) -> Any:
+    """Convert a NumPy array or scalar, or a pandas Series."""
+    if hasattr(array, "items"):
+        return _convert_keys(array)
+    # `tolist` turns times in nanoseconds, the unit of xarray, into bare integers.
+    if (dtype := str(getattr(array, "dtype", ""))) in ("datetime64[ns]", "timedelta64[ns]"):
+        array = array.astype(dtype.replace("[ns]", "[us]"))
+    return array.tolist()
+
+
+def _convert_keys(mapping: Any) -> dict[str, Any]:
+    converted = {str(key): item for key, item in mapping.items()}
+    if len(converted) < len(mapping):
+        raise ValueError(f"some keys of a {type(mapping).__name__} are equal as strings")
+    return converted
+
+
+def _convert_to_string(value: object) -> str:
+    if isinstance(value, PurePath):
+        return str(value)
+    if isinstance(value, datetime):  # A subclass, such as `pandas.Timestamp`.
+        return value.isoformat()
+    raise TypeError(f"JSON has no type for a {type(value).__name__}")
 
 
 def format_duration(duration_s: float) -> str:
