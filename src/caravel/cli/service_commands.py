@@ -22,9 +22,10 @@ from caravel.cli.node_options import (
 from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
-from caravel.cluster.layout import get_replica_name
+from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
 from caravel.cluster.resources import resolve_worker_host, resolve_worker_resources
 from caravel.cluster.supervisor import Supervisor
+from caravel.cluster.task_isolation import prepare_task_isolation
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
     load_cluster_config,
@@ -125,7 +126,7 @@ def run_workers(
         raise typer.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
     names = [f"{name}-{index}" for index in range(count)]
     specs = [
-        WorkerSpec(name, str(directory / "workers" / name), host, slots, memory_limit)
+        WorkerSpec(name, str(directory / WORKERS_DIRECTORY_NAME / name), host, slots, memory_limit)
         for name in names
     ]
     _run_nodes(specs, cluster_file, directory, metrics_address, as_json)
@@ -141,7 +142,10 @@ def _run_nodes(
     from caravel.cluster.metrics_endpoint import serve_metrics_endpoint  # Loads an HTTP server.
 
     config = load_cluster_config(cluster_file)
-    launcher = Launcher(directory)
+    isolation = prepare_task_isolation(cluster_file, directory)
+    if isolation.warning and isinstance(specs[0], WorkerSpec):
+        typer.echo(f"warning: {isolation.warning}", err=True)
+    launcher = Launcher(directory, environment=isolation.environment)
     try:
         supervisor = Supervisor(launcher, cluster_file)
         with serve_metrics_endpoint(metrics_address, launcher, config.credentials):

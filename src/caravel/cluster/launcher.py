@@ -46,7 +46,11 @@ class Launcher:
     """Starts and signals nodes. The launcher process stops them all when its parent exits."""
 
     def __init__(
-        self, directory: Path, is_temporary: bool = False, held_descriptors: Sequence[int] = ()
+        self,
+        directory: Path,
+        is_temporary: bool = False,
+        held_descriptors: Sequence[int] = (),
+        environment: dict[str, str] | None = None,
     ) -> None:
         """`held_descriptors` stay open until the launcher process has stopped every node."""
         self.is_running = True
@@ -68,6 +72,7 @@ class Launcher:
                 stdout=log,
                 stderr=log,
                 pass_fds=[child_socket.fileno(), *held_descriptors],
+                env=os.environ | (environment or {}),
                 start_new_session=True,
             )
         self._send_message(messages.LauncherSettings(os.getpid(), str(directory), is_temporary))

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+WORKERS_DIRECTORY_NAME = "workers"
+
 
 def get_replica_name(shard_index: int, replica_index: int) -> str:
     return f"store-{shard_index}-{replica_index}"

@@ -16,11 +16,12 @@ from caravel.cluster.directory_lock import DirectoryLock
 from caravel.cluster.inspection import find_leaders, probe_replicas
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import StoreSpec, WorkerSpec
-from caravel.cluster.layout import get_replica_name
+from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
 from caravel.cluster.local_directory import LOOPBACK_HOST, prepare_local_cluster
 from caravel.cluster.polling import poll_until
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.resources import resolve_worker_resources
+from caravel.cluster.task_isolation import prepare_task_isolation
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
     ClusterConfig,
@@ -84,7 +85,10 @@ class LocalCluster:
             config = prepare_local_cluster(
                 self.directory, workers * self._slots, shards, replicas, object_storage, resources
             )
-            self.launcher = Launcher(self.directory, is_temporary, [self.lock.descriptor])
+            isolation = prepare_task_isolation(self.cluster_file, self.directory, is_temporary)
+            self.launcher = Launcher(
+                self.directory, is_temporary, [self.lock.descriptor], isolation.environment
+            )
             resources.callback(self.launcher.stop)
             self.lock.record_owner(self.launcher.process.pid)
             self._start_replicas(config)
@@ -141,10 +145,9 @@ class LocalCluster:
 
     def _start_workers(self, count: int) -> list[NodeProcess]:
         names = [f"worker-{next(self._worker_indices)}" for _ in range(count)]
+        directory = self.directory / WORKERS_DIRECTORY_NAME
         specs = [
-            WorkerSpec(
-                name, str(self.directory / name), LOOPBACK_HOST, self._slots, self._memory_limit
-            )
+            WorkerSpec(name, str(directory / name), LOOPBACK_HOST, self._slots, self._memory_limit)
             for name in names
         ]
         return self.launcher.start_nodes(specs, load_cluster_config(self.cluster_file))

@@ -9,6 +9,8 @@ import subprocess
 import sys
 import tempfile
 
+from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
+
 SPAWN_SOCKET_NAME = "spawn"
 PRELOAD_VARIABLE = "CARAVEL_PRELOAD_MODULES"
 
@@ -54,9 +56,12 @@ def start_fork_server() -> ForkServer:
     with socket.socket(socket.AF_UNIX) as listener:
         listener.bind(path)
         listener.listen(socket.SOMAXCONN)
+        # -P keeps the working directory, and so one user's modules, out of `sys.path`.
+        command = [sys.executable, "-P", "-m", "caravel.executor.spawner", str(listener.fileno())]
+        if settings := os.environ.get(ISOLATION_SETTINGS_VARIABLE):
+            command = build_isolated_command(settings, command)
         process = subprocess.Popen(
-            # -P keeps the working directory, and so one user's modules, out of `sys.path`.
-            [sys.executable, "-P", "-m", "caravel.executor.spawner", str(listener.fileno())],
+            command,
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             pass_fds=[listener.fileno()],

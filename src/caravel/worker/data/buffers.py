@@ -4,6 +4,8 @@ import mmap
 import os
 from collections.abc import Callable
 
+from caravel.file_system import open_without_symlink
+
 
 class Buffer:
     """`size` bytes: the whole spill file `path` if that is set, else the arena at `offset`.
@@ -51,14 +53,14 @@ class Buffer:
         if self._arena_view is not None:
             return self._arena_view
         assert self.path is not None
-        with open(self.path, "r+b", buffering=0) as file:
+        with open(self.path, "r+b", buffering=0, opener=open_without_symlink) as file:
             return memoryview(mmap.mmap(file.fileno(), self.size))
 
     def read_range(self, start: int, size: int) -> bytes:
         """Return a copy of a range. A damaged spill file raises `OSError`, not SIGBUS."""
         if self.path is None:
             return bytes(self.map_view()[start : start + size])
-        with open(self.path, "rb", buffering=0) as file:
+        with open(self.path, "rb", buffering=0, opener=open_without_symlink) as file:
             data = os.pread(file.fileno(), size, start)
         if len(data) < size:
             raise OSError(f"spill file path={self.path} is shorter than size={self.size}")

@@ -5,7 +5,7 @@ import functools
 import logging
 from collections.abc import Callable
 
-from caravel.file_system import write_fully
+from caravel.file_system import open_without_symlink, write_fully
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MIB
 from caravel.worker.data.buffers import Buffer
@@ -20,7 +20,7 @@ _WRITE_SIZE = 1 * MIB
 
 def _write_chunks(path: str, offset: int, chunks: list[bytes]) -> int:
     """Write `chunks` at `offset`, and return the offset of their end."""
-    with open(path, "r+b", buffering=0) as file:
+    with open(path, "r+b", buffering=0, opener=open_without_symlink) as file:
         for chunk in chunks:
             write_fully(file.fileno(), chunk, offset)
             offset += len(chunk)

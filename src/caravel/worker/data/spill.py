@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from caravel.file_system import write_fully
+from caravel.file_system import open_without_symlink, write_fully
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import SPILL_DISK_RESERVE_SIZE
 from caravel.worker.data.buffers import Buffer
@@ -89,7 +89,7 @@ class SpillDirectory:
         reserve_size = min(SPILL_DISK_RESERVE_SIZE, usage.total // 20)
         if usage.free - size < reserve_size:
             raise OSError(errno.ENOSPC, f"free_size={usage.free}, reserve_size={reserve_size}")
-        with open(path, "wb", buffering=0) as file:
+        with open(path, "wb", buffering=0, opener=open_without_symlink) as file:
             if data is None:
                 # With its blocks reserved, a write through a mapping cannot raise SIGBUS.
                 os.posix_fallocate(file.fileno(), 0, size)

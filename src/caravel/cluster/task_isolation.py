@@ -1,0 +1,72 @@
+"""Selects the paths that task code must not read, and tests whether the kernel can hide them."""
+
+import dataclasses
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, list_replica_directories
+from caravel.configuration.cluster_file import DEFAULT_DIRECTORY, load_cluster_config
+from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
+from caravel.protocol.errors import ConfigurationError
+
+ISOLATION_MODE_VARIABLE = "CARAVEL_TASK_ISOLATION"
+_MODES = ("auto", "required", "off")
+_SERVICE_DIRECTORY = Path("/var/lib/caravel")
+
+
+@dataclasses.dataclass(frozen=True)
+class TaskIsolation:
+    environment: dict[str, str]  # For the launcher, whose fork servers it isolates.
+    warning: str | None = None
+
+
+def prepare_task_isolation(
+    cluster_file: Path, directory: Path, is_temporary: bool = False
+) -> TaskIsolation:
+    """Return the isolation for nodes that read `cluster_file` and keep data in `directory`."""
+    mode = os.environ.get(ISOLATION_MODE_VARIABLE, "auto")
+    if mode not in _MODES:
+        raise ConfigurationError(f"{ISOLATION_MODE_VARIABLE}={mode!r} must be one of {_MODES}")
+    if mode == "off":
+        return TaskIsolation({})
+    # Executors open the spill files of their worker by path.
+    workers_directory = directory / WORKERS_DIRECTORY_NAME
+    workers_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    hidden_paths = _list_hidden_paths(cluster_file, directory, is_temporary)
+    settings = json.dumps(
+        {
+            "hidden_paths": sorted(set(map(os.path.realpath, hidden_paths))),
+            "visible_directory": os.path.realpath(workers_directory),
+        }
+    )
+    command = build_isolated_command(settings, [sys.executable, "-V"])
+    probe = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
+    if probe.returncode == 0:
+        return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings})
+    message = (
+        f"cannot hide the cluster secret from task code ({os.fsdecode(probe.stderr).strip()}); "
+        "permit unprivileged user namespaces, and use an account other than root"
+    )
+    if mode == "required":
+        raise ConfigurationError(f"{ISOLATION_MODE_VARIABLE}={mode}: {message}")
+    return TaskIsolation({}, message)
+
+
+def _list_hidden_paths(cluster_file: Path, directory: Path, is_temporary: bool) -> list[Path]:
+    config = load_cluster_config(cluster_file)
+    paths = [cluster_file]
+    if config.credentials.certificate_file is not None:
+        paths.append(Path(config.credentials.certificate_file))
+    if config.object_storage is not None:
+        paths.append(Path(config.object_storage.credentials_file))
+    for parent in (cluster_file.parent, directory):
+        # Only a mount on the directory also covers files that are replaced or added later. A
+        # directory that the user named can hold the inputs and outputs of tasks.
+        is_dedicated = parent.name == DEFAULT_DIRECTORY.name or parent == _SERVICE_DIRECTORY
+        if (is_dedicated or is_temporary) and not Path(sys.prefix).is_relative_to(parent):
+            paths.append(parent)
+        paths += list_replica_directories(parent)
+    return paths

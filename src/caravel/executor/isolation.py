@@ -1,0 +1,95 @@
+"""`isolation.py SETTINGS COMMAND...` executes COMMAND in a mount namespace that hides some paths.
+
+SETTINGS is a JSON object of the arguments of `isolate_process`. This is a script without
+dependencies because unshare(2) needs a single-threaded process, which a worker is not.
+"""
+
+import ctypes
+import json
+import os
+import sys
+
+ISOLATION_SETTINGS_VARIABLE = "CARAVEL_ISOLATION_SETTINGS"
+
+_CLONE_NEWNS = 0x2_0000
+_CLONE_NEWUSER = 0x1000_0000
+_MS_RDONLY = 0x1
+_MS_REMOUNT = 0x20
+_MS_BIND = 0x1000
+_MS_REC = 0x4000
+_MS_SLAVE = 0x8_0000
+_PR_CAPBSET_DROP = 24
+# Each would let a root process bypass a mount, by a file handle, another process or umount(2).
+_CAP_DAC_READ_SEARCH = 2
+_CAP_SYS_PTRACE = 19
+_CAP_SYS_ADMIN = 21
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def build_isolated_command(settings: str, command: list[str]) -> list[str]:
+    return [sys.executable, "-P", "-S", __file__, settings, *command]
+
+
+def isolate_process(hidden_paths: list[str], visible_directory: str) -> None:
+    """Cover `hidden_paths` with empty ones, except for `visible_directory` below one of them.
+
+    After the next execve(2) the process cannot remove the mounts. It also fails the ptrace access
+    check for the nodes, whose user namespace or capabilities differ: see ptrace(2).
+    """
+    _enter_namespaces()
+    visible_descriptor = os.open(visible_directory, os.O_PATH)
+    working_directory = os.readlink("/proc/self/cwd")
+    for path in filter(os.path.exists, hidden_paths):
+        if not os.path.isdir(path):
+            _mount_path(os.devnull, path, _MS_BIND)
+            continue
+        _mount_path("tmpfs", path, 0)
+        if _contains_path(path, visible_directory):
+            os.makedirs(visible_directory)
+            _mount_path(
+                f"/proc/self/fd/{visible_descriptor}", visible_directory, _MS_BIND | _MS_REC
+            )
+        _mount_path("tmpfs", path, _MS_REMOUNT | _MS_BIND | _MS_RDONLY)
+        if _contains_path(path, working_directory):
+            os.chdir(path)  # The working directory would still refer to the covered one.
+    for capability in (_CAP_DAC_READ_SEARCH, _CAP_SYS_PTRACE, _CAP_SYS_ADMIN):
+        _check_result(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability)), "prctl")
+
+
+def _enter_namespaces() -> None:
+    user_id, group_id = os.geteuid(), os.getegid()
+    # In a user namespace, root would lose its access to the files of other accounts.
+    _check_result(_libc.unshare(_CLONE_NEWNS | (_CLONE_NEWUSER if user_id else 0)), "unshare")
+    if user_id:
+        for name, content in (
+            ("setgroups", "deny"),
+            ("uid_map", f"{user_id} {user_id} 1"),
+            ("gid_map", f"{group_id} {group_id} 1"),
+        ):
+            with open(f"/proc/self/{name}", "w") as file:
+                file.write(content)
+    # Later mounts of the host propagate to this namespace, and none propagate back.
+    _mount_path("none", "/", _MS_SLAVE | _MS_REC)
+
+
+def _contains_path(directory: str, path: str) -> bool:
+    return os.path.commonpath([directory, path]) == directory
+
+
+def _mount_path(source: str, target: str, flags: int) -> None:
+    # The file system type is ignored unless `flags` create a new mount.
+    arguments = (os.fsencode(source), os.fsencode(target), b"tmpfs", ctypes.c_ulong(flags), None)
+    _check_result(_libc.mount(*arguments), f"mount on {target}")
+
+
+def _check_result(result: int, operation: str) -> None:
+    if result != 0:
+        raise OSError(ctypes.get_errno(), f"{operation}: {os.strerror(ctypes.get_errno())}")
+
+
+if __name__ == "__main__":
+    try:
+        isolate_process(**json.loads(sys.argv[1]))
+    except OSError as error:
+        sys.exit(str(error))
+    os.execv(sys.argv[2], sys.argv[2:])

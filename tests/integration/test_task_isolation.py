@@ -1,0 +1,106 @@
+"""What task code can and cannot reach on the machine of its worker."""
+
+import ctypes
+import errno
+import os
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+
+import caravel
+from caravel.cluster import task_isolation
+from caravel.cluster.task_isolation import ISOLATION_MODE_VARIABLE, prepare_task_isolation
+from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
+
+
+@pytest.fixture
+def start_cluster(cluster, tmp_path):
+    if warning := prepare_task_isolation(cluster.cluster_file, tmp_path).warning:
+        pytest.skip(warning)
+    return lambda directory: caravel.LocalCluster(1, 1, replicas=1, directory=directory)
+
+
+def run_task(cluster, function, *arguments):
+    with cluster.connect("ada") as client:
+        return client.submit(caravel.task(function).bind(*arguments)).result(timeout=60)
+
+
+def list_readable_paths(cluster, paths):
+    def select_readable(paths):
+        readable_paths = []
+        for path in paths:
+            try:
+                readable_paths += [path] if path.read_bytes() else []
+            except (PermissionError, FileNotFoundError):
+                continue
+        return readable_paths
+
+    assert select_readable(paths) == paths
+    return run_task(cluster, select_readable, paths)
+
+
+@pytest.mark.parametrize("directory_name", [None, ".caravel", "project"])
+def test_task_reads_neither_credentials_nor_replica_data(start_cluster, tmp_path, directory_name):
+    with start_cluster(directory_name and tmp_path / directory_name) as cluster:
+        input_file = tmp_path / "input.txt"
+        input_file.write_text("created after the cluster started")
+        paths = [input_file, cluster.cluster_file, cluster.directory / "store-0-0" / "wal.0"]
+        for pid in [os.getpid(), *(node.pid for node in cluster.list_nodes())]:
+            paths += [Path(f"/proc/{pid}/root{cluster.cluster_file}"), Path(f"/proc/{pid}/exe")]
+        assert list_readable_paths(cluster, paths) == [input_file]
+
+
+def test_task_can_neither_unmount_nor_open_node_memory(start_cluster):
+    def collect_error_numbers(directory, pid):
+        ctypes.CDLL(None, use_errno=True).umount2(bytes(directory), 2)
+        try:
+            os.close(os.open(f"/proc/{pid}/mem", os.O_RDONLY))
+        except OSError as error:
+            return [ctypes.get_errno(), error.errno]
+
+    with start_cluster(None) as cluster:
+        arguments = (cluster.directory, cluster.list_nodes()[-1].pid)
+        assert run_task(cluster, collect_error_numbers, *arguments) == [errno.EPERM, errno.EACCES]
+
+
+def test_replaced_cluster_file_stays_hidden(start_cluster, tmp_path, monkeypatch):
+    directory = tmp_path / ".caravel"
+    directory.mkdir()
+    monkeypatch.chdir(directory)
+    with start_cluster(directory) as cluster:
+        save_cluster_config(load_cluster_config(cluster.cluster_file), cluster.cluster_file)
+        assert list_readable_paths(cluster, [cluster.cluster_file, Path("cluster.toml")]) == []
+
+
+def test_task_writes_to_a_cluster_directory_that_the_user_named(start_cluster, tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        run_task(cluster, Path.write_text, tmp_path / "output.txt", "map")
+    assert (tmp_path / "output.txt").read_text() == "map"
+
+
+def test_replacement_fork_server_is_isolated(start_cluster):
+    with start_cluster(None) as cluster:
+        node_pids = {node.pid for node in cluster.list_nodes()}
+        for process in psutil.Process(cluster.launcher.process.pid).children(recursive=True):
+            if process.pid not in node_pids:
+                process.kill()
+        assert list_readable_paths(cluster, [cluster.cluster_file]) == []
+
+
+def test_isolation_can_be_turned_off(start_cluster, monkeypatch):
+    monkeypatch.setenv(ISOLATION_MODE_VARIABLE, "off")
+    with start_cluster(None) as cluster:
+        assert list_readable_paths(cluster, [cluster.cluster_file]) == [cluster.cluster_file]
+
+
+def test_refused_namespace_is_a_warning_unless_isolation_is_required(cluster, monkeypatch):
+    failing_command = [sys.executable, "-c", "raise SystemExit('unshare: refused')"]
+    monkeypatch.setattr(task_isolation, "build_isolated_command", lambda *_: failing_command)
+    isolation = prepare_task_isolation(cluster.cluster_file, cluster.directory)
+    assert isolation.environment == {} and "unshare: refused" in isolation.warning
+    for mode, message in [("required", "unshare: refused"), ("on", "must be one of")]:
+        monkeypatch.setenv(ISOLATION_MODE_VARIABLE, mode)
+        with pytest.raises(caravel.ConfigurationError, match=message):
+            caravel.LocalCluster(workers=1)
