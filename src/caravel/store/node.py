@@ -11,6 +11,7 @@ from pathlib import Path
 import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.heap_trimming import trim_heap_periodically
 from caravel.raft.directory import initialize_raft_directory
 from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.replica import Replica, build_shard_identity
@@ -19,8 +20,6 @@ from caravel.transport.listener import Listener
 # Run state has no reference cycles, and each collection traverses its per-task lists.
 GC_THRESHOLD = 50_000
 _M_ARENA_MAX = -8
-_HEAP_TRIM_INTERVAL_S = 30.0
-_libc = ctypes.CDLL(None)
 
 
 def initialize_replica(
@@ -28,12 +27,6 @@ def initialize_replica(
 ) -> None:
     """Create the directory of one replica of a new shard."""
     initialize_raft_directory(directory, build_shard_identity(config, shard_index))
-
-
-def _trim_heap_periodically() -> None:
-    # `free` releases only the top of the heap, so the resident size would keep each new peak.
-    _libc.malloc_trim(ctypes.c_size_t(0))
-    asyncio.get_running_loop().call_later(_HEAP_TRIM_INTERVAL_S, _trim_heap_periodically)
 
 
 def run_store_node(
@@ -53,14 +46,14 @@ def run_store_node(
             replica = Replica(config, shard_index, replica_index, directory, listener)
             await replica.start()
             ReplicaEndpoints(replica).add_channels(listener)
-            _trim_heap_periodically()
+            trim_heap_periodically()
             on_ready(listener.address)
             await stop_request.wait()
             await replica.stop()
         return replica
 
     # With a malloc arena per thread, each thread retains its own peak (journal/soak.md).
-    _libc.mallopt(_M_ARENA_MAX, 1)
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
     gc.set_threshold(GC_THRESHOLD)
     stopped_replica = uvloop.run(run_node())
     # Open connections can read the history for as long as the event loop runs.

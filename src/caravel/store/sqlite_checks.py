@@ -13,8 +13,8 @@ _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 # A damaged file header or record header. These errors have no code of their own.
 _CORRUPTION_MESSAGES = ("unsupported file format", "Could not decode to UTF-8")
 _SCHEMA_QUERY = "SELECT type, name, tbl_name, sql FROM sqlite_master ORDER BY name"
-# The text of a batch statement varies with its row count, and its compiled form retains up to 1 MB.
-# With the default of 128 the heap grows for hours, as rare batch sizes occur (journal/soak.md).
+# The text of a batch statement varies with its row count. With the default of 128, the compiled
+# forms retained up to 18 MiB per replica (journal/soak.md).
 _MAX_CACHED_STATEMENT_COUNT = 8
 
 

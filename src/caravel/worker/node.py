@@ -13,6 +13,7 @@ import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
+from caravel.heap_trimming import trim_heap_periodically
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
@@ -152,6 +153,7 @@ def run_worker_node(
 ) -> None:
     async def run_node() -> None:
         asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
+        trim_heap_periodically()
         listener = Listener(config.credentials)
         await listener.start(f"{settings.host}:0")
         try:
