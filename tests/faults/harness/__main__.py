@@ -11,6 +11,7 @@ from caravel.cluster.resources import resolve_worker_resources
 from tests.faults.harness.campaign import CampaignSettings, run_campaign
 from tests.faults.harness.checker import check_history
 from tests.faults.harness.cluster import DEFAULT_MEMORY_LIMIT, FaultCluster
+from tests.faults.harness.deployment import DeployedCluster, repeat_operations, sample_machine
 from tests.faults.harness.load import Load, LoadSettings
 from tests.faults.harness.patches import FREQUENT_MAINTENANCE, build_patch_environment
 from tests.faults.harness.peak import run_peak_check
@@ -24,6 +25,20 @@ def parse_arguments():
     load.add_argument("--cluster", type=Path, help="the cluster file")
     load.add_argument("--directory", type=Path, required=True, help="for the record files")
     load.add_argument("--task-directory", help="for the workers' record files, if different")
+
+    operate = commands.add_parser("operate", help="repeat operations on any cluster, beside `load`")
+    operate.set_defaults(run_command=run_operate_command)
+    operate.add_argument(
+        "--drain", nargs="+", required=True, help="workers that restart by themselves"
+    )
+
+    sample = commands.add_parser("sample", help="check that this machine's nodes do not grow")
+    sample.set_defaults(run_command=run_sample_command)
+
+    for command in (operate, sample):
+        command.add_argument("--cluster", type=Path, required=True, help="the cluster file")
+        command.add_argument("--directory", type=Path, required=True, help="for the record files")
+        command.add_argument("--duration", type=float, default=3600, help="seconds")
 
     check = commands.add_parser("check", help="check all record files and node logs")
     check.set_defaults(run_command=run_check_command)
@@ -83,6 +98,18 @@ def run_load_command(arguments):
         stop_request.wait(arguments.duration)
     print(f"recorded run_count={len(load.finished_runs)} in {arguments.directory}")
     return 0
+
+
+def run_operate_command(arguments):
+    cluster = DeployedCluster(arguments.cluster, arguments.directory)
+    repeat_operations(cluster, arguments.duration, arguments.drain)
+    return 0
+
+
+def run_sample_command(arguments):
+    rows = sample_machine(arguments.cluster.parent, arguments.directory, arguments.duration)
+    print(*rows, sep="\n")
+    return 0 if rows and all(row.is_flat for row in rows) else 1
 
 
 def run_check_command(arguments):

@@ -31,7 +31,7 @@ class CampaignSettings:
 
 def run_campaign(cluster, settings, load_settings):
     """Return the checker's report and the rows of resource growth."""
-    sampler = ResourceSampler(cluster)
+    sampler = ResourceSampler(cluster.directory)
     with Load(cluster.cluster_file, cluster.directory, load_settings):
         _Schedule(cluster, settings, sampler).run_threads()
     report = check_cluster(cluster)
@@ -102,7 +102,10 @@ class _Schedule:
 
     def _sample_resources(self):
         while not self._stop_request.wait(max(1, self._settings.duration_s / _SAMPLE_COUNT)):
-            self._sampler.sample_nodes()
+            self._sampler.sample_nodes(
+                (name, self._cluster.get_process(name).pid, self._cluster.get_directory(name))
+                for name in list(self._cluster.specs)
+            )
 
     def _inject_faults(self, group_index, weights, lock):
         generator = faults.FaultGenerator(f"{self._settings.seed} {group_index}")

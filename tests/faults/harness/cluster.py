@@ -29,6 +29,16 @@ _RECOVERY_TIMEOUT_S = 180
 DEFAULT_MEMORY_LIMIT = 256 << 20
 
 
+def run_cluster_command(cluster_file, *arguments):
+    """Run `caravel ARGUMENTS` on a cluster and return its standard output."""
+    command = [sys.executable, "-m", "caravel", *arguments, "--cluster", cluster_file]
+    process = subprocess.run(
+        list(map(str, command)), capture_output=True, text=True, timeout=_RECOVERY_TIMEOUT_S
+    )
+    assert process.returncode == 0, f"arguments={arguments} failed: {process.stderr}"
+    return process.stdout
+
+
 class FaultCluster:
     """Keeps node data in `directory/data`, which it deletes on exit, and logs in `directory/logs`.
 
@@ -170,13 +180,7 @@ class FaultCluster:
         return f"{host}:{reservation.getsockname()[1]}"
 
     def run_command(self, *arguments):
-        """Run `caravel ARGUMENTS` on this cluster and return its standard output."""
-        command = [sys.executable, "-m", "caravel", *arguments, "--cluster", self.cluster_file]
-        process = subprocess.run(
-            list(map(str, command)), capture_output=True, text=True, timeout=_RECOVERY_TIMEOUT_S
-        )
-        assert process.returncode == 0, f"arguments={arguments} failed: {process.stderr}"
-        return process.stdout
+        return run_cluster_command(self.cluster_file, *arguments)
 
     def _get_launcher(self, name):
         return self._launchers[self.hosts[name]]

@@ -16,26 +16,26 @@ _MIN_SAMPLE_COUNT = 8
 
 
 class ResourceSampler:
-    """Appends each sample to `resources.csv` in the cluster's directory."""
+    """Appends each sample to `resources.csv` in `directory`."""
 
-    def __init__(self, cluster):
-        self._cluster = cluster
+    def __init__(self, directory):
+        self._directory = directory
         self._started_at = time.monotonic()
         self._sample_count = 0
         self._pids = {}
         self._series = {}  # Node name to metric to the values of the node's current process.
         self._append_rows([("elapsed_s", "node", "pid", "metric", "value")])
 
-    def sample_nodes(self):
+    def sample_nodes(self, nodes):
+        """`nodes` has the name, pid and data directory of each node."""
         self._sample_count += 1
         elapsed_s, rows = round(time.monotonic() - self._started_at, 1), []
-        for name in list(self._cluster.specs):
-            pid = self._cluster.get_process(name).pid
+        for name, pid, directory in nodes:
             if self._pids.get(name) != pid:
                 self._pids[name] = pid
                 self._series[name] = collections.defaultdict(lambda: array("f"))
             with contextlib.suppress(psutil.Error, FileNotFoundError):
-                for metric, value in _measure_node(pid, self._cluster.get_directory(name)).items():
+                for metric, value in _measure_node(pid, directory).items():
                     self._series[name][metric].append(value)
                     rows.append((elapsed_s, name, pid, metric, round(value, 2)))
         self._append_rows(rows)
@@ -62,7 +62,7 @@ class ResourceSampler:
         return rows
 
     def _append_rows(self, rows):
-        with (self._cluster.directory / "resources.csv").open("a", newline="") as output_file:
+        with (self._directory / "resources.csv").open("a", newline="") as output_file:
             csv.writer(output_file).writerows(rows)
 
 
