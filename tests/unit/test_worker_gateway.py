@@ -4,11 +4,11 @@ from unittest.mock import Mock
 
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import CodeBlobs, CommandResult, Register
-from caravel.store.leader.worker_gateway import WorkerGateway
+from caravel.store.leader.worker_gateway import ACTIVE_SILENCE_TICK_COUNT, WorkerGateway
 
 
 def test_early_worker_learns_the_final_worker_count_once():
-    gateway = WorkerGateway(Mock(table=Mock(runs={})), Mock(), list)
+    gateway = WorkerGateway(Mock(table=Mock(runs={}, worker_ids=set())), Mock(), list)
     connections = [Mock() for _ in range(50)]
     for index, connection in enumerate(connections):
         gateway.accept_connection(connection)
@@ -20,7 +20,7 @@ def test_early_worker_learns_the_final_worker_count_once():
 
 def test_inline_code_precedes_its_first_spec_on_each_connection():
     run = Mock(record=Mock(plan=Mock(inline_blobs={b"function": b"1", b"environment": b"2"})))
-    gateway = WorkerGateway(Mock(table=Mock(runs={"run": run})), Mock(), list)
+    gateway = WorkerGateway(Mock(table=Mock(runs={"run": run}, worker_ids=set())), Mock(), list)
     gateway.offers = Mock()
     results = []
     for environment_id in (None, b"environment", b"environment", b"stored"):
@@ -36,3 +36,17 @@ def test_inline_code_precedes_its_first_spec_on_each_connection():
             CodeBlobs({b"environment": b"2"}),
             *results[1:],
         ]
+
+
+def test_new_leader_assumes_the_previous_cluster_size_for_one_silence_timeout():
+    worker_ids = {f"host:{index}/a" for index in range(50)}
+    table = Mock(runs={}, worker_ids=worker_ids)
+    table.is_participant = table.is_owner = lambda worker_id: False
+    gateway, connection = WorkerGateway(Mock(table=table), Mock(), list), Mock()
+    gateway.accept_connection(connection)
+    connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
+    assert gateway.registry.estimate_slot_count() == 400
+    for _ in range(ACTIVE_SILENCE_TICK_COUNT + 1):
+        gateway.handle_tick()
+    assert gateway.registry.estimate_slot_count() == 8
+    assert [call.args[0].worker_count for call in connection.send.call_args_list] == [50, 1]

@@ -201,9 +201,6 @@ class DrainWorker(Message):
 class GetReplicaStatus(Message):
     """Returns `ReplicaStatus`. Any replica answers."""
 
-    # If set, a follower replies once it leads, or closes the connection after this long.
-    leadership_wait_s: float = 0.0
-
 
 class PingLeader(Message):
     """Returns None. Only the leader answers."""
@@ -270,7 +267,7 @@ class ErrorReply(Message):
 
 
 class Redirect(Message):
-    """The replica does not lead. Unanswered requests go to the leader on a new connection."""
+    """Unanswered requests go to `leader_address`. On a standby connection, that is the sender."""
 
     leader_address: str | None
 

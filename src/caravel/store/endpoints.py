@@ -1,12 +1,13 @@
 """A replica's client, worker and metrics channels."""
 
-import asyncio
+from collections.abc import Callable
 from functools import partial
 from weakref import WeakSet
 
 from caravel.protocol.client_messages import (
     CLIENT_CHANNEL,
     GetReplicaStatus,
+    Redirect,
     ReplicaStatus,
     Request,
 )
@@ -14,9 +15,12 @@ from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
 from caravel.store.leader.client_gateway import send_reply
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
+from caravel.store.standby import get_standby_channel
 from caravel.transport.connection import Connection
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
+
+_Acceptor = Callable[[Connection], None]
 
 
 class ReplicaEndpoints:
@@ -26,17 +30,20 @@ class ReplicaEndpoints:
         self._replica = replica
         self._redirector = Redirector(replica.raft, replica.replica_index)
         self._served_connections: WeakSet[Connection] = WeakSet()
-        self._waiting_probes: dict[Connection, tuple[int, asyncio.TimerHandle]] = {}
-        replica.on_leadership_gain = self._answer_waiting_probes
+        self._standbys: dict[Connection, _Acceptor] = {}
+        replica.on_leadership_gain = self._promote_standbys
         replica.on_leadership_loss = self._redirect_served_connections
 
     def add_channels(self, listener: Listener) -> None:
         state = self._replica.state
         listener.is_revoked = lambda principal: state.is_revoked(principal.credential_id)
-        listener.add_channel(WORKER_CHANNEL, WorkerToStore, self._accept_worker)
-        listener.add_channel(
-            CLIENT_CHANNEL, Request, self._accept_client, ("node", "admin", "user")
-        )
+        for channel, message_type, accept, roles in (
+            (WORKER_CHANNEL, WorkerToStore, self._accept_worker, ["node"]),
+            (CLIENT_CHANNEL, Request, self._accept_client, ["node", "admin", "user"]),
+        ):
+            listener.add_channel(channel, message_type, accept, roles)
+            accept_standby = partial(self._accept_standby, accept)
+            listener.add_channel(get_standby_channel(channel), message_type, accept_standby, roles)
         serve_metrics(listener, self._collect_metrics)
 
     def _accept_worker(self, connection: Connection) -> None:
@@ -55,28 +62,30 @@ class ReplicaEndpoints:
         if principal.role != "node" and self._replica.state.is_revoked(principal.credential_id):
             connection.close()  # The next handshake reports the revocation.
         elif isinstance(request.body, GetReplicaStatus):
-            self._handle_probe(connection, request.request_id, request.body.leadership_wait_s)
+            send_reply(connection, request.request_id, self._build_status())
         elif (leader := self._replica.leader) is None:
             self._redirector.redirect_connection(connection)
         else:
             self._served_connections.add(connection)
             leader.clients.handle_request(connection, request)
 
-    def _handle_probe(self, connection: Connection, request_id: int, wait_s: float) -> None:
-        if wait_s > 0 and self._replica.leader is None and connection not in self._waiting_probes:
-            timer = asyncio.get_running_loop().call_later(wait_s, connection.close)
-            self._waiting_probes[connection] = request_id, timer
-        else:
-            send_reply(connection, request_id, self._build_status())
+    def _accept_standby(self, accept: _Acceptor, connection: Connection) -> None:
+        def handle_close() -> None:
+            self._standbys.pop(connection, None)
 
-    def _answer_waiting_probes(self) -> None:
-        status = self._build_status()
-        for connection, (request_id, _) in self._waiting_probes.items():
-            send_reply(connection, request_id, status)
+        connection.on_close = handle_close
+        self._standbys[connection] = accept
+        if self._replica.leader is not None:
+            self._promote_standbys()
+
+    def _promote_standbys(self) -> None:
+        promotion = Redirect(self._replica.raft.addresses[self._replica.replica_index])
+        standbys, self._standbys = self._standbys, {}
+        for connection, accept in standbys.items():
+            connection.send(promotion)
+            accept(connection)
 
     def _handle_client_close(self, connection: Connection) -> None:
-        if probe := self._waiting_probes.pop(connection, None):
-            probe[1].cancel()
         if (leader := self._replica.leader) is not None:
             leader.clients.cancel_watches(connection)
 

@@ -1,7 +1,7 @@
 """A connection that follows the leader of one shard."""
 
 import asyncio
-import contextlib
+import functools
 import random
 import time
 from collections.abc import Callable, Coroutine
@@ -9,15 +9,18 @@ from typing import Any
 
 from caravel.protocol.client_messages import Redirect
 from caravel.protocol.errors import CaravelError
-from caravel.store.probe import probe_replica
+from caravel.store.standby import StandbyConnection
 from caravel.transport.connection import Connection, open_connection
 from caravel.transport.credentials import Credentials
 
-# After this much silence the link asks the other replicas whether one of them leads. It keeps the
-# connection meanwhile, because a busy leader takes a closed connection for a lost worker.
-PROBE_AFTER_SILENCE_S = 0.6
-# A probe waits at the follower. Polling by 1,000 workers would keep followers from voting.
-PROBE_WAIT_S = 4.0
+# After this much silence the link makes sure of a standby connection to each other replica. It
+# keeps its connection meanwhile, because a busy leader takes a closed one for a lost worker.
+SEARCH_AFTER_SILENCE_S = 0.6
+# While the silence lasts, they are replaced: a partition or a power loss does not close them.
+STANDBY_RENEWAL_INTERVAL_S = 3.0
+MIN_SWITCH_SILENCE_S = 0.2
+# Handshakes by 1,000 workers would delay the election, so a link first waits for its winner.
+PROMOTION_TIMEOUT_S = 0.4
 RECONNECT_AFTER_SILENCE_S = 10.0
 MIN_CONNECT_TIMEOUT_S = 0.7
 MAX_CONNECT_TIMEOUT_S = 5.0
@@ -51,10 +54,11 @@ class LeaderLink:
         self._on_message = on_message
         self._address = addresses[0]
         self._connection: Connection | None = None
-        self._task: asyncio.Task[None] | None = None  # Connects or probes.
+        self._task: asyncio.Task[None] | None = None  # Connects, or searches for the leader.
+        self._standbys: dict[str, StandbyConnection] = {}
+        self._renewed_at = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
         self._silent_since: float | None = None
-        self._generation = 0  # Callbacks of earlier connections are ignored.
         self._attempt_count = 0  # Since a leader last answered.
         self._rejecting_addresses: set[str] = set()
         self._is_closed = False
@@ -75,7 +79,7 @@ class LeaderLink:
         if self._silent_since is None:
             self._silent_since = time.monotonic()
             if self._silence_timer is None:
-                self._schedule_silence_check(PROBE_AFTER_SILENCE_S)
+                self._schedule_silence_check(SEARCH_AFTER_SILENCE_S)
         self._connection.send(message)
 
     def flush(self) -> None:
@@ -88,9 +92,10 @@ class LeaderLink:
     def close(self) -> None:
         self._is_closed = True
         self._disconnect()
+        for standby in self._standbys.values():
+            standby.close()
 
     def _disconnect(self) -> None:
-        self._generation += 1
         self._silent_since = None
         if self._silence_timer is not None:
             self._silence_timer.cancel()
@@ -105,7 +110,7 @@ class LeaderLink:
         if not self._is_closed:
             self._disconnect()
             self._address = address
-            self._start_task(self._connect(self._generation))
+            self._start_task(self._connect())
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._task = asyncio.get_running_loop().create_task(coroutine)
@@ -115,33 +120,44 @@ class LeaderLink:
             return random.choice(self.addresses)
         return self.addresses[(self.addresses.index(self._address) + 1) % len(self.addresses)]
 
-    async def _connect(self, generation: int) -> None:
-        def handle_message(message: Any) -> None:
-            if generation != self._generation:
-                return
-            if type(message) is Redirect:
-                self._switch_to(message.leader_address or self._get_next_address())
-                return
-            self._silent_since = None
+    def _handle_message(self, message: Any) -> None:
+        if type(message) is Redirect:
+            self._switch_to(message.leader_address or self._get_next_address())
+            return
+        self._silent_since = None
+        if self._attempt_count:
             self._attempt_count = 0
-            self._on_message(message)
+            self._update_standbys(is_urgent=False)
+        self._on_message(message)
 
-        def handle_close() -> None:
-            if generation == self._generation and self._connection is not None:
-                was_leader = self._attempt_count == 0
-                self._switch_to(self._address if was_leader else self._get_next_address())
+    def _handle_close(self, connection: Connection) -> None:
+        if connection is self._connection:
+            was_leader = self._attempt_count == 0
+            self._switch_to(self._address if was_leader else self._get_next_address())
 
+    def _use_connection(self, connection: Connection) -> None:
+        self._connection = connection
+        connection.on_message = self._handle_message
+        connection.on_close = functools.partial(self._handle_close, connection)
+        self._rejecting_addresses.discard(self._address)
+        self._on_connect()
+
+    async def _connect(self) -> None:
+        if self._use_promoted_standby():
+            return
+        if not self._attempt_count and any(item.is_connected for item in self._standbys.values()):
+            await asyncio.sleep(PROMOTION_TIMEOUT_S)
         timeout_s = MIN_CONNECT_TIMEOUT_S
-        while self._connection is None:
+        while True:
             await self._wait_for_backoff()
             try:
-                self._connection = await open_connection(
+                connection = await open_connection(
                     self._address,
                     self._credentials,
                     self._channel,
                     self._message_type,
-                    handle_message,
-                    handle_close,
+                    lambda message: None,
+                    lambda: None,
                     timeout_s=timeout_s,
                 )
             except (OSError, CaravelError) as error:
@@ -150,8 +166,9 @@ class LeaderLink:
                 elif isinstance(error, CaravelError):
                     self._record_rejection(error)
                 self._address = self._get_next_address()
-        self._rejecting_addresses.discard(self._address)
-        self._on_connect()
+            else:
+                self._use_connection(connection)
+                return
 
     def _record_rejection(self, error: CaravelError) -> None:
         # One rejection proves nothing: another process may have taken a stopped replica's port.
@@ -174,7 +191,7 @@ class LeaderLink:
         self._silence_timer = None
         if self._silent_since is None:
             return
-        remaining_s = self._silent_since + PROBE_AFTER_SILENCE_S - time.monotonic()
+        remaining_s = self._silent_since + SEARCH_AFTER_SILENCE_S - time.monotonic()
         if remaining_s <= 0 and self._task is not None and self._task.done():
             self._start_task(self._search_for_leader(self._silent_since))
         self._schedule_silence_check(max(remaining_s, MAX_BACKOFF_S))
@@ -182,18 +199,46 @@ class LeaderLink:
     async def _search_for_leader(self, silent_since: float) -> None:
         # The delay also lets a process that was itself paused read its pending replies.
         await asyncio.sleep(random.uniform(MIN_BACKOFF_S, 5 * MIN_BACKOFF_S))
-        if self._silent_since != silent_since:
+        if self._silent_since != silent_since or self._use_promoted_standby():
             return
-        other_addresses = [address for address in self.addresses if address != self._address]
-        await asyncio.gather(*map(self._switch_if_leader, other_addresses))
-        silence_s = time.monotonic() - silent_since
-        if self._silent_since == silent_since and silence_s > RECONNECT_AFTER_SILENCE_S:
+        now = time.monotonic()
+        is_renewal_due = now - max(silent_since, self._renewed_at) > STANDBY_RENEWAL_INTERVAL_S
+        if is_renewal_due or self._renewed_at < silent_since:
+            self._renewed_at = now
+            for address, standby in list(self._standbys.items()):
+                if is_renewal_due or not standby.is_connected:
+                    self._standbys.pop(address).close()
+            self._update_standbys(is_urgent=True)
+        if now - silent_since > RECONNECT_AFTER_SILENCE_S:
             self._switch_to(self._get_next_address())
 
-    async def _switch_if_leader(self, address: str) -> None:
-        with contextlib.suppress(OSError, CaravelError):
-            status = await probe_replica(
-                address, self._credentials, MAX_CONNECT_TIMEOUT_S, PROBE_WAIT_S
+    def _update_standbys(self, is_urgent: bool) -> None:
+        addresses = set(self.addresses) - {self._address}
+        for address in self._standbys.keys() - addresses:
+            self._standbys.pop(address).close()
+        for address in addresses - self._standbys.keys():
+            self._standbys[address] = StandbyConnection(
+                address,
+                self._credentials,
+                self._channel,
+                self._message_type,
+                self._handle_promotion,
+                is_urgent,
             )
-            if status.is_leader and self._silent_since is not None:
-                self._switch_to(address)
+
+    def _handle_promotion(self) -> None:
+        # A deposed leader promotes connections too, so a leader that answers is never left.
+        silence_s = 0.0 if self._silent_since is None else time.monotonic() - self._silent_since
+        if self._connection is None or silence_s > MIN_SWITCH_SILENCE_S:
+            self._use_promoted_standby()
+
+    def _use_promoted_standby(self) -> bool:
+        for address, standby in self._standbys.items():
+            is_current = self._connection is not None and address == self._address
+            if standby.is_promoted and standby.is_connected and not is_current:
+                self._disconnect()
+                self._address = address
+                self._attempt_count += 1
+                self._use_connection(self._standbys.pop(address).take_connection())
+                return True
+        return False

@@ -17,11 +17,11 @@ from caravel.transport.credentials import Credentials
 
 
 async def probe_replica(
-    address: str, credentials: Credentials, timeout_s: float = 1.0, leadership_wait_s: float = 0.0
+    address: str, credentials: Credentials, timeout_s: float = 1.0
 ) -> ReplicaStatus:
     """Return the status of the replica at `address`. Raises as `open_connection` does."""
     messages: asyncio.Queue[StoreToClient | None] = asyncio.Queue()
-    async with asyncio.timeout(timeout_s + leadership_wait_s):
+    async with asyncio.timeout(timeout_s):
         connection = await open_connection(
             address,
             credentials,
@@ -32,7 +32,7 @@ async def probe_replica(
             timeout_s=timeout_s,
         )
         try:
-            connection.send(Request(0, GetReplicaStatus(leadership_wait_s)))
+            connection.send(Request(0, GetReplicaStatus()))
             reply = await messages.get()
         finally:
             connection.close()

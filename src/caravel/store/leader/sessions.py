@@ -62,6 +62,14 @@ class WorkerRegistry:
         self.available_ids: list[WorkerId] = []  # Workers that are not draining.
         self.slot_count = 0
         self.python_versions: Counter[str] = Counter()
+        self.previous_worker_count = 0  # Of the previous leader, until its workers have returned.
+
+    def estimate_worker_count(self) -> int:
+        return max(len(self.available_ids), self.previous_worker_count)
+
+    def estimate_slot_count(self) -> int:
+        session_count = max(len(self.sessions), 1)
+        return self.slot_count * max(self.previous_worker_count, session_count) // session_count
 
     def add_session(self, session: WorkerSession) -> None:
         registration = session.registration

@@ -63,7 +63,8 @@ class RunSubmissions:
 
         async def prepare_operation() -> AddRun:
             self._check_python_version(request.python_version)
-            operation = AddRun(header, plan, self._registry.slot_count, request.receipts, key)
+            slot_count = self._registry.estimate_slot_count()
+            operation = AddRun(header, plan, slot_count, request.receipts, key)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
                 await asyncio.to_thread(validate_plan, plan)
             else:
@@ -83,7 +84,7 @@ class RunSubmissions:
 
         async def prepare_operation() -> AddRetry:
             archive = await asyncio.to_thread(zlib.compress, encode_record(record), 1)
-            operation = AddRetry(header, archive, self._registry.slot_count)
+            operation = AddRetry(header, archive, self._registry.estimate_slot_count())
             _check_operation_size(operation)
             return operation
 

@@ -39,6 +39,7 @@ class WorkerGateway:
         self, state: ShardState, batcher: CommandBatcher, get_shards: Callable[[], list[list[str]]]
     ) -> None:
         self.registry = WorkerRegistry()
+        self.registry.previous_worker_count = len(state.table.worker_ids)
         self.offers = TaskOffers(state.table, self.registry)
         self.suspicion_count = 0
         self._state = state
@@ -82,6 +83,7 @@ class WorkerGateway:
         self._close_silent_connections()
         # After an election the workers get one silence timeout to find the new leader.
         if self._tick_count > ACTIVE_SILENCE_TICK_COUNT:
+            self.registry.previous_worker_count = 0
             self._release_absent_workers()
         self.offers.repeat_due_offers()
         self._update_memberships()
@@ -89,7 +91,7 @@ class WorkerGateway:
     def _update_memberships(self) -> None:
         previous_shards, self._shards = self._shards, self._get_shards()
         has_new_shards = self._shards != previous_shards
-        worker_count = len(self.registry.available_ids)
+        worker_count = self.registry.estimate_worker_count()
         max_error = WORKER_COUNT_TOLERANCE * worker_count
         for session in self.registry.sessions.values():
             if has_new_shards or abs(worker_count - session.announced_worker_count) > max_error:
@@ -138,7 +140,7 @@ class WorkerGateway:
 
     def _send_membership(self, session: WorkerSession) -> None:
         peer_ids = self.registry.sample_peers(session.registration.worker_id)
-        worker_count = session.announced_worker_count = len(self.registry.available_ids)
+        worker_count = session.announced_worker_count = self.registry.estimate_worker_count()
         session.connection.send(Membership(peer_ids, worker_count, self._shards))
 
     def _close_silent_connections(self) -> None:
