@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any
 
 from caravel.raft.background import BackgroundTasks
-from caravel.raft.messages import KeepAliveRequest, Message, Reply
+from caravel.raft.messages import CampaignRequest, KeepAliveRequest, Message, Reply
 from caravel.raft.quorum import Voter
 from caravel.raft.wire import CHANNEL, Hello, Purpose, WireMessage
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
@@ -79,7 +79,8 @@ class PeerNetwork:
             connection = peer.inbound
         else:
             connection = peer.keep_alive if type(message) is KeepAliveRequest else peer.outbound
-            self._check_reply_timeout(peer)
+            if type(message) is not CampaignRequest:  # The only request that has no reply.
+                self._check_reply_timeout(peer)
         if connection is not None:
             connection.send(message)
             connection.flush()
