@@ -1,4 +1,5 @@
 import base64
+import os
 import stat
 
 import pytest
@@ -16,6 +17,7 @@ from caravel.configuration.certificates import add_certificates
 from caravel.configuration.cluster_file import (
     ClusterConfig,
     load_cluster_config,
+    load_object_storage_config,
     save_cluster_config,
 )
 from caravel.protocol.errors import CaravelError, ConfigurationError
@@ -49,6 +51,7 @@ def test_cluster_file_is_private_and_survives_bom_and_crlf(config, cluster_file)
         (b":7001", b":70001", "port from 0 to 65535"),
         (b"127.0.0.1", b" 127.0.0.1", "is not HOST:PORT"),
         (b"127.0.0.1", b"tcp://127.0.0.1", "is not HOST:PORT"),
+        (b"127.0.0.1", b"127.0.0..1", "is not HOST:PORT"),
         (b"[::1]:7002", b"127.0.0.1:7001", "its own fixed port"),
         (b"format_version = 1", b"format_version = 2", "format_version=2 .* format_version=1"),
         (b"format_version = 1", b"", "format_version = 1` is missing"),
@@ -82,6 +85,27 @@ def test_certificate_path_follows_a_moved_directory(config, tmp_path):
     assert credentials.certificate_file == str(moved / "node.pem")
     assert stat.S_IMODE((moved / "node.pem").stat().st_mode) == 0o600
     assert issue_credentials(credentials, "ada").certificate_file is None
+
+
+def test_saving_keeps_the_owner_and_a_symbolic_link(config, cluster_file):
+    owner_id = os.getuid() or 1234  # Only root can edit the file of another account.
+    os.chown(cluster_file, owner_id, -1)
+    (link := cluster_file.with_name("link.toml")).symlink_to(cluster_file)
+    config.cluster_id = "changed"
+    save_cluster_config(config, link)
+    assert load_cluster_config(cluster_file) == config
+    assert cluster_file.stat().st_uid == owner_id
+
+
+def test_object_storage_file_expands_the_home_directory_and_needs_a_bucket_name(tmp_path):
+    def load_with_bucket(bucket):
+        (tmp_path / "storage.toml").write_text(f'bucket = "{bucket}"\ncredentials_file = "~/key"')
+        return load_object_storage_config(tmp_path / "storage.toml")
+
+    assert load_with_bucket("maps").credentials_file == os.path.expanduser("~/key")
+    for bucket in ("", "s3://maps"):
+        with pytest.raises(ConfigurationError, match="must be a bucket name"):
+            load_with_bucket(bucket)
 
 
 def test_representations_omit_the_secret(config):

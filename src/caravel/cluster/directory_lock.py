@@ -39,7 +39,7 @@ class DirectoryLock:
 
     def record_owner(self, pid: int) -> None:
         """Name the process that stops the cluster when it receives SIGTERM."""
-        os.pwrite(self.descriptor, f"{pid:10}\n".encode(), 0)
+        os.pwrite(self.descriptor, f"{pid:10} {_get_pid_namespace_id()}\n".encode(), 0)
 
     def release(self) -> None:
         # Closing alone would leave the lock with any child that the user's process forked.
@@ -57,13 +57,25 @@ def stop_lock_owner(directory: Path) -> bool:
             return False
     if not poll_until(lock_path.read_text, _ACQUIRE_TIMEOUT_S):
         raise CaravelError(f"the cluster in directory={directory} is still starting; try again")
+    pid, _, namespace_id = lock_path.read_text().strip().partition(" ")
+    if namespace_id not in ("", _get_pid_namespace_id()):  # Release 0.1.0 wrote only the pid.
+        raise CaravelError(
+            f"the cluster in directory={directory} runs on another machine or in another "
+            "container; stop it there"
+        )
     with contextlib.suppress(psutil.NoSuchProcess):
-        owner = psutil.Process(int(lock_path.read_text()))
+        owner = psutil.Process(int(pid))
         owner.terminate()
         owner.resume()
         if not poll_until(lambda: owner.status() == psutil.STATUS_ZOMBIE, _STOP_TIMEOUT_S):
             raise CaravelError(f"pid={owner.pid} did not exit within timeout_s={_STOP_TIMEOUT_S}")
     return True
+
+
+def _get_pid_namespace_id() -> str:
+    """Identify the processes among which a pid is unique. The directory may be a shared mount."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return f"{boot_id}/{os.readlink('/proc/self/ns/pid')}"
 
 
 def _try_lock(descriptor: int) -> bool:

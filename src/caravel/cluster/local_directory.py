@@ -6,9 +6,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from caravel.cluster.layout import list_replica_directories
 from caravel.cluster.provisioning import (
     DEFAULT_REPLICA_COUNT,
     create_cluster,
+    require_stopped_replicas,
     validate_replica_count,
 )
 from caravel.cluster.resources import validate_integer
@@ -27,6 +29,7 @@ from caravel.transport.addresses import (
     join_address,
     split_address,
 )
+from caravel.transport.credentials import require_node_role
 
 LOOPBACK_HOST = "127.0.0.1"
 _MIN_SLOT_COUNT_FOR_TWO_SHARDS = 2048
@@ -82,6 +85,14 @@ def _validate_reopening(
             f"the cluster in directory={directory} has replicas on other machines; "
             "start its nodes with `caravel store` and `caravel worker`"
         )
+    # These files belong to a cluster that may be running, so they must keep their ports.
+    require_node_role(config.credentials, "run a node")
+    if not list_replica_directories(directory):
+        raise ConfigurationError(
+            f"directory={directory} has a {CLUSTER_FILE_NAME} but no replica data; "
+            "pass the directory in which the cluster was created"
+        )
+    require_stopped_replicas(config, directory)
 
 
 def _validate_object_storage(

@@ -9,6 +9,7 @@ from caravel.cluster.layout import get_replica_name, list_replica_directories
 from caravel.cluster.resources import validate_directory_path
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
+    DEFAULT_DIRECTORY,
     ClusterConfig,
     ObjectStorageConfig,
     load_cluster_config,
@@ -16,7 +17,7 @@ from caravel.configuration.cluster_file import (
     validate_shards,
 )
 from caravel.protocol.errors import ConfigurationError
-from caravel.raft.directory import force_verify_replica, remove_continuity_marker
+from caravel.raft.directory import RaftDirectory, force_verify_replica, remove_continuity_marker
 from caravel.store.node import initialize_replica
 from caravel.store.replica import build_shard_identity
 from caravel.transport.credentials import create_node_credentials, require_node_role
@@ -51,6 +52,9 @@ def create_cluster(
             "restore that file, or choose another directory"
         )
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if directory.name == DEFAULT_DIRECTORY.name:
+        # The default directory is usually inside a project, and `git add` would take its secret.
+        (directory / ".gitignore").write_text("*\n")
     credentials = create_node_credentials()
     if use_tls:
         # Imported here because every node would otherwise inherit the X.509 code from its launcher.
@@ -70,6 +74,14 @@ def initialize_shard(config: ClusterConfig, shard_index: int, directory: Path) -
         replica_directory = directory / get_replica_name(shard_index, replica_index)
         replica_directory.mkdir(mode=0o700)
         initialize_replica(config, shard_index, replica_index, replica_directory)
+
+
+def require_stopped_replicas(config: ClusterConfig, directory: Path) -> None:
+    """Raise `ConfigurationError` if a process holds one of the replica directories."""
+    for shard_index, addresses in enumerate(config.shards):
+        for replica_index in range(len(addresses)):
+            if (path := directory / get_replica_name(shard_index, replica_index)).is_dir():
+                RaftDirectory(path, build_shard_identity(config, shard_index)).close()
 
 
 def remove_cluster_directory(directory: Path) -> None:

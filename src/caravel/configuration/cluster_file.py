@@ -56,7 +56,7 @@ def resolve_cluster_file(cluster_file: str | Path | None = None) -> Path:
     if not isinstance(cluster_file, str | os.PathLike | None):
         raise ConfigurationError(f"cluster_file must be a path, not {type(cluster_file).__name__}")
     path = cluster_file or os.environ.get(CLUSTER_FILE_VARIABLE)
-    return Path(path or DEFAULT_DIRECTORY / CLUSTER_FILE_NAME).expanduser().absolute()
+    return Path(os.path.expanduser(path or DEFAULT_DIRECTORY / CLUSTER_FILE_NAME)).absolute()
 
 
 def load_cluster_config(cluster_file: str | Path | None = None) -> ClusterConfig:
@@ -81,7 +81,11 @@ def load_object_storage_config(path: Path) -> ObjectStorageConfig:
         storage = msgspec.toml.decode(path.read_text("utf-8-sig"), type=ObjectStorageConfig)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise ConfigurationError(f"cannot read object_storage={path}: {error}") from None
-    credentials_file = os.path.abspath(path.parent / storage.credentials_file)
+    if not storage.bucket or "://" in storage.bucket:
+        raise ConfigurationError(
+            f"bucket={storage.bucket!r} in {path} must be a bucket name, without s3://"
+        )
+    credentials_file = os.path.abspath(path.parent / os.path.expanduser(storage.credentials_file))
     return replace(storage, credentials_file=credentials_file)
 
 

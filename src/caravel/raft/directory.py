@@ -1,6 +1,7 @@
 """A replica's files on a real file system, and the offline operations on them."""
 
 import fcntl
+import hashlib
 import os
 from contextlib import closing
 from pathlib import Path
@@ -31,22 +32,27 @@ class WalFile:
 
 
 class TmpfsMarker:
-    """The continuity marker. It has a fixed size, so one write replaces it atomically."""
+    """The continuity marker. It has a fixed size, so one write replaces it atomically.
 
-    def __init__(self, identity: str, replica_index: int) -> None:
-        self._path = MARKER_DIRECTORY / f"caravel-{quote(identity, safe='')}-{replica_index}.marker"
+    It ends with a hash of the path of `directory`. The marker of a copy of that directory keeps its
+    suffix when it is read, so it counts as missing, not as proof that this disk is outdated.
+    """
+
+    def __init__(self, identity: str, replica_index: int, directory: Path) -> None:
+        self._path = _get_marker_path(identity, replica_index)
+        self._suffix = hashlib.sha256(os.fsencode(directory.resolve())).digest()
         self._descriptor: int | None = None
 
     def read(self) -> bytes:
         try:
-            return self._path.read_bytes()
+            return self._path.read_bytes().removesuffix(self._suffix)
         except FileNotFoundError:
             return b""
 
     def write(self, data: bytes) -> None:
         if self._descriptor is None:
             self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
-        os.pwrite(self._descriptor, data, 0)
+        os.pwrite(self._descriptor, data + self._suffix, 0)
 
     def remove(self) -> None:
         self.close()
@@ -56,6 +62,10 @@ class TmpfsMarker:
         if self._descriptor is not None:
             os.close(self._descriptor)
             self._descriptor = None
+
+
+def _get_marker_path(identity: str, replica_index: int) -> Path:
+    return MARKER_DIRECTORY / f"caravel-{quote(identity, safe='')}-{replica_index}.marker"
 
 
 class RaftDirectory:
@@ -120,11 +130,11 @@ def force_verify_replica(directory: Path, identity: str, replica_index: int) -> 
         )
     with (
         closing(RaftDirectory(directory, identity)) as raft_directory,
-        closing(TmpfsMarker(identity, replica_index)) as marker,
+        closing(TmpfsMarker(identity, replica_index, directory)) as marker,
     ):
         RaftStorage(raft_directory.wal, marker, SystemRandom()).force_verification()
 
 
 def remove_continuity_marker(identity: str, replica_index: int) -> None:
     """Remove a replica's marker, as a reboot does. The replica next starts unverified."""
-    TmpfsMarker(identity, replica_index).remove()
+    _get_marker_path(identity, replica_index).unlink(missing_ok=True)

@@ -70,7 +70,7 @@ class RaftNode:
         """Recover from the directory and join the shard. This does not wait for a leader."""
         self._loop = asyncio.get_running_loop()
         self._directory = RaftDirectory(self._path, self._identity)
-        self._marker = TmpfsMarker(self._identity, self._replica_index)
+        self._marker = TmpfsMarker(self._identity, self._replica_index, self._path)
         store = SnapshotStore(self._directory.snapshot_root)
         storage = RaftStorage(self._directory.wal, self._marker, Random())
         recovered = storage.recover(partial(restore_state_machine, self._state_machine, store))

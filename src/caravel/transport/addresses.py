@@ -4,7 +4,8 @@ import ipaddress
 import re
 import socket
 
-_ADDRESS_PATTERN = re.compile(r"([\w.-]+|\[[\w:.%]+\]):([0-9]{1,5})")
+# For an empty or a longer label, `getaddrinfo` raises `UnicodeError`, which is not an `OSError`.
+_ADDRESS_PATTERN = re.compile(r"([\w-]{1,63}(?:\.[\w-]{1,63})*\.?|\[[\w:.%]+\]):([0-9]{1,5})")
 
 
 def split_address(address: str) -> tuple[str, int]:

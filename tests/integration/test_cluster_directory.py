@@ -1,0 +1,69 @@
+"""A command on the wrong cluster directory harms neither the directory nor another cluster."""
+
+import contextlib
+import shutil
+import subprocess
+
+import pytest
+
+import caravel
+from caravel.cluster import local
+from caravel.cluster.administration import issue_user_file
+from caravel.cluster.directory_lock import DirectoryLock, stop_lock_owner
+from caravel.cluster.provisioning import create_cluster, remove_cluster_directory
+from caravel.configuration.cluster_file import load_cluster_config
+from tests.support import submit_sum
+
+
+@pytest.fixture(autouse=True)
+def shorten_start_timeout(monkeypatch):
+    monkeypatch.setattr(local, "_START_TIMEOUT_S", 5)
+
+
+def test_original_reopens_after_a_copy_has_run(tmp_path):
+    def count_runs_after_submission(name):
+        with (
+            caravel.LocalCluster(workers=0, directory=tmp_path / name) as cluster,
+            cluster.connect() as client,
+        ):
+            submit_sum(client)
+            return len(client.list_runs())
+
+    try:
+        count_runs_after_submission("original")
+        shutil.copytree(tmp_path / "original", tmp_path / "copy")
+        assert list(map(count_runs_after_submission, ["copy", "original", "copy"])) == [2, 2, 3]
+    finally:
+        remove_cluster_directory(tmp_path / "original")
+
+
+@pytest.mark.parametrize("expected", ["role='user'", "no replica data", "running replica"])
+def test_refused_start_keeps_the_cluster_file(cluster, tmp_path, expected):
+    cluster_file = tmp_path / "cluster.toml"
+    if expected == "role='user'":
+        issue_user_file(load_cluster_config(cluster.cluster_file), "ada", "user", cluster_file)
+    else:
+        shutil.copy(cluster.cluster_file, cluster_file)
+    if expected == "running replica":
+        (tmp_path / "store-0-1").symlink_to(cluster.directory / "store-0-1")
+    content = cluster_file.read_text()
+    with pytest.raises(caravel.CaravelError, match=expected):
+        caravel.LocalCluster(workers=0, directory=tmp_path)
+    assert cluster_file.read_text() == content
+
+
+def test_stop_does_not_signal_a_pid_of_another_machine(tmp_path):
+    with contextlib.ExitStack() as resources:
+        unrelated_process = resources.enter_context(subprocess.Popen("cat", stdin=subprocess.PIPE))
+        resources.callback(DirectoryLock(tmp_path).release)
+        (tmp_path / "cluster.lock").write_text(f"{unrelated_process.pid} other-namespace\n")
+        with pytest.raises(caravel.CaravelError, match="another machine"):
+            stop_lock_owner(tmp_path)
+        assert unrelated_process.poll() is None
+
+
+def test_git_ignores_only_the_default_directory(tmp_path):
+    for name in (".caravel", "project"):
+        create_cluster(tmp_path / name, [["127.0.0.1:7001"]], use_tls=False)
+    assert (tmp_path / ".caravel/.gitignore").read_text() == "*\n"
+    assert not (tmp_path / "project/.gitignore").exists()
