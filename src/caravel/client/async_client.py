@@ -36,10 +36,8 @@ def connect_async(cluster_file: str | Path | None = None) -> "AsyncClient":
 class AsyncClient:
     """The asyncio form of `Client`, which documents the methods. Belongs to one event loop."""
 
-    def __init__(self, config: ClusterConfig, user: str | None = None) -> None:
-        validate_text("user", user)
+    def __init__(self, config: ClusterConfig) -> None:
         self.router = ShardRouter(config)
-        self._user = user
 
     def __await__(self) -> Generator[Any, None, Self]:
         return self.__aenter__().__await__()
@@ -75,8 +73,7 @@ class AsyncClient:
         return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> AsyncRun:
-        user = options.user or self._user
-        return AsyncRun(self.router, await submit_compiled_graph(self.router, graph, options, user))
+        return AsyncRun(self.router, await submit_compiled_graph(self.router, graph, options))
 
     async def get_run(self, run_id: str) -> AsyncRun:
         run = AsyncRun(self.router, parse_run_id(run_id))
@@ -97,8 +94,8 @@ class AsyncClient:
     ) -> list[RunInfo]:
         limit = sys.maxsize if limit is None else limit
         validate_integer("limit", limit, 1, sys.maxsize)
-        validate_text("user", user)
-        validate_text("name_prefix", name_prefix)
+        user = validate_text("user", user)
+        name_prefix = validate_text("name_prefix", name_prefix)
         if status is not None and status not in list(RunStatus):
             raise InvalidArgumentError(f"status={status!r} must be one of {', '.join(RunStatus)}")
         if not isinstance(submitted_before, int | float | None):

@@ -37,11 +37,11 @@ class Client:
     """Submits and finds runs. Thread-safe; connects on first use.
 
     Graphs are compiled and results deserialized in the calling thread, so one caller's large graph
-    does not hold up the event loop that all callers share. Only an admin may set `user`.
+    does not hold up the event loop that all callers share.
     """
 
-    def __init__(self, config: ClusterConfig, user: str | None = None) -> None:
-        self._async_client = AsyncClient(config, user)
+    def __init__(self, config: ClusterConfig) -> None:
+        self._async_client = AsyncClient(config)
         self._dask_runs = RunRetention()
         self._loop_thread = LoopThread(on_stop=self._async_client.router.close)
         # At interpreter exit the daemon thread just ends, and other exit handlers can still call.
@@ -79,7 +79,8 @@ class Client:
 
         A repeated `idempotency_key` returns the user's earlier run. `timeout` limits the time to
         save the run, not to compute it. With `finish_branches`, a failed task stops only the tasks
-        that depend on it; `Run.get_partial_result` reads the other outputs.
+        that depend on it; `Run.get_partial_result` reads the other outputs. Only an admin may set
+        `user`.
         """
         options = SubmitOptions(name, priority, idempotency_key, timeout, finish_branches, user)
         return self._submit_compiled(compile_outputs(outputs, environment_variables), options)

@@ -6,6 +6,7 @@ from typing import Any, TypedDict
 
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
+from caravel.protocol.structs import convert_to_exact_str
 
 SUBMIT_TIMEOUT_S = 60.0
 
@@ -22,7 +23,7 @@ class SubmitKeywords(TypedDict, total=False):
     user: str | None
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(slots=True)
 class SubmitOptions:
     name: str | None = None
     priority: int = 0
@@ -32,9 +33,9 @@ class SubmitOptions:
     user: str | None = None
 
     def __post_init__(self) -> None:
-        validate_text("name", self.name)
-        validate_text("user", self.user)
-        validate_text("idempotency_key", self.idempotency_key)
+        self.name = validate_text("name", self.name)
+        self.user = validate_text("user", self.user)
+        self.idempotency_key = validate_text("idempotency_key", self.idempotency_key)
         validate_integer("priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
         if self.idempotency_key == "":
             raise InvalidArgumentError("idempotency_key='' is empty; pass None for no key")
@@ -50,9 +51,10 @@ def split_options(options: dict[str, Any]) -> tuple[SubmitOptions, dict[str, Any
     return SubmitOptions(**run_options), compile_options
 
 
-def validate_text(parameter_name: str, value: object) -> None:
+def validate_text(parameter_name: str, value: object) -> str | None:
+    """Return `value` as a type that a message can hold."""
     if value is None:
-        return
+        return None
     if not isinstance(value, str) or len(value) > MAX_NAME_LENGTH:
         raise InvalidArgumentError(
             f"{parameter_name}={value!r:.80} must be a str of at most {MAX_NAME_LENGTH} characters"
@@ -61,6 +63,7 @@ def validate_text(parameter_name: str, value: object) -> None:
         value.encode()
     except UnicodeEncodeError:
         raise InvalidArgumentError(f"{parameter_name}={value!r:.80} is not valid Unicode") from None
+    return convert_to_exact_str(value)
 
 
 def validate_integer(parameter_name: str, value: object, minimum: int, maximum: int) -> None:

@@ -25,7 +25,7 @@ MIN_REPLY_TIME_S = 0.5
 
 
 async def submit_compiled_graph(
-    router: ShardRouter, graph: CompiledGraph, options: SubmitOptions, user: str | None
+    router: ShardRouter, graph: CompiledGraph, options: SubmitOptions
 ) -> RunId:
     deadline = Deadline(options.timeout)
     fixed_index = None if options.idempotency_key is None else IDEMPOTENCY_SHARD_INDEX
@@ -39,7 +39,7 @@ async def submit_compiled_graph(
         priority=options.priority,
         idempotency_key=options.idempotency_key,
         python_version=PYTHON_VERSION,
-        user=user,
+        user=options.user,
         finish_branches=bool(options.finish_branches),
     )
     while True:

@@ -10,6 +10,7 @@ from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, U
 from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.protocol.structs import convert_to_exact_str
 from caravel.serialization.pickler import Dependency
 
 P = ParamSpec("P")
@@ -53,7 +54,7 @@ class Task(Generic[P, R_co]):
         functools.update_wrapper(self, function, updated=())
         self.function = function
         self.task_options = task_options
-        self.name = task_options.name or _get_function_name(function)
+        self.name = convert_to_exact_str(task_options.name or _get_function_name(function))
 
     def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> R_co:
         return self.function(*args, **kwargs)
@@ -77,7 +78,7 @@ class Task(Generic[P, R_co]):
             args += tuple(kwargs.values())
         if list in map(type, args):
             args = tuple(map(_copy_node_list, args))
-        return Node(self, args, tuple(kwargs))
+        return Node(self, args, tuple(map(convert_to_exact_str, kwargs)) if kwargs else ())
 
     def options(self, **overrides: Unpack[TaskOptionOverrides]) -> "Task[P, R_co]":
         """Return a task with the same function and with `overrides` applied to its options."""

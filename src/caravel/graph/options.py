@@ -7,6 +7,7 @@ from typing import Any, Self, TypedDict
 
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_RETRY_COUNT
+from caravel.protocol.structs import convert_to_exact_str
 
 
 class TaskOptionOverrides(TypedDict, total=False):
@@ -63,7 +64,10 @@ def validate_environment_variables(variables: Mapping[str, str] | None) -> dict[
             )
         if not _is_environment_text(value):
             raise GraphError(f"environment variable {name!r} must be a str without NUL")
-    return dict(sorted(variables.items()))
+    return {
+        convert_to_exact_str(name): convert_to_exact_str(value)
+        for name, value in sorted(variables.items())
+    }
 
 
 def _is_environment_text(text: object) -> bool:

@@ -13,3 +13,8 @@ class FrozenRecord(msgspec.Struct, array_like=True, gc=False, frozen=True):
 
 class Message(Record, tag=True):
     """A record tagged with its class name, so that it can be a member of a union."""
+
+
+def convert_to_exact_str(text: str) -> str:
+    """Return the value of a subclass of `str`, such as `numpy.str_`, which msgspec refuses."""
+    return str.__str__(text)

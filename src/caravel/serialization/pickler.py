@@ -1,5 +1,6 @@
 """The base pickler: cloudpickle, plus a record of the code that a pickle needs in order to load."""
 
+import enum
 import io
 import sys
 import types
@@ -10,7 +11,14 @@ import cloudpickle
 
 from caravel.protocol.errors import GraphError
 from caravel.serialization.classes import get_active_token, register_class, resolve_class
-from caravel.serialization.reducers import REDUCERS, SINGLE_DISPATCH_CODE, reduce_single_dispatch
+from caravel.serialization.reducers import (
+    PROCESS_SINGLETONS,
+    REDUCERS,
+    SINGLE_DISPATCH_CODE,
+    extend_enum_reduction,
+    reduce_process_singleton,
+    reduce_single_dispatch,
+)
 
 PICKLE_PROTOCOL = 5
 # cloudpickle reduces a class by value to (constructor, arguments, state, None, None, setter).
@@ -59,7 +67,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle would silently replace a readable file with a copy of its text.
         if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
             raise TypeError(f"cannot pickle the file object {value!r}")
-        reducer = REDUCERS.get(type(value))
+        is_singleton_type = type(value).__name__ in PROCESS_SINGLETONS
+        reducer = reduce_process_singleton if is_singleton_type else REDUCERS.get(type(value))
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         reduction = super().reducer_override(value)
@@ -92,7 +101,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         constructor, (*arguments, _tracking_id, extra), state, *remainder = reduction
         state[0].pop("__slotnames__", None)  # A cache that pickling an instance fills.
         # The tracking ID is random, and a load with it overwrites the class of an earlier load.
-        return constructor, (*arguments, None, extra), state, *remainder
+        reduction = constructor, (*arguments, None, extra), state, *remainder
+        return extend_enum_reduction(cls, reduction) if issubclass(cls, enum.Enum) else reduction
 
 
 class _ClassDefinitionPickler(CodePickler):

@@ -1,13 +1,53 @@
 """Reducers for parts of a script that cloudpickle refuses or changes."""
 
+import enum
 import functools
 import operator
+import pkgutil
 import sys
 import types
 from collections.abc import Callable
 from typing import Any
 
 import cloudpickle
+
+# By type name, the objects of which each process has its own. `from random import random` and
+# `scipy.stats.norm` hold a global generator, and every copy of it would draw the same numbers.
+PROCESS_SINGLETONS = {
+    "Random": ("random", "random.__self__"),
+    "RandomState": ("numpy.random", "rand.__self__"),
+    "_MISSING_TYPE": ("dataclasses", "MISSING"),
+}
+
+
+def reduce_process_singleton(value: object) -> Any:
+    """Reduce one of `PROCESS_SINGLETONS` to its name. Other instances are copied as usual."""
+    module_name, attribute_path = PROCESS_SINGLETONS[type(value).__name__]
+    module = sys.modules.get(module_name)
+    if module is None or operator.attrgetter(attribute_path)(module) is not value:
+        return NotImplemented
+    return pkgutil.resolve_name, (f"{module_name}:{attribute_path}",)
+
+
+def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Add what cloudpickle omits: aliases, compound flags and the attributes of members."""
+    constructor, (bases, name, qualified_name, _, *remainder), state, _, _, set_state = reduction
+    values = {name: member._value_ for name, member in cls.__members__.items()}
+    attributes = {
+        # Names such as `_value_` belong to the `enum` module.
+        name: {key: item for key, item in vars(member).items() if not key[0] == key[-1] == "_"}
+        for name, member in cls.__members__.items()
+    }
+    arguments = bases, name, qualified_name, values, *remainder
+    return constructor, arguments, (set_state, state, attributes), None, None, _set_enum_state
+
+
+def _set_enum_state(cls: type[enum.Enum], state: tuple[Any, ...]) -> None:
+    set_state, (namespace, slot_state), attributes = state
+    non_members = {name: item for name, item in namespace.items() if name not in attributes}
+    set_state(cls, (non_members, slot_state))
+    for name, member in cls.__members__.items():
+        vars(member).update(attributes[name])
 
 
 def reduce_single_dispatch(function: Any) -> tuple[Any, ...]:

@@ -10,6 +10,7 @@ import msgspec
 
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MAX_USER_NAME_SIZE
+from caravel.protocol.structs import convert_to_exact_str
 
 Role = Literal["node", "admin", "user"]
 
@@ -68,7 +69,11 @@ def issue_credentials(
 ) -> Credentials:
     """Return new credentials for the user `name`."""
     require_node_role(node_credentials, "issue credentials")
-    principal = Principal(name, role, os.urandom(CREDENTIAL_ID_LENGTH // 2).hex())
+    if not isinstance(name, str):
+        raise ConfigurationError(f"user name={name!r:.80} must be a str")
+    principal = Principal(
+        convert_to_exact_str(name), role, os.urandom(CREDENTIAL_ID_LENGTH // 2).hex()
+    )
     validate_principal(principal)
     secret = derive_secret(node_credentials.secret, principal)
     return Credentials(principal, secret, node_credentials.ca_certificate)
