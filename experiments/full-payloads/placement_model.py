@@ -29,6 +29,7 @@ from caravel.worker.scheduling.scheduler import Scheduler
 
 MESSAGE_DELAY_S = 0.001
 NEIGHBOR_COUNT = 16
+CACHE_SIZE = 128 << 20
 
 
 class Worker:
@@ -39,7 +40,12 @@ class Worker:
         self.scheduler = Scheduler(worker_id, slot_count, self, self, cluster.generator)
         self.call_later = cluster.call_later
         self.arrival_times, self.primary_sizes = {}, {}
-        self.link_free_time = self.primary_size = self.peak_primary_size = 0
+        self.copy_sizes, self.pin_counts, self.cache = {}, Counter(), {}
+        self.link_free_time = self.primary_size = self.peak_size = 0
+
+    def record_peak_size(self):
+        size = self.primary_size + sum(self.copy_sizes.values())
+        self.peak_size = max(self.peak_size, size)
 
     def get_time(self):
         return self.cluster.context.now
@@ -67,7 +73,9 @@ class Worker:
                 self.cluster.sizes["transferred"] += reference.size
                 start_time = max(self.link_free_time, now)
                 self.link_free_time = start_time + reference.size / self.cluster.link_rate
-                self.arrival_times[key] = self.link_free_time
+                self.arrival_times[key], self.copy_sizes[key] = self.link_free_time, reference.size
+                self.record_peak_size()
+            self.cache.pop(key, None)
             end_time = max(end_time, self.arrival_times[key])
         return end_time - now
 
@@ -79,6 +87,7 @@ class Worker:
     def execute_task(self, spec):
         duration_s, size = self.cluster.tasks[spec.run_id][spec.task_index]
         for reference in spec.inputs:
+            self.pin_counts[spec.run_id, reference.task_index] += 1
             self.cluster.sizes["edges"] += reference.size
             self.cluster.sizes["local"] += reference.size * (reference.holder == self.worker_id)
         self.call_later(duration_s, self.finish_task, spec, duration_s, size)
@@ -87,9 +96,24 @@ class Worker:
         key = spec.run_id, spec.task_index
         self.arrival_times[key], self.primary_sizes[key] = 0, size
         self.primary_size += size
-        self.peak_primary_size = max(self.peak_primary_size, self.primary_size)
+        self.record_peak_size()
+        self.unpin_inputs(spec)
         output = TaskOutput(bytes(16), size, None, 0.0, duration_s)
         self.scheduler.dispatcher.handle_task_success(spec, output)
+
+    def unpin_inputs(self, spec):
+        for reference in spec.inputs:
+            key = spec.run_id, reference.task_index
+            self.pin_counts[key] -= 1
+            if key in self.copy_sizes and not self.pin_counts[key]:
+                self.cache[key] = reference.size
+                if reference.reader_count == 1:
+                    self.evict_copy(key)
+        while sum(self.cache.values()) > CACHE_SIZE:
+            self.evict_copy(next(iter(self.cache)))
+
+    def evict_copy(self, key):
+        del self.cache[key], self.copy_sizes[key], self.arrival_times[key]
 
     def mark_consumed(self, run_id, task_indices):
         self.primary_size -= sum(self.primary_sizes.pop((run_id, i)) for i in task_indices)
@@ -176,6 +200,9 @@ def simulate_mix(options, seed):
         bound_s = max(workflows[index].compute_critical_path_s(), work_s)
         slowdowns.append((records[index].finished_at - arrivals[index].time_s) / bound_s)
         ideal_slowdowns.append(ideal_s / bound_s)
+    if len(options.seeds) == 1:
+        for arrival, slowdown, ideal in zip(arrivals, slowdowns, ideal_slowdowns, strict=True):
+            print(f"{arrival.shape_name}: {slowdown=:.2f} {ideal=:.2f}")
     sizes = cluster.sizes
     return {
         "mean/ideal": statistics.mean(slowdowns) / statistics.mean(ideal_slowdowns),
@@ -183,7 +210,7 @@ def simulate_mix(options, seed):
         "same_worker": sizes["local"] / sizes["edges"],
         "not_transferred": 1 - sizes["transferred"] / sizes["edges"],
         "transferred_gb": sizes["transferred"] / 1e9,
-        "peak_primary_gb": max(item.peak_primary_size for item in cluster.workers.values()) / 1e9,
+        "sum_of_peaks_gb": sum(item.peak_size for item in cluster.workers.values()) / 1e9,
     }
 
 
