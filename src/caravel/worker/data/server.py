@@ -201,24 +201,30 @@ class _ReaderConnection(asyncio.Protocol):
     async def _send_extent(self, offset: int, size: int) -> None:
         end = offset + size
         arena_descriptor = self._server.store.arena_descriptor
+        while offset < end:
+            if self._transport.get_write_buffer_size():  # The frame header is not sent yet.
+                await self._wait_until_writable()
+                continue
+            descriptor = self._get_socket().fileno()
+            chunk_size = min(end - offset, _SENDFILE_CHUNK_SIZE)
+            try:
+                byte_count = os.sendfile(descriptor, arena_descriptor, offset, chunk_size)
+            except BlockingIOError:
+                await self._wait_until_writable()
+                continue
+            offset += byte_count
+            self._server.counters.sent_bytes += byte_count
+            self._has_progressed = True
+            await asyncio.sleep(0)
+
+    async def _wait_until_writable(self) -> None:
         # A duplicate, because the event loop refuses to watch a transport's own descriptor.
         descriptor = os.dup(self._get_socket().fileno())
         loop = asyncio.get_running_loop()
         is_writable = asyncio.Event()
-        is_writable.set()
         loop.add_writer(descriptor, is_writable.set)
         try:
-            while offset < end:
-                await is_writable.wait()
-                is_writable.clear()
-                if self._transport.get_write_buffer_size():  # The frame header is not sent yet.
-                    continue
-                with contextlib.suppress(BlockingIOError):
-                    chunk_size = min(end - offset, _SENDFILE_CHUNK_SIZE)
-                    byte_count = os.sendfile(descriptor, arena_descriptor, offset, chunk_size)
-                    offset += byte_count
-                    self._server.counters.sent_bytes += byte_count
-                    self._has_progressed = True
+            await is_writable.wait()
         finally:
             loop.remove_writer(descriptor)
             os.close(descriptor)

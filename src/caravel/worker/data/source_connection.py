@@ -25,9 +25,7 @@ _HEADER_READ_SIZE = 2 * KIB
 # read into fresh pages slow enough to pay for the hand-off at a much smaller size.
 _MIN_THREAD_READ_SIZE = 2 * MIB
 _FRESH_PAGE_COST_FACTOR = 16
-_THREAD_CHUNK_SIZE = 4 * MIB
-# A thread does not wait longer for a slow source, so slow sources cannot occupy all threads.
-_THREAD_POLL_TIMEOUT_MS = 2
+_THREAD_CHUNK_SIZE = 8 * MIB
 _LINGER_ZERO = struct.pack("ii", 1, 0)
 
 
