@@ -2,7 +2,6 @@
 
 import ctypes
 import gc
-import io
 import mmap
 import os
 import sys
@@ -74,11 +73,16 @@ class HeapMonitor:
         )
         self._retained_size = min(memory_share, MIN_EXECUTOR_GROWTH_LIMIT)
         self._huge_range_size = 0
-        self._statm_file = io.FileIO("/proc/self/statm")
+        self._statm_descriptor = -1
         self._size_limit: int | None = None
         self._next_check_cpu_s = 0.0
-        self._trimmed_size = self._measure_anonymous_size()
+        self._trimmed_size = 0
         self._next_trim_time = self._release_time = 0.0
+
+    def start_monitoring(self, statm_descriptor: int) -> None:
+        """`statm_descriptor` refers to `/proc/self/statm`, opened after the last fork."""
+        self._statm_descriptor = statm_descriptor
+        self._trimmed_size = self._measure_anonymous_size()
 
     def prepare_heap(self, payload_size: int) -> None:
         """Let the next allocations use huge pages, if the task has `payload_size` bytes of values.
@@ -142,6 +146,6 @@ class HeapMonitor:
         self._next_trim_time = time.monotonic() + TRIM_INTERVAL_S
 
     def _measure_anonymous_size(self) -> int:
-        text = os.pread(self._statm_file.fileno(), 128, 0)
+        text = os.pread(self._statm_descriptor, 128, 0)
         _, resident_pages, shared_pages, _ = text.split(None, 3)
         return (int(resident_pages) - int(shared_pages)) * mmap.PAGESIZE

@@ -24,15 +24,6 @@ def configure_standard_streams() -> None:
         )
 
 
-def redirect_standard_streams(log_descriptor: int) -> None:
-    null_descriptor = os.open(os.devnull, os.O_RDONLY)
-    os.dup2(null_descriptor, 0)
-    os.dup2(log_descriptor, 1)
-    os.dup2(log_descriptor, 2)
-    os.close(null_descriptor)
-    os.close(log_descriptor)
-
-
 def arm_liveness_pipe(descriptor: int) -> None:
     """Have the kernel kill this process group when the worker's end of the pipe closes.
 
@@ -46,10 +37,8 @@ def arm_liveness_pipe(descriptor: int) -> None:
         raise ConnectionResetError("the worker exited before its executor was ready")
 
 
-def configure_libraries(memory_share: int) -> None:
-    megabytes = max(1, int(memory_share * _GDAL_CACHE_FRACTION) // MIB)
-    os.environ.setdefault("GDAL_CACHEMAX", str(min(megabytes, _MAX_GDAL_CACHE_MEGABYTES)))
-    reseed_numpy()
+def compute_gdal_cache_megabytes(memory_share: int) -> int:
+    return min(max(1, int(memory_share * _GDAL_CACHE_FRACTION) // MIB), _MAX_GDAL_CACHE_MEGABYTES)
 
 
 def reseed_numpy() -> None:

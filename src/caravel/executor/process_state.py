@@ -11,13 +11,12 @@ _STANDARD_ERROR = 2
 
 
 class ProcessState:
-    """The working directory, umask, output descriptors and signal state at construction."""
+    """The working directory, umask and signal state at construction, and the log pipe."""
 
-    def __init__(self) -> None:
+    def __init__(self, log_descriptor: int) -> None:
         # Unlike ".", this link opens also if the account may not search the directory.
         self._directory_descriptor = os.open("/proc/self/cwd", os.O_PATH)
-        self._output_descriptor = os.dup(_STANDARD_OUTPUT)
-        self._error_descriptor = os.dup(_STANDARD_ERROR)
+        self._log_descriptor = log_descriptor
         self._can_enter_directory = os.access(os.curdir, os.X_OK)
         self._umask = os.umask(0o077)
         os.umask(self._umask)
@@ -26,8 +25,6 @@ class ProcessState:
 
     def __del__(self) -> None:
         os.close(self._directory_descriptor)
-        os.close(self._output_descriptor)
-        os.close(self._error_descriptor)
 
     def restore_state(self) -> bool:
         """Return whether the process can run another task."""
@@ -35,8 +32,8 @@ class ProcessState:
         if self._can_enter_directory:
             os.fchdir(self._directory_descriptor)
         os.umask(self._umask)
-        os.dup2(self._output_descriptor, _STANDARD_OUTPUT)
-        os.dup2(self._error_descriptor, _STANDARD_ERROR)
+        os.dup2(self._log_descriptor, _STANDARD_OUTPUT)
+        os.dup2(self._log_descriptor, _STANDARD_ERROR)
         if list(map(_signal.getsignal, _SIGNAL_NUMBERS)) != self._handlers:
             self._restore_handlers()
         # Unblocking would deliver pending signals, which could kill the process before its reply.

@@ -1,5 +1,6 @@
 """The fork server's processes. They have no threads, no credentials and no user code."""
 
+import _signal  # type: ignore[import-not-found]
 import contextlib
 import gc
 import importlib
@@ -11,27 +12,33 @@ import signal
 import socket
 import sys
 import traceback
+from collections.abc import Callable
 from typing import NoReturn
 
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.heap import occupy_free_blocks, release_free_pages
-from caravel.executor.process import run_executor
 from caravel.executor.process_setup import configure_standard_streams
+from caravel.executor.template import ExecutorTemplate
 from caravel.executor.variables import variable_tracker
-from caravel.executor.warm_up import build_sample_task, warm_up_fork_server
+from caravel.executor.warm_up import warm_up_fork_server
 
-_DEFAULT_PRELOADS = ("numpy", "numpy.random", "rasterio")
+_DEFAULT_PRELOADS = ("caravel.graph.nodes", "numpy", "numpy.random", "rasterio")
 # A fork with GDAL loaded takes 4 ms, so several processes accept from the one socket.
 _MAX_SPAWNER_COUNT = 8
 _CORES_PER_SPAWNER = 4
 _MAX_EXIT_CODE_COUNT = 16_384
+_MAX_SETTINGS_SIZE = 256
 _QUERY_TIMEOUT_S = 1.0
 _STANDARD_INPUT = 0
 
 
 class Spawner:
-    """Forks an executor per connection to `spawn_listener`, and reports exit codes."""
+    """Forks an executor per connection to `spawn_listener`, and reports exit codes.
+
+    A page that this process writes between two forks becomes private to the first one. So the path
+    of a fork avoids the Python wrappers in `socket`, `signal` and `contextlib`.
+    """
 
     def __init__(self, spawn_listener: socket.socket, directory: str) -> None:
         self._spawn_listener = spawn_listener
@@ -40,7 +47,13 @@ class Spawner:
         self._exit_listener.bind(self._exit_socket_path)
         self._exit_listener.listen(socket.SOMAXCONN)
         self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-        self._sample_task = build_sample_task(b"")
+        self._template = ExecutorTemplate()
+        self._poller = select.poll()
+        self._handlers: dict[int, Callable[[int], None]] = {
+            self._spawn_listener.fileno(): self._accept_connection,
+            self._exit_listener.fileno(): self._report_exit_code,
+            self._signal_reader: self._reap_exited_children,
+        }
         self._executor_pids: set[int] = set()
         self._exit_codes: dict[int, int] = {}
 
@@ -48,47 +61,50 @@ class Spawner:
         """Return when standard input closes."""
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._signal_writer, warn_on_full_buffer=False)
-        handlers = {
-            self._spawn_listener.fileno(): self._spawn_executor,
-            self._exit_listener.fileno(): self._report_exit_code,
-            self._signal_reader: self._reap_exited_children,
-        }
-        poller = select.poll()
-        for descriptor in (_STANDARD_INPUT, *handlers):
-            poller.register(descriptor, select.POLLIN)
+        for descriptor in (_STANDARD_INPUT, *self._handlers):
+            self._poller.register(descriptor, select.POLLIN)
         while True:
-            for descriptor, _ in poller.poll():
+            for descriptor, _ in self._poller.poll():
                 if descriptor == _STANDARD_INPUT:
                     return
-                # The requester sees a closed connection, and reports or retries it.
-                with contextlib.suppress(OSError, ValueError):
-                    handlers[descriptor]()
+                try:
+                    self._handlers[descriptor](descriptor)
+                except (OSError, ValueError):
+                    continue  # The requester sees a closed connection, and reports or retries it.
 
-    def _spawn_executor(self) -> None:
-        connection, _ = self._spawn_listener.accept()
-        with connection:
-            pid = os.fork()
-            if pid == 0:
-                self._become_executor(connection)
-            self._executor_pids.add(pid)
+    def _accept_connection(self, _: int) -> None:
+        descriptor, _ = self._spawn_listener._accept()  # type: ignore[attr-defined]
+        self._handlers[descriptor] = self._spawn_executor
+        self._poller.register(descriptor, select.POLLIN)
 
-    def _become_executor(self, connection: socket.socket) -> NoReturn:
+    def _spawn_executor(self, descriptor: int) -> None:
+        del self._handlers[descriptor]
+        self._poller.unregister(descriptor)
+        try:
+            if settings_data := os.read(descriptor, _MAX_SETTINGS_SIZE):
+                self._template.apply_settings(settings_data)
+                if (pid := os.fork()) == 0:
+                    self._become_executor(descriptor)
+                self._executor_pids.add(pid)
+        finally:
+            os.close(descriptor)
+
+    def _become_executor(self, connection_descriptor: int) -> NoReturn:
         try:
             os.setpgid(0, 0)
             signal.set_wakeup_fd(-1)
-            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-            self._spawn_listener.close()
-            self._exit_listener.close()
-            os.close(self._signal_reader)
-            os.close(self._signal_writer)
-            with contextlib.suppress(ConnectionError):
-                run_executor(connection, self._exit_socket_path, self._sample_task)
+            _signal.signal(_signal.SIGCHLD, _signal.SIG_DFL)
+            for descriptor in (self._signal_writer, *self._handlers):
+                os.close(descriptor)
+            self._template.run_executor(connection_descriptor, self._exit_socket_path)
+        except ConnectionError:
+            pass
         except BaseException:
             traceback.print_exc()
         finally:
             os._exit(1)
 
-    def _report_exit_code(self) -> None:
+    def _report_exit_code(self, _: int) -> None:
         """Answer a worker whose connection to an executor has closed."""
         connection, _ = self._exit_listener.accept()
         with connection:
@@ -99,8 +115,8 @@ class Spawner:
             if pid in self._exit_codes:
                 connection.sendall(b"%d" % self._exit_codes.pop(pid))
 
-    def _reap_exited_children(self) -> None:
-        os.read(self._signal_reader, 4096)
+    def _reap_exited_children(self, signal_reader: int) -> None:
+        os.read(signal_reader, 4096)
         while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
             self._reap_child(child.si_pid)
 

@@ -16,7 +16,7 @@ _Variables = dict[str, str | None]
 
 class VariableTracker:
     def __init__(self) -> None:
-        self._is_task_running = False
+        self.is_task_running = False
         self._values_before_task: _Variables = {}
         self._values_before_modules: _Variables = {}
         self._environment: Environment | None = None
@@ -53,11 +53,8 @@ class VariableTracker:
                     self._values_before_modules.setdefault(name, os.environ.get(name))
                 assign_variables(variables)
 
-    def begin_task(self) -> None:
-        self._is_task_running = True
-
     def end_task(self) -> None:
-        self._is_task_running = False
+        self.is_task_running = False
         if self._values_before_task:
             variables, self._values_before_task = self._values_before_task, {}
             assign_variables(variables)
@@ -68,7 +65,7 @@ class VariableTracker:
             previous_value = self._values_before_task.pop(name, previous_value)
             self._values_before_modules.setdefault(name, previous_value)
             loader.module_variables[name] = value
-        elif loader is None and self._is_task_running:
+        elif loader is None and self.is_task_running:
             self._values_before_task.setdefault(name, previous_value)
 
 

@@ -6,16 +6,22 @@ In an executor, each of those writes would copy a page. See journal/cold-cache-c
 
 import ctypes
 import marshal
-import os
 import pickle
-import signal
 import socket
 import sys
 
+import msgspec
+
 from caravel.executor import process_setup
 from caravel.executor.process import Executor
+from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
-from caravel.protocol.executor_messages import ExecuteTask, ExecutorSettings, FunctionCode
+from caravel.protocol.executor_messages import (
+    ExecuteTask,
+    ExecutorSettings,
+    FunctionCode,
+    encode_task,
+)
 from caravel.protocol.limits import KIB
 from caravel.serialization.calls import DIRECT_FORMAT
 from caravel.serialization.environment import (
@@ -25,7 +31,6 @@ from caravel.serialization.environment import (
     serialize_environment,
 )
 from caravel.serialization.values import serialize_value
-from caravel.transport.framing import FrameEncoder
 
 _REPETITION_COUNT = 16
 _NO_DESCRIPTOR = -1
@@ -49,13 +54,6 @@ def _run_setup_steps() -> None:
     """Run those steps of an executor's start that have no lasting effect here."""
     ctypes.pythonapi.PyOS_BeforeFork()
     ctypes.pythonapi.PyOS_AfterFork_Child()
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-    sender, receiver = socket.socketpair()
-    with sender, receiver:
-        socket.send_fds(sender, [b"\0"], [sender.fileno()])
-        os.close(socket.recv_fds(receiver, 1, 1)[1][0])
-    os.environ.setdefault(_SAMPLE_NAME, "")
-    del os.environ[_SAMPLE_NAME]
     process_setup.reseed_numpy()
 
 
@@ -68,20 +66,20 @@ def build_sample_task(value: object) -> ExecuteTask:
     variable_tracker.switch_environment(Environment(spec))
     function = b"".join(serialize_value(__import__(_SAMPLE_NAME).return_value))
     variable_tracker.switch_environment(None)
-    code = FunctionCode(function, serialize_environment(spec), False)
+    code = FunctionCode(function, serialize_environment(spec), None)
     arguments = pickle.dumps((DIRECT_FORMAT, [(0,)], ()))
     data = b"".join(serialize_value(value))
-    return ExecuteTask((b"function", b"environment"), code, arguments, [data], 0)
+    return ExecuteTask((b"function", b"environment"), code, arguments, [data], [])
 
 
 def _execute_tasks(tasks: list[ExecuteTask]) -> None:
-    encoder = FrameEncoder()
     executor_end, worker_end = socket.socketpair()
-    with executor_end, worker_end:
-        executor = Executor(executor_end, ExecutorSettings(0), _NO_DESCRIPTOR)
+    with executor_end, worker_end, open("/proc/self/statm", "rb") as statm_file:
+        state = ProcessState(sys.stderr.fileno())
+        executor = Executor(executor_end, ExecutorSettings(0), _NO_DESCRIPTOR, state)
+        executor.heap.start_monitoring(statm_file.fileno())
         for task in tasks:
-            encoder.add_message(task)
-            worker_end.sendall(encoder.take_frame())
+            worker_end.sendall(b"".join(encode_task(msgspec.structs.replace(task))))
             executor.serve_task()
             worker_end.recv(_MAX_REPLY_SIZE)
     variable_tracker.switch_environment(None)

@@ -1,8 +1,14 @@
 """Messages between a worker and its executors. A small task costs one message each way."""
 
+import msgspec
+
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import TaskFailure
+
+FRAME_HEADER_SIZE = 4
+_MAX_FRAMED_INPUT_SIZE = 512
+_encode_into = msgspec.msgpack.Encoder().encode_into
 
 
 class FileRange(Record):
@@ -19,14 +25,14 @@ FunctionKey = tuple[BlobId, BlobId | None]
 
 
 class ExecutorGreeting(Record):
-    """The first message of a new executor."""
+    """The first message of a new executor. The reply has the arena, log and liveness pipe."""
 
     pid: int
     exit_socket_path: str  # Its parent reports its exit code here.
 
 
 class ExecutorSettings(Record):
-    """The reply to the greeting. It carries the arena, log and liveness descriptors."""
+    """The worker's request to the fork server."""
 
     memory_share: int  # The worker's memory limit divided by its slots.
 
@@ -34,21 +40,15 @@ class ExecutorSettings(Record):
 class FunctionCode(Record):
     function: DataSource
     environment: DataSource | None
-    should_clear_cache: bool  # The worker mirrors the function cache, so it decides on eviction.
-
-
-class AddInputs(Message):
-    """Leading inputs of the next task, which has too many for one message."""
-
-    inputs: list[DataSource]
+    evicted_key: FunctionKey | None  # The worker mirrors the cache, so it decides on eviction.
 
 
 class ExecuteTask(Message):
     function_key: FunctionKey
     code: FunctionCode | None  # None if the executor has cached the function.
     arguments: bytes
-    inputs: list[DataSource]  # The outputs of other tasks, then the literals.
-    literal_count: int
+    inputs: list[DataSource | int]  # An int is the size of data that follows the frame.
+    literals: list[DataSource]
     should_report_start: bool = False
     expected_digest: bytes | None = None  # Set if the task recomputes a lost output.
 
@@ -79,5 +79,27 @@ class TaskFailed(Message):
     should_retire: bool = False
 
 
-ExecutorRequest = AddInputs | ExecuteTask | OutputAllocated
+ExecutorRequest = ExecuteTask | OutputAllocated
 ExecutorReply = FunctionStarted | AllocateOutput | TaskSucceeded | TaskFailed
+
+
+def encode_frame(message: Message) -> bytearray:
+    """Return a frame of `transport.framing` that has only `message`."""
+    frame = bytearray()
+    _encode_into((message,), frame, FRAME_HEADER_SIZE)
+    frame[:FRAME_HEADER_SIZE] = (len(frame) - FRAME_HEADER_SIZE).to_bytes(FRAME_HEADER_SIZE)
+    return frame
+
+
+def encode_task(task: ExecuteTask) -> list[bytes | bytearray]:
+    """Return the buffers to write. Larger inputs leave `task`, which saves a copy on each side."""
+    buffers: list[bytes | bytearray] = [b""]
+    sources, task.inputs = task.inputs, []
+    for source in sources:
+        if type(source) is bytes and len(source) > _MAX_FRAMED_INPUT_SIZE:
+            buffers.append(source)
+            task.inputs.append(len(source))
+        else:
+            task.inputs.append(source)
+    buffers[0] = encode_frame(task)
+    return buffers

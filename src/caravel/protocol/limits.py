@@ -135,6 +135,9 @@ POLLED_SHARD_COUNT = 2
 # An executor copies an input up to this size, and maps a larger one.
 MAX_COPIED_INPUT_SIZE = 256 * KIB
 MIN_TASK_LOAD_TIMEOUT_S = 60.0  # For the imports and arguments of a task that has a timeout.
+# Loaded functions per executor. Each may hold the modules of its environment.
+SLOT_MEMORY_PER_CACHED_FUNCTION = 1 * MIB
+MIN_CACHED_FUNCTION_COUNT = 12
 MAX_CACHED_FUNCTION_COUNT = 256
 # Runs share a worker's cache of functions and environments. A larger blob is stored per run.
 MAX_CODE_CACHE_SIZE = 64 * MIB

@@ -13,7 +13,7 @@ The last kind of expression is a pickle whose persistent IDs are indices into it
 import io
 import pickle
 import reprlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
@@ -26,11 +26,6 @@ Location = bytes | tuple[int, int, int]
 
 _MAX_ARGUMENT_TEXT_LENGTH = 400
 _MAX_DESCRIBED_ARGUMENT_COUNT = 20
-
-
-def load_function(data: bytes | memoryview) -> Callable[..., Any]:
-    function: Callable[..., Any] = deserialize_value(data)
-    return function
 
 
 def load_arguments(

@@ -11,13 +11,16 @@ from typing import cast
 import msgspec
 
 from caravel.protocol.executor_messages import (
+    ExecuteTask,
     ExecutorGreeting,
     ExecutorReply,
     ExecutorRequest,
     ExecutorSettings,
     FunctionKey,
+    encode_frame,
+    encode_task,
 )
-from caravel.transport.framing import FrameDecoder, FrameEncoder, FrameError
+from caravel.transport.framing import FrameDecoder, FrameError
 from caravel.worker.execution.task_log import TaskLog
 
 _BACKLOG_RETRY_DELAY_S = 0.05
@@ -39,12 +42,11 @@ class ExecutorConnection(asyncio.Protocol):
         self.pid = greeting.pid
         self.log = TaskLog(log_descriptor)
         self.is_killed = False
-        self.function_keys: set[FunctionKey] = set()
-        self.sent_function_count = 0  # Since the executor last cleared its cache.
+        # Mirrors the executor's cache, least recently used first. False if a load may have failed.
+        self.cached_functions: dict[FunctionKey, bool] = {}
         self._connection = connection
         self._exit_socket_path = greeting.exit_socket_path
         self._liveness_descriptor = liveness_descriptor
-        self._encoder = FrameEncoder()
         self._decoder = FrameDecoder(ExecutorReply)
         self._transport: asyncio.Transport | None = None
 
@@ -70,8 +72,9 @@ class ExecutorConnection(asyncio.Protocol):
 
     def send(self, request: ExecutorRequest) -> None:
         if self._transport is not None and not self._transport.is_closing():
-            self._encoder.add_message(request)
-            self._transport.write(self._encoder.take_frame())
+            self._transport.writelines(
+                encode_task(request) if type(request) is ExecuteTask else [encode_frame(request)]
+            )
 
     def kill(self) -> None:
         """Kill the executor's process group. `on_close` follows when the executor has exited."""
@@ -108,6 +111,7 @@ async def spawn_executor(
     with contextlib.ExitStack() as executor_ends, contextlib.ExitStack() as worker_ends:
         connection = worker_ends.enter_context(socket.socket(socket.AF_UNIX))
         await _connect_socket(connection, fork_server_path)
+        connection.send(msgspec.msgpack.encode(settings))
         data = await asyncio.get_running_loop().sock_recv(connection, 1024)
         if not data:
             raise ConnectionResetError(f"the fork server at {fork_server_path} could not fork")
@@ -119,7 +123,7 @@ async def spawn_executor(
         worker_ends.callback(os.close, liveness_writer)
         executor_ends.callback(os.close, liveness_reader)
         descriptors = [arena_descriptor, log_writer, liveness_reader]
-        socket.send_fds(connection, [msgspec.msgpack.encode(settings)], descriptors)
+        socket.send_fds(connection, [b"\0"], descriptors)
         worker_ends.pop_all()
     return ExecutorConnection(connection, greeting, log_reader, liveness_writer)
 

@@ -12,7 +12,6 @@ import msgspec
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.fork_server import ForkServer, start_fork_server
 from caravel.protocol.executor_messages import (
-    AddInputs,
     AllocateOutput,
     DataSource,
     ExecuteTask,
@@ -27,7 +26,9 @@ from caravel.protocol.executor_messages import (
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import (
     MAX_CACHED_FUNCTION_COUNT,
+    MIN_CACHED_FUNCTION_COUNT,
     MIN_TASK_LOAD_TIMEOUT_S,
+    SLOT_MEMORY_PER_CACHED_FUNCTION,
 )
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
@@ -36,8 +37,6 @@ from caravel.worker.execution.task_timer import TaskTimer
 
 logger = logging.getLogger(__name__)
 
-# Small, so that the executor reuses the memory of a wide join's frames instead of faulting in more.
-_INPUTS_PER_MESSAGE = 16
 _SPAWN_RETRY_DELAY_S = 0.5
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
@@ -83,6 +82,10 @@ class ExecutorPool(Generic[ExecutionT]):
         self._slot_count = settings.slots
         self._fork_server_path = settings.fork_server_path
         self._executor_settings = ExecutorSettings(settings.memory_limit // settings.slots)
+        function_count = self._executor_settings.memory_share // SLOT_MEMORY_PER_CACHED_FUNCTION
+        self._max_function_count = min(
+            max(function_count, MIN_CACHED_FUNCTION_COUNT), MAX_CACHED_FUNCTION_COUNT
+        )
         self._arena_descriptor = arena_descriptor
         self._listener = listener
         self._own_fork_server: ForkServer | None = None
@@ -109,10 +112,19 @@ class ExecutorPool(Generic[ExecutionT]):
         self._stop_own_fork_server()
 
     def submit_execution(self, execution: ExecutionT) -> None:
-        if self._idle_executors:
-            self._start_execution(self._idle_executors.pop(), execution)
-        else:
+        idle_executors = self._idle_executors
+        if not idle_executors:
             self._queue.append(execution)
+            return
+        index = -1
+        if len(idle_executors) > 1:
+            template = execution.spec.template
+            key = (template.function_blob_id, template.environment_blob_id)
+            index = len(idle_executors) - 1
+            # If none has loaded the function, this ends at -1: the top of the stack.
+            while index >= 0 and key not in idle_executors[index].cached_functions:
+                index -= 1
+        self._start_execution(idle_executors.pop(index), execution)
 
     def send_destination(self, execution: ExecutionT, destination: FileRange) -> None:
         if execution.executor is not None:
@@ -141,23 +153,24 @@ class ExecutorPool(Generic[ExecutionT]):
         self._executions[executor] = execution
         key = (template.function_blob_id, template.environment_blob_id)
         code = None
-        if key not in executor.function_keys:
-            is_cache_full = executor.sent_function_count >= MAX_CACHED_FUNCTION_COUNT
-            if is_cache_full:
-                executor.function_keys.clear()
-                executor.sent_function_count = 0
-            code = FunctionCode(execution.function, execution.environment, is_cache_full)
-            executor.function_keys.add(key)
-            executor.sent_function_count += 1
-        inputs, execution.inputs = list(execution.inputs), ()
-        if len(inputs) > _INPUTS_PER_MESSAGE:
-            for start in range(0, len(inputs), _INPUTS_PER_MESSAGE):
-                executor.send(AddInputs(inputs[start : start + _INPUTS_PER_MESSAGE]))
-            inputs = []
-        literal_count, has_timeout = len(spec.literal_blob_ids), template.timeout_s is not None
+        cached_functions = executor.cached_functions
+        if not cached_functions.pop(key, False):
+            code = FunctionCode(execution.function, execution.environment, None)
+            if len(cached_functions) >= self._max_function_count:
+                code.evicted_key = next(iter(cached_functions))
+                del cached_functions[code.evicted_key]
+        cached_functions[key] = True
+        sources, execution.inputs = execution.inputs, ()
+        input_count = len(spec.inputs)
         executor.send(
             ExecuteTask(
-                key, code, spec.arguments, inputs, literal_count, has_timeout, spec.expected_digest
+                key,
+                code,
+                spec.arguments,
+                [*sources[:input_count]],
+                [*sources[input_count:]],
+                template.timeout_s is not None,
+                spec.expected_digest,
             )
         )
         if template.timeout_s is not None:
@@ -189,7 +202,8 @@ class ExecutorPool(Generic[ExecutionT]):
         if not isinstance(reply, TaskSucceeded):
             # The function may not have loaded, so the next task brings the code again.
             template = execution.spec.template
-            executor.function_keys.remove((template.function_blob_id, template.environment_blob_id))
+            key = (template.function_blob_id, template.environment_blob_id)
+            executor.cached_functions[key] = False
         if reply.should_retire:
             executor.kill()
         else:

@@ -6,7 +6,8 @@ import os
 
 from caravel.protocol.limits import KIB, MAX_TASK_LOG_SIZE
 
-_PIPE_CAPACITY = 64 * KIB
+# It has the capacity of a pipe. Most reads find no data, and so allocate nothing.
+_read_buffer = memoryview(bytearray(64 * KIB))
 _HALF_SIZE = MAX_TASK_LOG_SIZE // 2
 
 
@@ -37,12 +38,12 @@ class TaskLog:
         self._pipe.close()
 
     def _read_pipe(self) -> None:
-        data: bytes | None = self._pipe.read(_PIPE_CAPACITY)
-        if data is None:
+        size: int | None = self._pipe.readinto(_read_buffer)
+        if size is None:
             return
-        if not data:
+        if not size:
             self._loop.remove_reader(self._pipe.fileno())
-        self._data += data
+        self._data += _read_buffer[:size]
         if len(self._data) > MAX_TASK_LOG_SIZE:
             self._omitted_size += len(self._data) - MAX_TASK_LOG_SIZE
             del self._data[_HALF_SIZE:-_HALF_SIZE]
