@@ -73,6 +73,7 @@ class AsyncClient:
         return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> AsyncRun:
+        self.router.bind_event_loop()
         return AsyncRun(self.router, await submit_compiled_graph(self.router, graph, options))
 
     async def get_run(self, run_id: str) -> AsyncRun:

@@ -44,7 +44,7 @@ class Client:
         self._async_client = AsyncClient(config)
         self._dask_runs = RunRetention()
         self._loop_thread = LoopThread(on_stop=self._async_client.router.close)
-        # At interpreter exit the daemon thread just ends, and other exit handlers can still call.
+        # Other exit handlers can still use the client, because its loop stops after them.
         weakref.finalize(self, self._loop_thread.request_stop).atexit = False
 
     def __enter__(self) -> Self:

@@ -1,10 +1,12 @@
 """An event loop in a background thread, for blocking callers."""
 
 import asyncio
+import atexit
 import contextlib
 import os
 import queue
 import threading
+import weakref
 from collections.abc import Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
@@ -56,6 +58,7 @@ class LoopThread:
         self._is_stopping = False
         self._thread = threading.Thread(target=self._run_loop, name="caravel-client", daemon=True)
         self._thread.start()
+        _loop_threads.add(self)
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
         """Block until `coroutine` ends. A `KeyboardInterrupt` cancels it."""
@@ -106,3 +109,18 @@ class LoopThread:
         # Lets a pending submission report whether its run may be saved before it is cancelled.
         if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
             await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_S)
+
+
+class _ExitGuard:
+    """Stops all loops when `atexit` releases its arguments, which is after the last exit handler.
+
+    Those handlers may use a client, and a uvloop callback after finalization crashes the process.
+    """
+
+    def __del__(self) -> None:
+        for loop_thread in list(_loop_threads):
+            loop_thread.stop()
+
+
+_loop_threads: weakref.WeakSet[LoopThread] = weakref.WeakSet()
+atexit.register(lambda _guard: None, _ExitGuard())

@@ -47,10 +47,21 @@ class ShardRouter:
         self._suspected_until: dict[int, float] = collections.defaultdict(lambda: -math.inf)
         self._refreshed_at = -math.inf
         self._refresh_task: asyncio.Task[None] | None = None
+        self._loop: asyncio.AbstractEventLoop | None = None
+
+    def bind_event_loop(self) -> None:
+        """Require the loop of the first call, to which the connections belong."""
+        loop = asyncio.get_running_loop()
+        self._loop = self._loop or loop
+        if loop is not self._loop:
+            raise ClusterUnavailableError(
+                "the client belongs to another event loop; call caravel.connect_async() in this one"
+            )
 
     async def call(
         self, shard_index: int, body: RequestBody, result_type: Any, timeout_s: float
     ) -> Any:
+        self.bind_event_loop()
         result = await self._connections[shard_index].call(body, result_type, timeout_s)
         self._answered_at[shard_index] = time.monotonic()
         return result
