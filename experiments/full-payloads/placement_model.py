@@ -8,6 +8,7 @@ import argparse
 import functools
 import heapq
 import itertools
+import multiprocessing
 import random
 import statistics
 import sys
@@ -30,6 +31,13 @@ from caravel.worker.scheduling.scheduler import Scheduler
 MESSAGE_DELAY_S = 0.001
 NEIGHBOR_COUNT = 16
 CACHE_SIZE = 128 << 20
+EDGE_KINDS = "broadcast", "shared", "join", "chain"
+
+
+def classify_edge(spec, reference):
+    if reference.reader_count > 1:
+        return "broadcast" if reference.reader_count > 16 else "shared"
+    return "join" if sum(item.reader_count == 1 for item in spec.inputs[:3]) > 1 else "chain"
 
 
 class Worker:
@@ -88,8 +96,10 @@ class Worker:
         duration_s, size = self.cluster.tasks[spec.run_id][spec.task_index]
         for reference in spec.inputs:
             self.pin_counts[spec.run_id, reference.task_index] += 1
-            self.cluster.sizes["edges"] += reference.size
-            self.cluster.sizes["local"] += reference.size * (reference.holder == self.worker_id)
+            for kind in "all", classify_edge(spec, reference):
+                self.cluster.sizes[kind] += reference.size
+                if reference.holder == self.worker_id:
+                    self.cluster.local_sizes[kind] += reference.size
         self.call_later(duration_s, self.finish_task, spec, duration_s, size)
 
     def finish_task(self, spec, duration_s, size):
@@ -141,7 +151,7 @@ class Cluster:
         self.context = ApplyContext(lambda receipts, blob_ids: True)
         self.table = RunTable(self.context)
         self.events, self.sequence = [], itertools.count()
-        self.tasks, self.sizes = {}, Counter()
+        self.tasks, self.sizes, self.local_sizes = {}, Counter(), Counter()
         self.slot_count = worker_count * slot_count
         worker_ids = [f"worker-{index}" for index in range(worker_count)]
         self.workers = {name: Worker(self, name, slot_count) for name in worker_ids}
@@ -207,8 +217,10 @@ def simulate_mix(options, seed):
     return {
         "mean/ideal": statistics.mean(slowdowns) / statistics.mean(ideal_slowdowns),
         "max/ideal": max(slowdowns) / max(ideal_slowdowns),
-        "same_worker": sizes["local"] / sizes["edges"],
-        "not_transferred": 1 - sizes["transferred"] / sizes["edges"],
+        "same_worker": cluster.local_sizes["all"] / sizes["all"],
+        "not_transferred": 1 - sizes["transferred"] / sizes["all"],
+        **{f"{kind}_edges": sizes[kind] / sizes["all"] for kind in EDGE_KINDS},
+        **{f"{kind}_local": cluster.local_sizes[kind] / sizes["all"] for kind in EDGE_KINDS},
         "transferred_gb": sizes["transferred"] / 1e9,
         "sum_of_peaks_gb": sum(item.peak_size for item in cluster.workers.values()) / 1e9,
     }
@@ -220,13 +232,14 @@ def main():
     parser.add_argument("--slots", type=int, default=8)
     parser.add_argument("--rate", type=float, default=450)
     parser.add_argument("--duration", type=float, default=30)
-    parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 11))
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 17))
     parser.add_argument("--link-rate", type=float, default=1.5e9, help="bytes per second")
     parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=[])
     options = parser.parse_args()
     for name in options.variants:
         setattr(*VARIANTS[name])
-    reports = list(map(functools.partial(simulate_mix, options), options.seeds))
+    with multiprocessing.get_context("fork").Pool(8) as pool:
+        reports = pool.map(functools.partial(simulate_mix, options), options.seeds, 1)
     means = {key: round(statistics.mean(item[key] for item in reports), 3) for key in reports[0]}
     print(*sys.argv[1:], means, [round(item["max/ideal"], 2) for item in reports])
 
