@@ -22,7 +22,7 @@ class OutputWriter:
         self._arena_mapping: AlignedMapping | None = None
 
     def write_output(self, segments: Sequence[bytes | memoryview], destination: FileRange) -> bytes:
-        """Write the concatenation of `segments` and return its digest."""
+        """Write the concatenation of `segments`, and return the digest of the written bytes."""
         if destination.path is None:
             if self._arena_mapping is None:
                 self._arena_mapping = AlignedMapping(self._arena_descriptor, mmap.MAP_SHARED)
@@ -30,27 +30,39 @@ class OutputWriter:
             write_chunk = functools.partial(_copy_chunk, self._arena_mapping.view)
             return _write_segments(segments, destination.offset, write_chunk)
         with open(destination.path, "r+b", buffering=0) as file:
-            write_chunk = functools.partial(write_fully, file.fileno())
+            write_chunk = functools.partial(_write_chunk, file.fileno())
             return _write_segments(segments, destination.offset, write_chunk)
 
 
-def _copy_chunk(view: memoryview, chunk: memoryview, offset: int) -> None:
+def hash_segments(segments: Sequence[bytes | memoryview]) -> bytes:
+    hasher = xxhash.xxh3_128()
+    for segment in segments:
+        hasher.update(segment)
+    return hasher.digest()
+
+
+def _write_chunk(descriptor: int, chunk: memoryview, offset: int) -> memoryview:
+    write_fully(descriptor, chunk, offset)
+    return chunk  # Every read of a spill file checks its digest.
+
+
+def _copy_chunk(view: memoryview, chunk: memoryview, offset: int) -> memoryview:
     target = view[offset : offset + len(chunk)]
     # A read fault maps 16 base pages and a write fault only one, so the range is read first.
     target[::_FAULT_AROUND_SIZE].tobytes()
     target[:] = chunk
+    return target
 
 
 def _write_segments(
     segments: Sequence[bytes | memoryview],
     offset: int,
-    write_chunk: Callable[[memoryview, int], None],
+    write_chunk: Callable[[memoryview, int], memoryview],
 ) -> bytes:
     hasher = xxhash.xxh3_128()
     for segment in segments:
         for start in range(0, len(segment), _CHUNK_SIZE):
             chunk = memoryview(segment)[start : start + _CHUNK_SIZE]
-            write_chunk(chunk, offset + start)
-            hasher.update(chunk)
+            hasher.update(write_chunk(chunk, offset + start))
         offset += len(segment)
     return hasher.digest()

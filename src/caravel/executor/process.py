@@ -12,7 +12,7 @@ from caravel.executor.failures import build_failure, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
-from caravel.executor.outputs import OutputWriter
+from caravel.executor.outputs import OutputWriter, hash_segments
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
 from caravel.protocol.executor_messages import (
@@ -74,12 +74,17 @@ class Executor:
         if not self.heap.check_heap():
             reply.should_retire = True
         sys.stdout, sys.stderr = self._standard_streams
-        try:
-            sys.stdout.flush()
-            sys.stderr.flush()
-        except (OSError, ValueError):
+        if not self._flush_streams():
             reply.should_retire = True  # The task closed a stream that later tasks need.
         return reply
+
+    def _flush_streams(self) -> bool:
+        try:
+            for stream in self._standard_streams:
+                stream.flush()
+        except (OSError, ValueError):
+            return False
+        return True
 
     def execute_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Only this frame refers to the task's values, so they end with it."""
@@ -124,17 +129,23 @@ class Executor:
                 return TaskSucceeded(compute_digest(data), size, data, started_at, duration_s)
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
-            self._channel.send_reply(AllocateOutput(size))
-            response = self._channel.receive_request()
-            assert isinstance(response, OutputAllocated)
-            digest = self._writer.write_output(segments, response.destination)
-            return TaskSucceeded(digest, size, None, started_at, duration_s)
+            reply = TaskSucceeded(hash_segments(segments), size, None, started_at, duration_s)
+            self._store_output(segments, reply)
+            return reply
         except BaseException as error:
             if os.getpid() != self.pid:
                 exit_forked_child(error)
             is_retryable = not error_prefix or isinstance(error, OSError | MemoryError)
             kind: FailureKind = "exception" if is_retryable else "serialization"
             return TaskFailed(build_failure(kind, error, error_prefix))
+
+    def _store_output(self, segments: list[bytes | memoryview], result: TaskSucceeded) -> None:
+        self._flush_streams()  # The worker may commit the output, with its log, during the write.
+        self._channel.send_reply(AllocateOutput(result))
+        response = self._channel.receive_request()
+        assert isinstance(response, OutputAllocated)
+        if self._writer.write_output(segments, response.destination) != result.digest:
+            raise ValueError("another thread or process modified it after the function returned")
 
     def _read_literals(self, task: ExecuteTask) -> list[memoryview]:
         return list(map(self._reader.read_input, task.literals))

@@ -61,10 +61,6 @@ class FunctionStarted(Message):
     """The function and its arguments are loaded, so the task's timeout starts."""
 
 
-class AllocateOutput(Message):
-    size: int
-
-
 class TaskSucceeded(Message):
     digest: bytes
     size: int
@@ -72,6 +68,10 @@ class TaskSucceeded(Message):
     started_at: float
     duration_s: float
     should_retire: bool = False
+
+
+class AllocateOutput(Message):
+    result: TaskSucceeded  # Sent again when the output is written.
 
 
 class TaskFailed(Message):

@@ -60,7 +60,7 @@ ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=
 class ExecutionListener(Protocol[ExecutionT_contra]):
     """Each execution ends in one success or failure, once no process uses its memory."""
 
-    def allocate_output(self, execution: ExecutionT_contra, size: int) -> None:
+    def allocate_output(self, execution: ExecutionT_contra, result: TaskSucceeded) -> None:
         """Answer, now or later, with `send_destination` or `abort_execution`."""
 
     def handle_execution_success(
@@ -195,7 +195,7 @@ class ExecutorPool(Generic[ExecutionT]):
             # The function has returned, and a wait for memory is not its fault.
             if execution.timer is not None:
                 execution.timer.cancel()
-            self._listener.allocate_output(execution, reply.size)
+            self._listener.allocate_output(execution, reply.result)
             return
         self._detach_execution(executor)
         log_text = executor.log.take_text()
