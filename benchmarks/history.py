@@ -18,7 +18,7 @@ import psutil
 
 import caravel
 from benchmarks.harness.statistics import summarize_samples
-from caravel.cluster.administration import call_shard
+from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import RunStatus, TransferLeadership
 from caravel.store.history import database

@@ -13,7 +13,7 @@ import psutil
 import uvloop
 
 import caravel
-from caravel.cluster.administration import call_shard
+from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
 from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol import client_messages as requests

@@ -13,8 +13,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import caravel
-from caravel.cluster.inspection import call_shard, find_leaders, probe_replicas
+from caravel.cluster.inspection import find_leaders, probe_replicas
 from caravel.cluster.provisioning import remove_cluster_directory
+from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import TransferLeadership
 from caravel.protocol.errors import AuthenticationError, PermissionDeniedError

@@ -8,9 +8,9 @@ import pytest
 
 import caravel
 from caravel.cluster import local
-from caravel.cluster.administration import issue_user_file
 from caravel.cluster.directory_lock import DirectoryLock, stop_lock_owner
 from caravel.cluster.provisioning import create_cluster, remove_cluster_directory
+from caravel.cluster.users import issue_user_file
 from caravel.configuration.cluster_file import load_cluster_config
 from tests.support import submit_sum
 

@@ -1,3 +1,4 @@
+import json
 import re
 import shutil
 import subprocess
@@ -54,6 +55,14 @@ def test_request_without_the_token_is_refused(dashboard_url, path):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with pytest.raises(urllib.error.HTTPError, match="401"):
         opener.open(dashboard_url.partition("?")[0] + path)
+
+
+@pytest.mark.parametrize(("status", "run_count"), [("completed", 1), ("running", 0)])
+def test_search_by_id_respects_the_status(dashboard_url, client, status, run_count):
+    (run := client.submit(add.bind(1, 2))).wait()
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    url = dashboard_url.replace("?", f"api/runs?search={run.id}&status={status}&")
+    assert len(json.load(opener.open(url))["runs"]) == run_count
 
 
 def test_search_leads_to_errors_and_logs_shown_as_text(page, dashboard_url, client, tmp_path):

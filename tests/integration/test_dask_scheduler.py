@@ -1,5 +1,7 @@
 import dataclasses
+import errno
 import operator
+import pickle
 from pathlib import Path
 
 import dask
@@ -146,3 +148,11 @@ def test_only_the_newest_unnamed_runs_are_retained(cluster, monkeypatch):
             assert client.get({"a": (bytes, size)}, "a") == bytes(size)
         runs = client.list_runs(user="retention-user")
         assert [len(client.get_run(run.id).result()) for run in runs] == [102_000, 101_000, 400_000]
+
+
+def test_error_keeps_the_attributes_of_its_cause_and_can_be_pickled(tmp_path):
+    with pytest.raises(FileNotFoundError) as caught:
+        dask.delayed(open)(path := str(tmp_path / "absent")).compute(retries=0)
+    for error in (caught.value, pickle.loads(pickle.dumps(caught.value))):
+        assert isinstance(error, caravel.RunFailedError)
+        assert (error.errno, error.filename) == (errno.ENOENT, path)

@@ -62,7 +62,7 @@ def test_installed_package_runs_a_pipeline(create_requirement, tmp_path, monkeyp
     for name in ("pyproject.toml", "README.md", ".gitignore"):
         shutil.copy(PROJECT_DIRECTORY / name, source_directory)
     run_command(sys.executable, "-m", "venv", "--without-pip", environment, cwd=tmp_path)
-    # This lends pip and the dependencies, but not the editable install, which is a .pth file too.
+    # This adds pip and the dependencies, but not the editable install, which is a .pth file too.
     (site_packages,) = environment.glob("lib/python*/site-packages")
     (site_packages / "dependencies.pth").write_text(sysconfig.get_path("purelib"))
     install_command = [environment / "bin/python", "-m", "pip", "install", "--ignore-installed"]

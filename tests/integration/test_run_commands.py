@@ -153,3 +153,10 @@ def test_variable_without_a_value_comes_from_the_environment(run_command, monkey
     assert "'SCALE' is not set" in run_command(*arguments, exit_code=2).stderr
     monkeypatch.setenv("SCALE", "7")
     assert run_command("result", run_command(*arguments, "--json")["id"], "--json") == [0, 7]
+
+
+def test_text_outside_the_encoding_is_escaped_or_refused(run_command, client, monkeypatch):
+    client.submit(add.bind(1, 2), name="map of 東京")
+    monkeypatch.setenv("PYTHONIOENCODING", "latin-1")
+    assert "map of \\u6771\\u4eac" in run_command("runs", "--name", "map of").stdout
+    assert "not valid Unicode" in run_command("drain", "\udcff", exit_code=1).stderr

@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 import caravel
-from caravel.cluster.administration import call_shard
+from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol import limits
 from caravel.protocol.client_messages import TransferLeadership

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 import caravel
-from caravel.cluster.administration import call_shard
+from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits

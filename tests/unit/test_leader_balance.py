@@ -3,8 +3,8 @@
 import itertools
 from unittest.mock import Mock
 
-from caravel.cluster.administration import choose_leaders
 from caravel.cluster.inspection import ReplicaReport
+from caravel.cluster.leader_balance import choose_leaders
 
 
 def build_ring_reports(leader_indices, unverified_host_index=None):

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
+from caravel.cli.output import ClusterOption, JsonOption, print_report
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.errors import ConfigurationError
 
@@ -23,9 +23,6 @@ def serve_dashboard(
         ) from None
 
     def print_url(url: str) -> None:
-        if as_json:
-            print_json({"url": url})
-        else:
-            print_text(f"Dashboard: {url}")
+        print_report({"url": url}, f"Dashboard: {url}", as_json)
 
     run_dashboard(load_cluster_config(cluster_file), port, on_ready=print_url)

@@ -45,17 +45,20 @@ shard_commands.register_commands(app)
 user_commands.register_commands(app)
 
 
-def _buffer_stdout() -> None:
-    """With PYTHONUNBUFFERED, Python drops the rest of a write that a signal interrupts."""
+def _configure_stdout() -> None:
     stdout = sys.stdout
-    if isinstance(raw_file := getattr(stdout, "buffer", None), io.RawIOBase):
+    if not isinstance(stdout, io.TextIOWrapper):
+        return
+    stdout.reconfigure(errors="backslashreplace")  # The locale's encoding may lack a character.
+    # With PYTHONUNBUFFERED, Python drops the rest of a write that a signal interrupts.
+    if isinstance(raw_file := stdout.buffer, io.RawIOBase):
         sys.stdout = io.TextIOWrapper(
             io.BufferedWriter(raw_file), stdout.encoding, stdout.errors, line_buffering=True
         )
 
 
 def main() -> None:
-    _buffer_stdout()
+    _configure_stdout()
     try:
         app(prog_name="caravel")
     except (CaravelError, OSError) as error:

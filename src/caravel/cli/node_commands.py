@@ -5,15 +5,16 @@ from typing import Annotated, Literal
 import msgspec
 import typer
 
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_table, print_text
+from caravel.cli.output import ClusterOption, JsonOption, print_json, print_report, print_table
+from caravel.client.options import validate_text
 from caravel.cluster.inspection import (
     ReplicaReport,
-    call_shard,
     find_leaders,
     probe_cluster,
     probe_metrics,
 )
 from caravel.cluster.polling import poll_until
+from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
 from caravel.protocol.client_messages import DrainWorker, ListWorkers, WorkerInfo
 from caravel.protocol.errors import CaravelError
@@ -69,6 +70,7 @@ def drain_worker(
     as_json: JsonOption = False,
 ) -> None:
     """Make a worker hand over its tasks and outputs, then exit."""
+    validate_text("worker", worker)
     config = load_cluster_config(cluster)
     worker_id = call_shard(config, 0, DrainWorker(worker), str)
 
@@ -83,10 +85,7 @@ def drain_worker(
             f"worker={worker!r} is still draining after timeout={timeout}; see `caravel nodes`"
         )
     state = "drained" if wait else "draining"
-    if as_json:
-        print_json({"id": worker_id, "state": state})
-    else:
-        print_text(f"{worker} is {state}")
+    print_report({"id": worker_id, "state": state}, f"{worker} is {state}", as_json)
 
 
 def _list_workers(config: ClusterConfig, shard_index: int) -> list[WorkerInfo]:

@@ -11,12 +11,13 @@ from caravel.cli.output import (
     ClusterOption,
     JsonOption,
     print_json,
+    print_report,
     print_table,
     print_text,
     set_default_report,
 )
 from caravel.cli.service_commands import print_replica_instructions
-from caravel.cluster import administration
+from caravel.cluster import leader_balance, shard_map
 from caravel.cluster.inspection import ReplicaReport, probe_cluster
 from caravel.cluster.layout import get_replica_name
 from caravel.configuration.cluster_file import load_cluster_config, resolve_cluster_file
@@ -76,10 +77,12 @@ def initialize_shard(
     print_text(f"Then run: caravel shard add --shard {shard_index}")
 
 
-def add_shard(shard_index: ShardOption, cluster: ClusterOption = None) -> None:
+def add_shard(
+    shard_index: ShardOption, cluster: ClusterOption = None, as_json: JsonOption = False
+) -> None:
     """Send new runs also to a shard that `caravel shard init` created and that is running."""
-    administration.publish_shard(load_cluster_config(cluster), shard_index)
-    print_text(f"Shard {shard_index} takes new runs.")
+    shard_map.publish_shard(load_cluster_config(cluster), shard_index)
+    print_report({"shard_index": shard_index}, f"Shard {shard_index} takes new runs.", as_json)
 
 
 def replace_replica(
@@ -87,19 +90,22 @@ def replace_replica(
     shard_index: ShardOption,
     replica_index: ReplicaOption,
     cluster: ClusterOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Move a lost or stopped replica to a new address, where it starts empty and catches up."""
     cluster_file = resolve_cluster_file(cluster)
-    administration.replace_replica(cluster_file, shard_index, replica_index, address)
-    print_text(
+    shard_map.replace_replica(cluster_file, shard_index, replica_index, address)
+    print_report(
+        {"name": get_replica_name(shard_index, replica_index), "address": address},
         f"Copy {cluster_file} to {address}, and run: "
-        f"caravel store --shard {shard_index} --replica {replica_index}"
+        f"caravel store --shard {shard_index} --replica {replica_index}",
+        as_json,
     )
 
 
 def balance_leaders(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
     """Spread the shard leaders over the store machines."""
-    administration.balance_leaders(load_cluster_config(cluster))
+    leader_balance.balance_leaders(load_cluster_config(cluster))
     print_status(cluster, as_json)
 
 
@@ -109,6 +115,7 @@ def force_verification(
     accept_data_loss: Annotated[bool, typer.Option("--accept-data-loss")] = False,
     directory: DirectoryOption = None,
     cluster: ClusterOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Trust the disk of a stopped replica on this machine, to end the stall of its shard."""
     from caravel.cluster.provisioning import force_verify  # Loads the store's code.
@@ -122,9 +129,11 @@ def force_verification(
         )
     replica_directory = (directory or cluster_file.parent) / name
     force_verify(load_cluster_config(cluster_file), shard_index, replica_index, replica_directory)
-    print_text(
+    print_report(
+        {"name": name},
         f"{name} counts as verified from its next start. "
-        "Empty the directory of each missing replica before it returns."
+        "Empty the directory of each missing replica before it returns.",
+        as_json,
     )
 
 

@@ -12,7 +12,7 @@ from caravel.cli.output import (
     print_table,
     set_default_report,
 )
-from caravel.cluster import administration
+from caravel.cluster import users
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import UserInfo
 
@@ -37,7 +37,7 @@ def issue_credentials(
 ) -> None:
     """Write a cluster file with a new credential, to give to the user."""
     config = load_cluster_config(cluster)
-    user = administration.issue_user_file(config, name, "admin" if admin else "user", output)
+    user = users.issue_user_file(config, name, "admin" if admin else "user", output)
     if as_json:
         print_json(user)
     else:
@@ -46,7 +46,7 @@ def issue_credentials(
 
 def list_credentials(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
     """List the issued credentials."""
-    _print_users(administration.list_users(load_cluster_config(cluster)), as_json)
+    _print_users(users.list_users(load_cluster_config(cluster)), as_json)
 
 
 def revoke_credentials(
@@ -56,15 +56,15 @@ def revoke_credentials(
 ) -> None:
     """Revoke credentials. The user's runs continue."""
     config = load_cluster_config(cluster)
-    _print_users(administration.revoke_credentials(config, name_or_id), as_json)
+    _print_users(users.revoke_credentials(config, name_or_id), as_json)
 
 
-def _print_users(users: list[UserInfo], as_json: bool) -> None:
+def _print_users(user_infos: list[UserInfo], as_json: bool) -> None:
     if as_json:
-        print_json(users)
+        print_json(user_infos)
         return
     rows = [
         [user.credential_id, user.name, user.role, "revoked" if user.is_revoked else "valid"]
-        for user in users
+        for user in user_infos
     ]
     print_table(["CREDENTIAL", "USER", "ROLE", "STATE"], rows)

@@ -16,6 +16,7 @@ from caravel.client.options import (
     split_options,
 )
 from caravel.client.progress import open_progress_display
+from caravel.client.results import combine_errors
 from caravel.client.retention import RunRetention
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
@@ -100,7 +101,7 @@ class Client:
         Of its completed runs without a `name` or `idempotency_key`, it keeps the newest 64 MiB.
         """
         # Imported here because Dask is optional.
-        from caravel.graph.dask_adapter import build_dask_error, compile_dask_graph
+        from caravel.graph.dask_adapter import compile_dask_graph
 
         run_options, compile_options = split_options(options)
         graph = compile_dask_graph(dsk, keys, **compile_options)
@@ -112,7 +113,7 @@ class Client:
                 download = self._run_coroutine(run.download_result(Deadline(None), on_progress))
             result = download.build_value()
         except RunFailedError as error:
-            raise build_dask_error(error) from error.__cause__
+            raise combine_errors(error, error.__cause__) from error.__cause__
         except KeyboardInterrupt:
             # The caller never sees the run ID, so nobody else would read the result.
             with contextlib.suppress(CaravelError):

@@ -10,16 +10,14 @@ import msgspec
 
 from caravel.cluster.layout import get_replica_name
 from caravel.configuration.cluster_file import ClusterConfig
-from caravel.protocol.client_messages import ReplicaStatus, RequestBody
+from caravel.protocol.client_messages import ReplicaStatus
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError
-from caravel.store.connection import ShardConnection
 from caravel.store.probe import probe_replica
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import CONNECT_ERRORS
 from caravel.transport.credentials import Credentials
 from caravel.transport.metrics import NodeMetrics, fetch_metrics
 
-_REQUEST_TIMEOUT_S = 10.0
 _PROBE_TIMEOUT_S = 1.0
 _PROBE_CONCURRENCY = 128
 _Result = TypeVar("_Result")
@@ -110,21 +108,6 @@ def find_leaders(reports: list[ReplicaReport]) -> set[str]:
         if report.status is not None and report.status.is_leader
     )
     return set({shard_index: name for _, shard_index, name in claims}.values())
-
-
-def call_shard(
-    config: ClusterConfig, shard_index: int, body: RequestBody, result_type: Any = None
-) -> Any:
-    """Send one request to the leader of `shard_index` and return its reply."""
-
-    async def send_request() -> Any:
-        connection = ShardConnection(config.shards[shard_index], config.credentials)
-        try:
-            return await connection.call(body, result_type, _REQUEST_TIMEOUT_S)
-        finally:
-            connection.close()
-
-    return run_coroutine(send_request())
 
 
 def merge_shard_map(config: ClusterConfig, published: list[list[str]]) -> ClusterConfig:

@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Literal, Self
 
 from caravel.client.client import Client
-from caravel.cluster.administration import correct_shard_map
 from caravel.cluster.directory_lock import DirectoryLock
 from caravel.cluster.inspection import find_leaders, probe_replicas
 from caravel.cluster.launcher import Launcher, NodeProcess
@@ -21,6 +20,7 @@ from caravel.cluster.local_directory import LOOPBACK_HOST, prepare_local_cluster
 from caravel.cluster.polling import poll_until
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.resources import resolve_worker_resources
+from caravel.cluster.shard_map import correct_shard_map
 from caravel.cluster.task_isolation import prepare_task_isolation
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,

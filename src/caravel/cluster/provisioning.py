@@ -4,9 +4,9 @@ import os
 import shutil
 from pathlib import Path
 
-from caravel.cluster.administration import refresh_shard_map
 from caravel.cluster.layout import get_replica_name, list_replica_directories
 from caravel.cluster.resources import validate_directory_path
+from caravel.cluster.shard_requests import refresh_shard_map
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
     DEFAULT_DIRECTORY,

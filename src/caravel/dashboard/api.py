@@ -42,9 +42,10 @@ class DashboardApi:
 
     async def search_runs(self, request: Request) -> Response:
         text = request.query_params.get("search", "").strip()
+        status = request.query_params.get("status") or None
         list_runs = functools.partial(
             self._client.list_runs,
-            status=request.query_params.get("status") or None,
+            status=status,
             allow_partial=True,
             timeout=LIST_TIMEOUT_S,
         )
@@ -57,7 +58,9 @@ class DashboardApi:
                 runs.append(await (await self._client.get_run(text)).get_info())
         runs.sort(key=lambda run: run.submitted_at, reverse=True)
         summaries = {
-            run.id: msgspec.structs.replace(run, failure=None, functions=[]) for run in runs
+            run.id: msgspec.structs.replace(run, failure=None, functions=[])
+            for run in runs
+            if status in (None, run.status)
         }
         return _build_json_response(
             {

@@ -1,7 +1,6 @@
 """Compiles the graph that Dask passes to a scheduler."""
 
 import collections
-import contextlib
 import graphlib
 import itertools
 import sys
@@ -17,7 +16,7 @@ from caravel.graph.dask_steps import Register, StepBuilder
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
-from caravel.protocol.errors import GraphError, RunFailedError, UnknownKeyError
+from caravel.protocol.errors import GraphError, UnknownKeyError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 
 
@@ -34,20 +33,6 @@ def convert_dask_graph(dsk: Any, keys: Any, **options: Any) -> Any:
     output_keys = _flatten_keys(keys)
     converter = _GraphConverter(graph, output_keys, DEFAULT_OPTIONS.apply_overrides(overrides))
     return converter.build_outputs(keys)
-
-
-def build_dask_error(error: RunFailedError) -> RunFailedError:
-    """Return a copy of `error` that also has the type of the task's exception, as Dask's have."""
-    cause = error.__cause__
-    if isinstance(cause, Exception):
-        # Some exception classes cannot be subclassed, or combined with another.
-        with contextlib.suppress(Exception):
-            attributes = {"__init__": BaseException.__init__, "__str__": BaseException.__str__}
-            error_type = type(type(cause).__name__, (RunFailedError, type(cause)), attributes)
-            combined_error: RunFailedError = error_type(str(error))
-            vars(combined_error).update(vars(cause) | vars(error))
-            return combined_error
-    return error
 
 
 class _Chain:

@@ -21,10 +21,7 @@ from caravel.protocol.client_messages import (
     SubmitRun,
 )
 from caravel.store.leader_link import LeaderLink
-from caravel.store.probe import probe_replica
 from caravel.transport.credentials import Credentials
-
-__all__ = ["ShardConnection", "probe_replica"]
 
 PING_INTERVAL_S = 0.4
 _PING = Request(0, PingLeader())

@@ -7,7 +7,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from caravel.cluster.inspection import call_shard
+from caravel.cluster.shard_requests import call_shard
 from caravel.protocol.client_messages import ListWorkers, WorkerInfo
 from tests.faults.harness import faults
 from tests.faults.harness.campaign import check_cluster, run_step

@@ -2,7 +2,8 @@
 
 import contextlib
 
-from caravel.cluster.inspection import call_shard, probe_replicas
+from caravel.cluster.inspection import probe_replicas
+from caravel.cluster.shard_requests import call_shard
 from caravel.protocol.client_messages import ListWorkers, TransferLeadership, WorkerInfo
 from tests.faults.harness.checker import check_history
 from tests.faults.harness.cluster import FaultCluster

@@ -120,7 +120,7 @@ export function createTimeline() {
       return { execution, rectangle: [start * scale, y, width, Math.max(rowHeight * 0.78, 1)] };
     });
     for (const { execution, rectangle } of bars) {
-      context.fillStyle = colors.get(execution.name);
+      context.fillStyle = colors.get(execution.name) ?? getThemeColor("muted");
       context.fillRect(...rectangle);
     }
     const criticalIndices = new Set(data.critical_task_indices);

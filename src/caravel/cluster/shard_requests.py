@@ -1,0 +1,57 @@
+"""Blocking requests to shard leaders."""
+
+from typing import Any
+
+from caravel.cluster.inspection import (
+    merge_shard_map,
+    run_coroutine,
+)
+from caravel.configuration.cluster_file import (
+    ClusterConfig,
+)
+from caravel.protocol.client_messages import (
+    GetReplicaStatus,
+    ReplicaStatus,
+    RequestBody,
+)
+from caravel.protocol.errors import ClusterUnavailableError
+from caravel.store.connection import ShardConnection
+
+_REQUEST_TIMEOUT_S = 10.0
+
+
+def call_shard(
+    config: ClusterConfig, shard_index: int, body: RequestBody, result_type: Any = None
+) -> Any:
+    """Send one request to the leader of `shard_index` and return its reply."""
+
+    async def send_request() -> Any:
+        connection = ShardConnection(config.shards[shard_index], config.credentials)
+        try:
+            return await connection.call(body, result_type, _REQUEST_TIMEOUT_S)
+        finally:
+            connection.close()
+
+    return run_coroutine(send_request())
+
+
+def call_every_shard(config: ClusterConfig, *bodies: RequestBody) -> None:
+    """Apply the idempotent `bodies` on each shard that answers, and raise if one does not."""
+    unavailable_indices = []
+    for shard_index in range(len(config.shards)):
+        try:
+            for body in bodies:
+                call_shard(config, shard_index, body)
+        except ClusterUnavailableError:
+            unavailable_indices.append(shard_index)
+    if unavailable_indices:
+        raise ClusterUnavailableError(
+            f"shards {unavailable_indices} did not confirm the change; check them with "
+            "`caravel shard status`, then repeat this command"
+        )
+
+
+def refresh_shard_map(config: ClusterConfig) -> ClusterConfig:
+    """Return `config` with the addresses that shard 0 has, which may be newer than the file's."""
+    published = call_shard(config, 0, GetReplicaStatus(), ReplicaStatus).shards
+    return merge_shard_map(config, published)
