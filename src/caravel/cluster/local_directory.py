@@ -32,7 +32,9 @@ from caravel.transport.addresses import (
 from caravel.transport.credentials import require_node_role
 
 LOOPBACK_HOST = "127.0.0.1"
-_MIN_SLOT_COUNT_FOR_TWO_SHARDS = 2048
+# With 0.4 s tasks, this many slots keep a leader two-thirds busy (journal/store-group-commit.md).
+_SLOTS_PER_SHARD = 2048
+_MAX_DEFAULT_SHARD_COUNT = 4
 
 
 def prepare_local_cluster(
@@ -52,7 +54,9 @@ def prepare_local_cluster(
         validate_replica_count(replica_count)
     cluster_file = directory / CLUSTER_FILE_NAME
     if not cluster_file.exists():
-        shard_count = shard_count or (1 if slot_count < _MIN_SLOT_COUNT_FOR_TWO_SHARDS else 2)
+        shard_count = shard_count or min(
+            1 + slot_count // _SLOTS_PER_SHARD, _MAX_DEFAULT_SHARD_COUNT
+        )
         unassigned = [join_address(LOOPBACK_HOST, 0)] * (replica_count or DEFAULT_REPLICA_COUNT)
         shards = _reserve_addresses([unassigned] * shard_count, reservations)
         return create_cluster(directory, shards, use_tls=False, object_storage=object_storage)

@@ -28,9 +28,12 @@ MAX_PIPELINE_DEPTH = 8
 MAX_BATCH_COMMAND_COUNT = 1024
 MAX_BATCH_SIZE = 4 * MIB
 # A round costs as much CPU as dozens of commands. A commit therefore waits for further commands,
-# for this fraction of its task's duration at most, counted from the start of the previous round.
+# counted from the start of the previous round: for a fraction of the mean task duration, and at
+# most a larger fraction of its own task's.
 ROUND_INTERVAL_FRACTION = 0.03
-MAX_ROUND_INTERVAL_S = 0.005
+MAX_OWN_DURATION_FRACTION = 0.15
+DURATION_SMOOTHING = 0.1
+MAX_ROUND_INTERVAL_S = 0.008
 # Commits of short tasks wait only while their runs have many other ready tasks. The interval per
 # task is below the leader's cost per commit, so it does not limit the throughput of those runs.
 ROUND_INTERVAL_PER_READY_TASK_S = 20e-6
@@ -49,6 +52,7 @@ class CommandBatcher:
         self._is_closed = False
         self._round_start_time = 0.0
         self._backlog_interval_s = 0.0
+        self._mean_interval_s = MAX_ROUND_INTERVAL_S
         self._command_interval_s = 0.0  # Other commands inherit it from the latest commit.
         self._round_interval_s = math.inf  # The minimum over the queued commands.
         self._timer: asyncio.Handle | None = None
@@ -57,7 +61,12 @@ class CommandBatcher:
         queue = self.queued_commands
         queue.append(command)
         if type(command) is CommitTask:
-            interval_s = command.output.duration_s * ROUND_INTERVAL_FRACTION
+            duration_s = command.output.duration_s
+            interval_s = self._mean_interval_s
+            interval_s += DURATION_SMOOTHING * (duration_s * ROUND_INTERVAL_FRACTION - interval_s)
+            self._mean_interval_s = interval_s
+            if interval_s > duration_s * MAX_OWN_DURATION_FRACTION:
+                interval_s = duration_s * MAX_OWN_DURATION_FRACTION
             # After a large output, the worker's slot is idle until the result arrives.
             if interval_s < self._backlog_interval_s and command.output.size < LARGE_OUTPUT_SIZE:
                 interval_s = self._backlog_interval_s
