@@ -66,7 +66,7 @@ def start_fork_server() -> ForkServer:
             stdout=subprocess.DEVNULL,
             pass_fds=[listener.fileno()],
             env=_build_environment(),
-            start_new_session=True,
+            process_group=0,
         )
     return ForkServer(path, process)
 

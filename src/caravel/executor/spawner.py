@@ -17,6 +17,7 @@ from typing import NoReturn
 
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.fork_server import PRELOAD_VARIABLE
+from caravel.executor.cpu_priority import lower_cpu_priority
 from caravel.executor.heap import occupy_free_blocks, release_free_pages
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.template import ExecutorTemplate
@@ -145,6 +146,7 @@ def main() -> None:
     spawn_listener = socket.socket(fileno=int(sys.argv.pop()))
     spawn_listener.setblocking(False)
     directory = os.path.dirname(spawn_listener.getsockname())
+    lower_cpu_priority()
     _preload_modules()
     configure_standard_streams()
     configure_multiprocessing()
