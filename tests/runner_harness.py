@@ -85,6 +85,9 @@ class RunnerHarness:
     def handle_slot_released(self, spec):
         self.events.put_nowait(("released", None))
 
+    def handle_slot_transferred(self, spec):
+        self.events.put_nowait(("transferred", spec.task_index))
+
     def handle_task_success(self, spec, output):
         self.events.put_nowait(("success", output))
 

@@ -6,6 +6,7 @@ import socket
 import sys
 import time
 
+from caravel.executor.batches import advance_batch
 from caravel.executor.channel import WorkerChannel
 from caravel.executor.child_processes import exit_forked_child
 from caravel.executor.failures import build_failure, set_arguments_text
@@ -17,6 +18,7 @@ from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
 from caravel.protocol.executor_messages import (
     AllocateOutput,
+    ExecuteBatch,
     ExecuteTask,
     ExecutorSettings,
     FileRange,
@@ -41,6 +43,7 @@ class Executor:
         process_state: ProcessState,
     ) -> None:
         self.pid = os.getpid()
+        self.batch_descriptor = -1  # Set after the fork.
         self.heap = HeapMonitor(settings.memory_share)
         self._channel = WorkerChannel(connection)
         self._reader = InputReader(arena_descriptor)
@@ -53,9 +56,17 @@ class Executor:
     def serve_task(self) -> None:
         if self.heap.is_trim_pending and not self._channel.wait_for_request(TRIM_INTERVAL_S):
             self.heap.trim_heap()
-        task = self._channel.receive_request()
-        assert type(task) is ExecuteTask
-        self._channel.send_reply(self.run_task(task))
+        request = self._channel.receive_request()
+        if type(request) is ExecuteTask:
+            reply = self.run_task(request)
+        else:
+            assert type(request) is ExecuteBatch
+            reply = self.run_task(request.tasks[0])
+            for task in request.tasks[1:]:
+                if not advance_batch(self.batch_descriptor, reply):
+                    break
+                reply = self.run_task(task)
+        self._channel.send_reply(reply)
 
     def run_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Execute `task`, and prepare the process for the next one."""

@@ -16,8 +16,8 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from caravel.executor.child_processes import configure_multiprocessing
-from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.cpu_priority import lower_cpu_priority
+from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.heap import occupy_free_blocks, release_free_pages
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.template import ExecutorTemplate

@@ -59,7 +59,9 @@ class ExecutorTemplate:
         if not ancillary_items:
             raise ConnectionResetError("the worker sent no descriptors")
         descriptors = memoryview(ancillary_items[0][2]).cast("i")
-        arena_descriptor, log_descriptor, liveness_descriptor = descriptors
+        arena_descriptor, log_descriptor, liveness_descriptor, executor.batch_descriptor = (
+            descriptors
+        )
         process_setup.arm_liveness_pipe(liveness_descriptor)
         os.dup2(self._arena_descriptor, 0)  # The placeholder is the null device.
         os.dup2(arena_descriptor, self._arena_descriptor, False)
@@ -70,6 +72,8 @@ class ExecutorTemplate:
         process_setup.reseed_numpy()
         # The worker learns of a crash from the end of the stream, so no fork may keep it open.
         os.register_at_fork(after_in_child=connection.close)
+        # Nor may a fork that returns from its task continue the batch.
+        os.register_at_fork(after_in_child=lambda: setattr(executor, "batch_descriptor", -1))
         # A first task causes about 100 copy-on-write faults. This takes them before load arrives.
         executor.execute_task(self._sample_task)
         variable_tracker.end_task()

@@ -25,7 +25,7 @@ FunctionKey = tuple[BlobId, BlobId | None]
 
 
 class ExecutorGreeting(Record):
-    """The first message of a new executor. The reply has the arena, log and liveness pipe."""
+    """The first message of a new executor. The reply has the worker's descriptors."""
 
     pid: int
     exit_socket_path: str  # Its parent reports its exit code here.
@@ -51,6 +51,12 @@ class ExecuteTask(Message):
     literals: list[DataSource]
     should_report_start: bool = False
     expected_digest: bytes | None = None  # Set if the task recomputes a lost output.
+
+
+class ExecuteBatch(Message):
+    """Tasks to run in order. Only the last one that starts is answered on the connection."""
+
+    tasks: list[ExecuteTask]
 
 
 class OutputAllocated(Message):
@@ -79,7 +85,7 @@ class TaskFailed(Message):
     should_retire: bool = False
 
 
-ExecutorRequest = ExecuteTask | OutputAllocated
+ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated
 ExecutorReply = FunctionStarted | AllocateOutput | TaskSucceeded | TaskFailed
 
 

@@ -132,6 +132,10 @@ POLLED_SHARD_COUNT = 2
 
 # --- Execution ---
 
+# Short tasks go to an executor in batches. The size is that of their arguments and inputs.
+MAX_TASK_BATCH_COUNT = 32
+MAX_TASK_BATCH_SIZE = 64 * KIB
+MAX_SHORT_TEMPLATE_COUNT = 4096
 # An executor copies an input up to this size, and maps a larger one.
 MAX_COPIED_INPUT_SIZE = 256 * KIB
 MIN_TASK_LOAD_TIMEOUT_S = 60.0  # For the imports and arguments of a task that has a timeout.

@@ -21,6 +21,7 @@ from caravel.protocol.executor_messages import (
     encode_task,
 )
 from caravel.transport.framing import FrameDecoder, FrameError
+from caravel.worker.execution.batch_channel import BatchChannel
 from caravel.worker.execution.task_log import TaskLog
 
 _BACKLOG_RETRY_DELAY_S = 0.05
@@ -38,9 +39,11 @@ class ExecutorConnection(asyncio.Protocol):
         greeting: ExecutorGreeting,
         log_descriptor: int,
         liveness_descriptor: int,
+        batch_channel: BatchChannel,
     ) -> None:
         self.pid = greeting.pid
         self.log = TaskLog(log_descriptor)
+        self.batch_channel = batch_channel
         self.is_killed = False
         # Mirrors the executor's cache, least recently used first. False if a load may have failed.
         self.cached_functions: dict[FunctionKey, bool] = {}
@@ -89,6 +92,7 @@ class ExecutorConnection(asyncio.Protocol):
     def close(self) -> None:
         self.kill()
         self.log.close()
+        self.batch_channel.close()
         if self._transport is not None:
             self._transport.abort()
 
@@ -122,10 +126,12 @@ async def spawn_executor(
         liveness_reader, liveness_writer = os.pipe()
         worker_ends.callback(os.close, liveness_writer)
         executor_ends.callback(os.close, liveness_reader)
-        descriptors = [arena_descriptor, log_writer, liveness_reader]
+        batch_channel = worker_ends.enter_context(contextlib.closing(BatchChannel()))
+        batch_descriptor = batch_channel.executor_end.fileno()
+        descriptors = [arena_descriptor, log_writer, liveness_reader, batch_descriptor]
         socket.send_fds(connection, [b"\0"], descriptors)
         worker_ends.pop_all()
-    return ExecutorConnection(connection, greeting, log_reader, liveness_writer)
+    return ExecutorConnection(connection, greeting, log_reader, liveness_writer, batch_channel)
 
 
 async def _connect_socket(connection: socket.socket, path: str) -> None:

@@ -1,10 +1,12 @@
 """Keeps one executor per slot, and runs each execution in one of them."""
 
 import asyncio
+import functools
+import itertools
 import logging
 import signal
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Generic, Protocol, TypeVar
 
 import msgspec
@@ -14,6 +16,7 @@ from caravel.executor.fork_server import ForkServer, start_fork_server
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     DataSource,
+    ExecuteBatch,
     ExecuteTask,
     ExecutorReply,
     ExecutorSettings,
@@ -31,12 +34,15 @@ from caravel.protocol.limits import (
     SLOT_MEMORY_PER_CACHED_FUNCTION,
 )
 from caravel.protocol.tasks import TaskFailure, TaskSpec
+from caravel.transport.framing import FrameError
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.executor_connection import ExecutorConnection, spawn_executor
 from caravel.worker.execution.task_timer import TaskTimer
 
 logger = logging.getLogger(__name__)
 
+# The tasks of a batch that have not started by then return to the scheduler.
+BATCH_TIMEOUT_S = 0.01
 _SPAWN_RETRY_DELAY_S = 0.5
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
@@ -58,10 +64,15 @@ ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=
 
 
 class ExecutionListener(Protocol[ExecutionT_contra]):
-    """Each execution ends in one success or failure, once no process uses its memory."""
+    """An execution ends in one success, failure or revocation, once no process uses its memory."""
 
     def allocate_output(self, execution: ExecutionT_contra, result: TaskSucceeded) -> None:
         """Answer, now or later, with `send_destination` or `abort_execution`."""
+
+    def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:
+        """The batch's executor continues with `last_execution`. The others' events follow."""
+
+    def handle_execution_revoked(self, execution: ExecutionT_contra) -> None: ...
 
     def handle_execution_success(
         self, execution: ExecutionT_contra, reply: TaskSucceeded, log_text: str
@@ -93,6 +104,7 @@ class ExecutorPool(Generic[ExecutionT]):
         # A stack: the executor that ran last has the warmest caches and mappings.
         self._idle_executors: list[ExecutorConnection] = []
         self._executions: dict[ExecutorConnection, ExecutionT] = {}
+        self._batches: dict[ExecutorConnection, tuple[list[ExecutionT], asyncio.TimerHandle]] = {}
         self._queue: deque[ExecutionT] = deque()
         self._coroutines = CoroutineGroups()
         self._is_closed = False
@@ -104,6 +116,8 @@ class ExecutorPool(Generic[ExecutionT]):
     def close(self) -> None:
         self._is_closed = True
         self._coroutines.cancel_all()
+        for _, timer in self._batches.values():
+            timer.cancel()
         for executor in self._executors:
             self._detach_execution(executor)
             executor.close()
@@ -126,6 +140,50 @@ class ExecutorPool(Generic[ExecutionT]):
                 index -= 1
         self._start_execution(idle_executors.pop(index), execution)
 
+    def submit_batch(self, executions: Iterator[ExecutionT]) -> int:
+        """Give a prefix of `executions` to one executor, and return its length."""
+        if not self._idle_executors or (first_execution := next(executions, None)) is None:
+            return 0
+        executor = self._idle_executors.pop()
+        batch, requests = [first_execution], [self._build_request(executor, first_execution)]
+        for execution in executions:
+            template = execution.spec.template
+            key = (template.function_blob_id, template.environment_blob_id)
+            if not executor.cached_functions.get(key):
+                break  # If it were revoked, its code would be missing from the executor's cache.
+            batch.append(execution)
+            requests.append(self._build_request(executor, execution))
+        executor.batch_channel.grant_tasks(len(batch) - 1)
+        executor.send(ExecuteBatch(requests))
+        end_batch = executor.log.before_read = functools.partial(self._end_batch, executor)
+        timer = asyncio.get_running_loop().call_later(BATCH_TIMEOUT_S, end_batch)
+        self._batches[executor] = batch, timer
+        return len(batch)
+
+    def _end_batch(self, executor: ExecutorConnection) -> None:
+        """Reduce the executor's batch to one ordinary execution: the last that it starts."""
+        batch, timer = self._batches.pop(executor)
+        timer.cancel()
+        executor.log.before_read = None
+        try:
+            replies = executor.batch_channel.revoke_tasks(len(batch) - 1)
+        except FrameError:  # A task wrote to the channel's descriptor.
+            replies = []
+            executor.kill()
+        last_execution = self._executions[executor] = batch.pop(len(replies))
+        last_execution.executor = executor
+        if last_execution.abort_failure is None:
+            self._listener.handle_batch_end(last_execution)
+        else:
+            executor.kill()
+        for execution, reply in itertools.zip_longest(batch, replies):
+            if execution.abort_failure is not None:
+                self._listener.handle_execution_failure(execution, execution.abort_failure)
+            elif reply is None:
+                self._listener.handle_execution_revoked(execution)
+            else:
+                self._listener.handle_execution_success(execution, reply, "")
+
     def send_destination(self, execution: ExecutionT, destination: FileRange) -> None:
         if execution.executor is not None:
             execution.executor.send(OutputAllocated(destination))
@@ -142,15 +200,17 @@ class ExecutorPool(Generic[ExecutionT]):
             if execution.spec.run_id == run_id:
                 execution.abort_failure = failure
                 executor.kill()
+        for batch, _ in self._batches.values():
+            for execution in batch:
+                if execution.spec.run_id == run_id:
+                    execution.abort_failure = failure  # It takes effect when the batch ends.
         for execution in [queued for queued in self._queue if queued.spec.run_id == run_id]:
             self._queue.remove(execution)
             self._listener.handle_execution_failure(execution, failure)
 
-    def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
+    def _build_request(self, executor: ExecutorConnection, execution: ExecutionT) -> ExecuteTask:
         spec = execution.spec
         template = spec.template
-        execution.executor = executor
-        self._executions[executor] = execution
         key = (template.function_blob_id, template.environment_blob_id)
         code = None
         cached_functions = executor.cached_functions
@@ -162,17 +222,21 @@ class ExecutorPool(Generic[ExecutionT]):
         cached_functions[key] = True
         sources, execution.inputs = execution.inputs, ()
         input_count = len(spec.inputs)
-        executor.send(
-            ExecuteTask(
-                key,
-                code,
-                spec.arguments,
-                [*sources[:input_count]],
-                [*sources[input_count:]],
-                template.timeout_s is not None,
-                spec.expected_digest,
-            )
+        return ExecuteTask(
+            key,
+            code,
+            spec.arguments,
+            [*sources[:input_count]],
+            [*sources[input_count:]],
+            template.timeout_s is not None,
+            spec.expected_digest,
         )
+
+    def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
+        execution.executor = executor
+        self._executions[executor] = execution
+        executor.send(self._build_request(executor, execution))
+        template = execution.spec.template
         if template.timeout_s is not None:
             # A timeout replaces the executor, so imports that counted would fail every attempt.
             load_timeout_s = max(template.timeout_s, MIN_TASK_LOAD_TIMEOUT_S)
@@ -186,6 +250,10 @@ class ExecutorPool(Generic[ExecutionT]):
         execution.timer = TaskTimer(timeout_s, lambda: self.abort_execution(execution, failure))
 
     def _handle_reply(self, executor: ExecutorConnection, reply: ExecutorReply) -> None:
+        if executor in self._batches:
+            self._end_batch(executor)
+            if executor.is_killed:
+                return
         execution = self._executions[executor]
         if isinstance(reply, FunctionStarted):
             assert execution.spec.template.timeout_s is not None
@@ -231,6 +299,8 @@ class ExecutorPool(Generic[ExecutionT]):
     def _handle_close(self, executor: ExecutorConnection) -> None:
         if self._is_closed:
             return
+        if executor in self._batches:
+            self._end_batch(executor)
         if executor in self._idle_executors:
             self._idle_executors.remove(executor)
         executor.kill()

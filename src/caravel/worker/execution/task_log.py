@@ -3,6 +3,7 @@
 import asyncio
 import io
 import os
+from collections.abc import Callable
 
 from caravel.protocol.limits import KIB, MAX_TASK_LOG_SIZE
 
@@ -16,6 +17,7 @@ class TaskLog:
 
     def __init__(self, descriptor: int) -> None:
         os.set_blocking(descriptor, False)
+        self.before_read: Callable[[], None] | None = None
         self._pipe = io.FileIO(descriptor)
         self._data = bytearray()
         self._omitted_size = 0
@@ -38,6 +40,8 @@ class TaskLog:
         self._pipe.close()
 
     def _read_pipe(self) -> None:
+        if self.before_read is not None:
+            self.before_read()
         size: int | None = self._pipe.readinto(_read_buffer)
         if size is None:
             return

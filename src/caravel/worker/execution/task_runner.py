@@ -2,9 +2,10 @@
 
 import asyncio
 import functools
+import itertools
 import time
 from collections import defaultdict
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Iterator, Sequence
 from typing import Any
 
 from caravel.configuration.worker_settings import WorkerSettings
@@ -17,6 +18,7 @@ from caravel.protocol.identifiers import (
     compute_digest,
     get_shard_index,
 )
+from caravel.protocol.limits import MAX_TASK_BATCH_COUNT, MAX_TASK_BATCH_SIZE
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
@@ -93,6 +95,27 @@ class TaskRunner:
             self._verify_and_submit(execution)
         else:
             self._pool.submit_execution(execution)
+
+    def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
+        def build_executions() -> Iterator[_PinnedExecution]:
+            batch_size = 0
+            for spec in itertools.islice(specs, MAX_TASK_BATCH_COUNT):
+                batch_size += len(spec.arguments)
+                for reference in spec.inputs:
+                    batch_size += reference.size
+                if batch_size > MAX_TASK_BATCH_SIZE or spec.template.timeout_s is not None:
+                    return
+                if (execution := self._build_heap_execution(spec)) is None:
+                    return
+                yield execution
+
+        return self._pool.submit_batch(build_executions())
+
+    def handle_batch_end(self, last_execution: _PinnedExecution) -> None:
+        self.events.handle_slot_transferred(last_execution.spec)  # type: ignore[attr-defined]
+
+    def handle_execution_revoked(self, execution: _PinnedExecution) -> None:
+        self.events.handle_task_interrupted(execution.spec)
 
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         self._start_coroutine(spec, self._upload_output(spec, output))

@@ -1,5 +1,6 @@
 """The boundary between the scheduler and the code that moves data and executes functions."""
 
+from collections.abc import Iterator
 from typing import Protocol
 
 from caravel.protocol.identifiers import RunId, WorkerId
@@ -32,6 +33,12 @@ class Runner(Protocol):
 
     def execute_task(self, spec: TaskSpec) -> None:
         """Run `spec` in a free slot. Success, failure or interruption follows."""
+
+    def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
+        """Run a prefix of `specs` in one free slot, in order, and return its length.
+
+        The inputs need not be local. Tasks that would wait behind a long one are interrupted.
+        """
 
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         """Upload a durable output again. Success or interruption follows."""
