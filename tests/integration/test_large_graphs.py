@@ -35,3 +35,12 @@ def test_fan_out_and_fan_in_on_100_workers_execute_each_function_once(tmp_path):
         parents = [record_execution.bind(fan_in_log, index) for index in range(2000)]
         assert client.submit(join_values.bind(parents)).result() == list(range(2000))
         assert sorted(map(int, fan_in_log.read_text().split())) == list(range(2001))
+
+
+def test_run_info_is_bounded_when_every_task_has_its_own_name(client):
+    run = client.submit([add.options(name=f"tile-{index}").bind(1, 2) for index in range(500)])
+    run.wait()
+    functions = run.get_info().functions
+    assert len(functions) == 101
+    assert (functions[-1].name, functions[-1].committed_count) == ("(others)", 400)
+    assert run.list_tasks()[-1].name == "tile-499"

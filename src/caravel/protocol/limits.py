@@ -67,6 +67,7 @@ MAX_UNWRITTEN_HISTORY_SIZE = 256 * MIB
 MAX_QUEUED_COMMAND_COUNT = 500_000
 MAX_PENDING_REQUEST_COUNT = 50_000  # Watches per connection, and other requests per shard.
 MAX_LISTED_RUN_COUNT = 10_000  # Per request.
+MAX_REPORTED_FUNCTION_COUNT = 100  # Per run. The tasks with further names share one entry.
 
 # --- Commits, errors and logs ---
 

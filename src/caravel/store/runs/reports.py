@@ -2,6 +2,7 @@
 
 from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResult, TaskInfo
 from caravel.protocol.identifiers import BlobId, build_output_blob_id
+from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
 from caravel.store.runs.record import FaultCounts, RunRecord
 
@@ -9,7 +10,9 @@ from caravel.store.runs.record import FaultCounts, RunRecord
 def build_run_info(record: RunRecord) -> RunInfo:
     functions: dict[str, FunctionProgress] = {}
     for template_index, template in enumerate(record.plan.templates):
-        progress = functions.setdefault(template.name, FunctionProgress(template.name, 0, 0))
+        has_own_entry = template.name in functions or len(functions) < MAX_REPORTED_FUNCTION_COUNT
+        name = template.name if has_own_entry else "(others)"
+        progress = functions.setdefault(name, FunctionProgress(name, 0, 0))
         progress.task_count += record.template_task_counts[template_index]
         progress.committed_count += record.template_commit_counts[template_index]
     header = record.header
