@@ -159,6 +159,8 @@ def main() -> None:
     configure_logging("launcher", get_log_file(directory, "launcher"))
     raise_open_file_limit()
     forker = _NodeForker(parent_socket, settings)
+    # Replacing an inherited entry of this cache would write to, and so copy, the page of its name.
+    sys._clear_type_cache()
     initialize_shared_state()
     # A collection in a node would write to every inherited object and so copy its page.
     gc.freeze()
