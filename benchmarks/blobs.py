@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import contextlib
 import multiprocessing
+import operator
 import os
 import re
 import statistics
@@ -139,12 +140,29 @@ async def measure_cases(cluster, case_names):
     sampler.kill()
 
 
+def measure_run(cluster, output_count=1000, output_size=16_000):
+    """Time a whole run through the public client, after one that warms the executors."""
+    repeat_bytes = caravel.task(operator.mul)
+    with cluster.connect() as client:
+        for _ in range(2):
+            seeds = [os.urandom(16) for _ in range(output_count)]
+            run = client.submit([repeat_bytes.bind(seed, output_size // 16) for seed in seeds])
+            started_at = time.perf_counter()
+            run.wait()
+            run_s = time.perf_counter() - started_at
+            outputs = run.result()
+            read_s = time.perf_counter() - started_at - run_s
+            assert outputs == [seed * (output_size // 16) for seed in seeds]
+    print(f"run    {run_s=:.3f} {read_s=:.3f}")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     arguments = parser.parse_args()
-    with caravel.LocalCluster(workers=1, slots=1, replicas=REPLICA_COUNT) as cluster:
+    with caravel.LocalCluster(workers=4, slots=2, replicas=REPLICA_COUNT) as cluster:
         uvloop.run(measure_cases(cluster, arguments.cases))
+        measure_run(cluster)
 
 
 if __name__ == "__main__":

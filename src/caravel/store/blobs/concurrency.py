@@ -1,12 +1,38 @@
-"""Bounded concurrency for transfers."""
+"""Bounded concurrency and batching for transfers."""
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
-from typing import Any, TypeVar
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Sequence
+from typing import Any, Generic, TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
+
+
+class CallBatcher(Generic[ItemT, ResultT]):
+    """Passes the items that arrive during one call of `function` together to its next call."""
+
+    def __init__(self, function: Callable[[list[ItemT]], Awaitable[ResultT]]) -> None:
+        self._function = function
+        self._lock = asyncio.Lock()
+        self._next_items: list[ItemT] = []
+        self._next_call: asyncio.Task[ResultT | OSError] | None = None
+
+    async def submit_items(self, items: Iterable[ItemT]) -> ResultT:
+        """Return the result of the call that includes `items`."""
+        self._next_items += items
+        self._next_call = self._next_call or asyncio.create_task(self._call_function())
+        if isinstance(result := await asyncio.shield(self._next_call), OSError):
+            raise result
+        return result
+
+    async def _call_function(self) -> ResultT | OSError:
+        async with self._lock:
+            items, self._next_items, self._next_call = self._next_items, [], None
+            try:
+                return await self._function(items)
+            except OSError as error:
+                return error  # Every caller may have been cancelled, so that none retrieves it.
 
 
 async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:

@@ -9,7 +9,7 @@ from typing import TypeVar, TypeVarTuple
 from caravel.protocol.blob_messages import Chunk
 from caravel.protocol.identifiers import BlobId, is_blob_intact
 from caravel.protocol.limits import MAX_TABLE_BLOB_SIZE
-from caravel.store.blobs.concurrency import run_pipelined
+from caravel.store.blobs.concurrency import CallBatcher, run_pipelined
 from caravel.store.blobs.files import BlobFiles, PartialFile
 from caravel.store.blobs.table import BlobTable
 from caravel.store.blobs.verification import check_blob
@@ -18,7 +18,6 @@ ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")
 
 _READ_THREAD_COUNT = 4
-# A WAL sync queues behind the syncs of these threads (journal/durable-blobs.md).
 _FILE_THREAD_COUNT = 4
 
 
@@ -43,33 +42,6 @@ class DiskWriter:
         await _run_in_pool(self._pool, self._file.close)
 
 
-class _GroupCommitter:
-    """Writes the blobs that arrive during one transaction in the next."""
-
-    def __init__(self, write_group: Callable[[dict[BlobId, memoryview]], Awaitable[None]]) -> None:
-        self._write_group = write_group
-        self._lock = asyncio.Lock()
-        self._next_group: dict[BlobId, memoryview] = {}
-        self._next_commit: asyncio.Task[OSError | None] | None = None
-
-    async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
-        for blob_id, data in blobs.items():
-            check_blob(blob_id, data)
-        self._next_group.update(blobs)
-        self._next_commit = self._next_commit or asyncio.create_task(self._commit_group())
-        if (error := await asyncio.shield(self._next_commit)) is not None:
-            raise error
-
-    async def _commit_group(self) -> OSError | None:
-        async with self._lock:
-            group, self._next_group, self._next_commit = self._next_group, {}, None
-            try:
-                await self._write_group(group)
-            except OSError as error:
-                return error
-            return None
-
-
 class DiskStorage:
     """A `BlobStorage`. Reads and small writes have their own threads, apart from bulk work."""
 
@@ -80,8 +52,12 @@ class DiskStorage:
         self._read_pool = ThreadPoolExecutor(_READ_THREAD_COUNT, "blob-read")
         self._file_pool = ThreadPoolExecutor(_FILE_THREAD_COUNT, "blob-file")
         table_pool = ThreadPoolExecutor(1, "blob-table")
-        self._committer = _GroupCommitter(
-            lambda group: self._run_operation(table_pool, self._write_group, group)
+        self._row_writes = CallBatcher[tuple[BlobId, memoryview], None](
+            lambda rows: self._run_operation(table_pool, self._write_group, dict(rows))
+        )
+        # With a thread call per row, the hand-offs of the GIL cost more than the reads.
+        self._row_reads = CallBatcher[BlobId, dict[BlobId, bytes]](
+            lambda blob_ids: self._run_operation(self._read_pool, self._table.read_blobs, blob_ids)
         )
 
     async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
@@ -116,8 +92,10 @@ class DiskStorage:
         rows = {
             blob_id: data for blob_id, data in blobs.items() if len(data) <= MAX_TABLE_BLOB_SIZE
         }
+        for blob_id, data in rows.items():
+            check_blob(blob_id, data)
         if rows:
-            await self._committer.write_blobs(rows)
+            await self._row_writes.submit_items(rows.items())
         if file_ids := list(blobs.keys() - rows.keys()):
             await run_pipelined(write_file, file_ids, _FILE_THREAD_COUNT)
 
@@ -125,12 +103,9 @@ class DiskStorage:
         return DiskWriter(PartialFile(self._files, blob_id, blob_size), self._file_pool)
 
     async def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None:
-        def read_copy() -> Chunk | None:
-            if offset == 0 and (data := self._table.read_blob(blob_id)) is not None:
-                return Chunk(len(data), memoryview(data))
-            return self._files.read_chunk(blob_id, offset)
-
-        return await self._run_operation(self._read_pool, read_copy)
+        if offset == 0 and blob_id in (rows := await self._row_reads.submit_items([blob_id])):
+            return Chunk(len(rows[blob_id]), memoryview(rows[blob_id]))
+        return await _run_in_pool(self._read_pool, self._files.read_chunk, blob_id, offset)
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
         # Files go first: on a full disk they make room for the table's transaction.

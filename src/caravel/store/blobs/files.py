@@ -34,6 +34,8 @@ class BlobFiles:
                     f"directory={directory} has blob format {path.name}, but this release reads "
                     f"{FORMAT_VERSION}; run the release that wrote it"
                 )
+        # A WAL sync queues behind the blob syncs in flight, so there is only one at a time.
+        self.sync_lock = threading.Lock()
         self.partial_directory = self._root / "partial"
         self.swept_epoch_path = self._root / "swept-epoch"
         self.table_path = self._root / "small.sqlite"
@@ -143,13 +145,14 @@ class PartialFile:
             self._remaining_size -= len(data)
             self._unsynced_size += len(data)
             if self._unsynced_size >= _SYNC_INTERVAL_SIZE:
-                os.fdatasync(file)
+                with self._files.sync_lock:
+                    os.fdatasync(file)
                 self._unsynced_size = 0
 
     def commit_blob(self) -> None:
         with self._lock:
             self._verifier.check_digest()
-            with self._open_file() as file:
+            with self._open_file() as file, self._files.sync_lock:
                 file.flush()
                 os.fsync(file)
             final_path = self._files.get_path(self._blob_id)

@@ -63,8 +63,14 @@ class BlobTable:
                 connection.executescript("PRAGMA wal_checkpoint(TRUNCATE)")  # Shrinks the files.
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
-        query = "SELECT CAST(data AS BLOB) FROM blobs WHERE key = ?"
-        return next(iter(self._select_column(query, [_build_key(blob_id)])), None)
+        return self.read_blobs([blob_id]).get(blob_id)
+
+    def read_blobs(self, blob_ids: Sequence[BlobId]) -> dict[BlobId, bytes]:
+        """Return those of `blob_ids` that are stored."""
+        query = "SELECT substr(key, 2), CAST(data AS BLOB) FROM blobs WHERE key IN (%s)"
+        keys = list(map(_build_key, blob_ids))
+        with self._use_connection(is_write=False) as connection:
+            return dict(connection.execute(query % ",".join("?" * len(keys)), keys))
 
     def find_missing_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
         query = f"SELECT substr(key, 2) FROM blobs WHERE key IN ({','.join('?' * len(blob_ids))})"
