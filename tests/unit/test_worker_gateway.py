@@ -3,7 +3,8 @@
 from unittest.mock import Mock
 
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.worker_messages import CodeBlobs, CommandResult, Register
+from caravel.protocol.worker_messages import CodeBlobs, CommandResult, Delegate, Register
+from caravel.store.leader.stalls import describe_stall
 from caravel.store.leader.worker_gateway import ACTIVE_SILENCE_TICK_COUNT, WorkerGateway
 
 
@@ -50,3 +51,25 @@ def test_new_leader_assumes_the_previous_cluster_size_for_one_silence_timeout():
         gateway.handle_tick()
     assert gateway.registry.estimate_slot_count() == 8
     assert [call.args[0].worker_count for call in connection.send.call_args_list] == [50, 1]
+
+
+def test_run_reaches_only_workers_of_its_python_version():
+    record = Mock(plan=Mock(python_version="3.12"))
+    table = Mock(runs={"run": Mock(record=record)}, worker_ids=set())
+    gateway = WorkerGateway(Mock(table=table), Mock(), list)
+
+    def register_worker(worker_id, python_version):
+        messages = []
+        connection = Mock(send=messages.append)
+        gateway.accept_connection(connection)
+        connection.on_message(Register(worker_id, "worker", 8, python_version))
+        return messages
+
+    incompatible_messages = register_worker("host:1/a", "3.11")
+    assert "Python 3.12" in describe_stall(record, gateway.registry)
+    membership, offer = register_worker("host:2/a", "3.12")
+    assert (membership.peer_ids, membership.worker_count, offer.run_id) == ([], 1, "run")
+    assert register_worker("host:3/a", "3.12")[0].peer_ids == ["host:2/a"]
+    for _ in range(50):
+        gateway.offers.offer_all_runs()
+    assert Delegate not in map(type, incompatible_messages)

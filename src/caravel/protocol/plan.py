@@ -41,6 +41,7 @@ class Plan(Record):
     inline_blobs: dict[BlobId, bytes]
     stored_blob_ids: list[BlobId]  # Every referenced blob that is not in `inline_blobs`.
     metadata: bytes  # Opaque outside the client: the result shape and the task keys.
+    python_version: str | None = None  # Set by the leader. Older stored plans have none.
 
 
 def pack_indices(values: Iterable[int]) -> bytes:

@@ -28,8 +28,10 @@ class TaskOffers:
     def offer_run(self, run_id: RunId, backoff_s: float = FIRST_BACKOFF_S) -> None:
         """Without a worker this does nothing: the first to register triggers `offer_all_runs`."""
         self._repeats.pop(run_id, None)
-        if self._registry.available_ids and (tickets := self._table.list_unowned_tickets(run_id)):
-            self._registry.choose_session().connection.send(Delegate(run_id, tickets))
+        run = self._table.runs.get(run_id)
+        worker_ids = self._registry.get_compatible_ids(run.record.plan) if run else []
+        if worker_ids and (tickets := self._table.list_unowned_tickets(run_id)):
+            self._registry.choose_session(worker_ids).connection.send(Delegate(run_id, tickets))
             due_at = time.monotonic() + backoff_s * random.uniform(MIN_JITTER_FACTOR, 1)
             self._repeats[run_id] = _Repeat(due_at, min(2 * backoff_s, MAX_BACKOFF_S))
 

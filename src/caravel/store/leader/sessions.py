@@ -2,12 +2,12 @@
 
 import dataclasses
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 
 from caravel.protocol.client_messages import WorkerInfo
 from caravel.protocol.identifiers import BlobId, WorkerId
 from caravel.protocol.limits import MAX_SENT_CODE_BLOB_COUNT
-from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.plan import Plan, TaskTemplate
 from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register
 from caravel.transport.connection import Connection
 
@@ -59,13 +59,15 @@ class WorkerSession:
 class WorkerRegistry:
     def __init__(self) -> None:
         self.sessions: dict[WorkerId, WorkerSession] = {}
-        self.available_ids: list[WorkerId] = []  # Workers that are not draining.
+        # Workers that are not draining, by Python version. Pickled code loads under one version
+        # only, so each version's workers form an overlay of their own.
+        self.available_ids: defaultdict[str, list[WorkerId]] = defaultdict(list)
         self.slot_count = 0
         self.python_versions: Counter[str] = Counter()
         self.previous_worker_count = 0  # Of the previous leader, until its workers have returned.
 
-    def estimate_worker_count(self) -> int:
-        return max(len(self.available_ids), self.previous_worker_count)
+    def estimate_worker_count(self, python_version: str) -> int:
+        return max(len(self.available_ids[python_version]), self.previous_worker_count)
 
     def estimate_slot_count(self) -> int:
         session_count = max(len(self.sessions), 1)
@@ -74,27 +76,34 @@ class WorkerRegistry:
     def add_session(self, session: WorkerSession) -> None:
         registration = session.registration
         self.sessions[registration.worker_id] = session
-        self.available_ids.append(registration.worker_id)
+        self.available_ids[registration.python_version].append(registration.worker_id)
         self.slot_count += registration.slot_count
-        self.python_versions[get_minor_version(registration.python_version)] += 1
+        self.python_versions[registration.python_version] += 1
 
     def remove_session(self, worker_id: WorkerId) -> WorkerSession:
         session = self.sessions.pop(worker_id)
         self.mark_unavailable(worker_id)
         self.slot_count -= session.registration.slot_count
-        self.python_versions -= Counter([get_minor_version(session.registration.python_version)])
+        self.python_versions -= Counter([session.registration.python_version])
         return session
 
     def mark_unavailable(self, worker_id: WorkerId) -> None:
-        if worker_id in self.available_ids:
-            self.available_ids.remove(worker_id)
+        for worker_ids in self.available_ids.values():
+            if worker_id in worker_ids:
+                worker_ids.remove(worker_id)
+
+    def get_compatible_ids(self, plan: Plan) -> list[WorkerId]:
+        """Return the available workers that can load the code of `plan`."""
+        if plan.python_version is None:
+            return max(self.available_ids.values(), key=len, default=[])
+        return self.available_ids[plan.python_version]
 
     def sample_peers(self, worker_id: WorkerId) -> list[WorkerId]:
-        sample_size = min(PEER_SAMPLE_SIZE + 1, len(self.available_ids))
-        sample = random.sample(self.available_ids, sample_size)
+        peer_ids = self.available_ids[self.sessions[worker_id].registration.python_version]
+        sample = random.sample(peer_ids, min(PEER_SAMPLE_SIZE + 1, len(peer_ids)))
         return [peer_id for peer_id in sample if peer_id != worker_id][:PEER_SAMPLE_SIZE]
 
-    def choose_session(self) -> WorkerSession:
-        """Return the more recently heard of two random available workers."""
-        sessions = map(self.sessions.__getitem__, random.choices(self.available_ids, k=2))
+    def choose_session(self, worker_ids: list[WorkerId]) -> WorkerSession:
+        """Return the more recently heard of two random workers of `worker_ids`."""
+        sessions = map(self.sessions.__getitem__, random.choices(worker_ids, k=2))
         return min(sessions, key=lambda session: session.silent_tick_count)

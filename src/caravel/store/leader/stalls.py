@@ -13,8 +13,10 @@ MAX_INSPECTED_TASK_COUNT = 256
 def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:
     if not registry.sessions:
         return "no workers are connected; start one with `caravel worker`"
-    if not registry.available_ids:
+    if not any(registry.available_ids.values()):
         return "all workers are draining; start one with `caravel worker`"
+    if not registry.get_compatible_ids(record.plan):
+        return f"no available worker runs Python {record.plan.python_version}, as the client did"
     if time.time() - record.submitted_at < MIN_STALL_AGE_S:
         return None
     assignments = dict(itertools.islice(record.assignments.items(), MAX_INSPECTED_TASK_COUNT))

@@ -63,6 +63,7 @@ class RunSubmissions:
 
         async def prepare_operation() -> AddRun:
             self._check_python_version(request.python_version)
+            plan.python_version = get_minor_version(request.python_version)
             slot_count = self._registry.estimate_slot_count()
             operation = AddRun(header, plan, slot_count, request.receipts, key)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:

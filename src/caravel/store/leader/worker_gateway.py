@@ -91,9 +91,13 @@ class WorkerGateway:
     def _update_memberships(self) -> None:
         previous_shards, self._shards = self._shards, self._get_shards()
         has_new_shards = self._shards != previous_shards
-        worker_count = self.registry.estimate_worker_count()
-        max_error = WORKER_COUNT_TOLERANCE * worker_count
+        worker_counts = {
+            version: self.registry.estimate_worker_count(version)
+            for version in self.registry.python_versions
+        }
         for session in self.registry.sessions.values():
+            worker_count = worker_counts[session.registration.python_version]
+            max_error = WORKER_COUNT_TOLERANCE * worker_count
             if has_new_shards or abs(worker_count - session.announced_worker_count) > max_error:
                 self._send_membership(session)
 
@@ -121,7 +125,7 @@ class WorkerGateway:
         self.registry.add_session(session)
         connection.on_message, connection.on_close = handle_message, handle_close
         self._send_membership(session)
-        if len(self.registry.available_ids) == 1:
+        if len(self.registry.available_ids[session.registration.python_version]) == 1:
             self.offers.offer_all_runs()
 
     def _answer_heartbeat(self, session: WorkerSession, heartbeat: Heartbeat) -> None:
@@ -140,7 +144,8 @@ class WorkerGateway:
 
     def _send_membership(self, session: WorkerSession) -> None:
         peer_ids = self.registry.sample_peers(session.registration.worker_id)
-        worker_count = session.announced_worker_count = self.registry.estimate_worker_count()
+        worker_count = self.registry.estimate_worker_count(session.registration.python_version)
+        session.announced_worker_count = worker_count
         session.connection.send(Membership(peer_ids, worker_count, self._shards))
 
     def _close_silent_connections(self) -> None:
