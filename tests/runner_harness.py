@@ -29,7 +29,7 @@ class FakeBlobClient:
         self.read_count = 0
         self.remaining_upload_failures = 0
 
-    async def read_blob(self, run_id, blob_id, timeout_s):
+    async def read_blob(self, run_id, blob_id, timeout_s, semaphore):
         self.read_count += 1
         return memoryview(self.blobs[blob_id])
 

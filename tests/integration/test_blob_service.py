@@ -370,3 +370,16 @@ async def test_user_uploads_literals_but_no_outputs(tmp_path, size):
         with pytest.raises(ClusterUnavailableError, match="only code and literals"):
             await client.upload_blobs(0, {output_blob_id: data}, timeout_s=2)
         client.close()
+
+
+@run_in_event_loop
+async def test_concurrent_small_transfers_outlive_a_cancelled_caller(tmp_path):
+    blobs = dict(generate_blob(16_000) for _ in range(50))
+    async with open_blob_shard(tmp_path) as shard:
+        uploads = [asyncio.create_task(shard.save_blobs(dict([item]))) for item in blobs.items()]
+        await asyncio.sleep(0)
+        uploads.pop().cancel()
+        blobs.popitem()
+        await asyncio.gather(*uploads)
+        assert min(map(shard.count_copies, blobs)) >= 2
+        assert await asyncio.gather(*map(shard.read_blob, blobs)) == list(blobs.values())

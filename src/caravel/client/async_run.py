@@ -30,7 +30,7 @@ from caravel.protocol.identifiers import (
     generate_retry_run_id,
     get_shard_index,
 )
-from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS
+from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_SIZE
 from caravel.protocol.tasks import OutputReference
 
 WATCH_DURATION_S = 30.0
@@ -150,7 +150,10 @@ class AsyncRun:
                 output = stored_outputs.pop()
                 serialized_outputs[output.task_index] = await self._read_output(output, deadline)
 
-        reader_count = min(len(stored_outputs), MAX_CONCURRENT_OUTPUT_READS)
+        # Small outputs are bound by round trips, so more of them are read at once.
+        are_all_small = all(output.size <= MAX_TABLE_BLOB_SIZE for output in stored_outputs)
+        max_reader_count = MAX_CONCURRENT_OUTPUT_READS * (4 if are_all_small else 1)
+        reader_count = min(len(stored_outputs), max_reader_count)
         readers = [asyncio.create_task(read_remaining_outputs()) for _ in range(reader_count)]
         try:
             await asyncio.gather(*readers)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
@@ -15,7 +16,13 @@ from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.concurrency import cancel_tasks
 from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
-from caravel.store.blobs.transfers import Batch, ReplicaDownload, ReplicaUpload, split_into_batches
+from caravel.store.blobs.transfers import (
+    MAX_UNCONDITIONAL_BATCH_SIZE,
+    Batch,
+    ReplicaDownload,
+    ReplicaUpload,
+    split_into_batches,
+)
 from caravel.transport.credentials import Credentials
 
 ResultT = TypeVar("ResultT")
@@ -27,6 +34,18 @@ _INITIAL_SILENCE_TIMEOUT_S = 0.5
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _STRAGGLER_TIMEOUT_S = 0.5
+_MAX_GROUPED_UPLOAD_SIZE = MAX_UNCONDITIONAL_BATCH_SIZE // 4
+
+
+@dataclasses.dataclass(slots=True)
+class _UploadGroup:
+    """Small uploads of one event loop iteration, which share one request per replica."""
+
+    task: asyncio.Task[list[BlobReceipt]]
+    blobs: dict[BlobId, bytes]
+    failures: _Failures
+    size: int = 0
+    caller_count: int = 0
 
 
 class BlobClient:
@@ -36,6 +55,7 @@ class BlobClient:
         self._shards = shards
         self._links = LinkPool(credentials)
         self._uses_object_storage = False
+        self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
         self._replica_offset = random.getrandbits(16)
 
@@ -46,13 +66,23 @@ class BlobClient:
         if not blobs:
             return []
         operation = f"uploading blob_count={len(blobs)} to {shard_index=}"
-        with split_into_batches(blobs) as batches:
-            async with _limit_duration(operation, timeout_s) as failures:
-                if not self._uses_object_storage:
-                    with contextlib.suppress(SharedBlobStorageError):
-                        return await self._upload_to_majority(shard_index, batches, failures)
-                    self._uses_object_storage = True
-                return [await self._upload_to_any(shard_index, batches, failures)]
+        size = sum(map(len, blobs.values()))
+        if size > _MAX_GROUPED_UPLOAD_SIZE:
+            async with _limit_duration(operation, timeout_s, {}) as failures:
+                return await self._upload_blobs(shard_index, blobs, failures)
+        group = self._open_groups.get(shard_index)
+        if group is None or group.size + size > MAX_UNCONDITIONAL_BATCH_SIZE:
+            group = self._open_group(shard_index)
+        group.blobs.update((blob_id, bytes(data)) for blob_id, data in blobs.items())
+        group.size += size
+        group.caller_count += 1
+        try:
+            async with _limit_duration(operation, timeout_s, group.failures):
+                return await asyncio.shield(group.task)
+        finally:
+            group.caller_count -= 1
+            if group.caller_count == 0:
+                group.task.cancel()
 
     async def read_blob(
         self,
@@ -60,23 +90,46 @@ class BlobClient:
         blob_id: BlobId,
         timeout_s: float | None,
         allocate: Callable[[int], memoryview] | None = None,
+        semaphore: asyncio.Semaphore | None = None,
     ) -> memoryview:
         """Return the verified content of a stored blob, or of an inline blob of the run's plan.
 
         `allocate(size)` supplies the buffer. It is called again when a read restarts.
+        `semaphore` is held per attempt, so a blob that no replica has blocks no other read.
         """
 
-        def download_blob(link: BlobLink, silence_timeout_s: float) -> Awaitable[memoryview]:
-            return ReplicaDownload(link, run_id, blob_id, silence_timeout_s).read_blob(allocate)
+        async def download_blob(link: BlobLink, silence_timeout_s: float) -> memoryview:
+            async with semaphore or contextlib.nullcontext():
+                download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s)
+                return await download.read_blob(allocate)
 
         shard_index = get_shard_index(run_id)
         operation = f"reading blob_id={blob_id.hex()} of run_id={run_id}"
-        async with _limit_duration(operation, timeout_s) as failures:
+        async with _limit_duration(operation, timeout_s, {}) as failures:
             indices = self._order_replicas(shard_index)
             return await self._retry_transfer(shard_index, indices, download_blob, failures)
 
     def close(self) -> None:
         self._links.close()
+
+    def _open_group(self, shard_index: int) -> _UploadGroup:
+        blobs: dict[BlobId, bytes] = {}
+        failures: _Failures = {}
+        # Callbacks run in order, so the group closes before its task starts or any caller resumes.
+        asyncio.get_running_loop().call_soon(self._open_groups.pop, shard_index, None)
+        task = asyncio.create_task(self._upload_blobs(shard_index, blobs, failures))
+        self._open_groups[shard_index] = _UploadGroup(task, blobs, failures)
+        return self._open_groups[shard_index]
+
+    async def _upload_blobs(
+        self, shard_index: int, blobs: Mapping[BlobId, bytes | memoryview], failures: _Failures
+    ) -> list[BlobReceipt]:
+        with split_into_batches(blobs) as batches:
+            if not self._uses_object_storage:
+                with contextlib.suppress(SharedBlobStorageError):
+                    return await self._upload_to_majority(shard_index, batches, failures)
+                self._uses_object_storage = True
+            return [await self._upload_to_any(shard_index, batches, failures)]
 
     async def _upload_to_any(
         self, shard_index: int, batches: list[Batch], failures: _Failures
@@ -179,8 +232,9 @@ async def _collect_receipts(tasks: list[asyncio.Task[BlobReceipt]]) -> list[Blob
 
 
 @contextlib.asynccontextmanager
-async def _limit_duration(operation: str, timeout_s: float | None) -> AsyncIterator[_Failures]:
-    failures: _Failures = {}
+async def _limit_duration(
+    operation: str, timeout_s: float | None, failures: _Failures
+) -> AsyncIterator[_Failures]:
     try:
         async with asyncio.timeout(timeout_s):
             yield failures

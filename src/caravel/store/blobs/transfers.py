@@ -33,7 +33,7 @@ Batch = dict[BlobId, memoryview]
 """Blobs that together fit in one chunk, or a single larger blob."""
 
 # Up to this size, sending a batch is cheaper than asking whether the replica has it.
-_MAX_UNCONDITIONAL_BATCH_SIZE = 256 * KIB
+MAX_UNCONDITIONAL_BATCH_SIZE = 256 * KIB
 _WINDOW_BATCH_COUNT = 4
 
 
@@ -75,7 +75,7 @@ class ReplicaUpload:
 
     async def _send_batch(self, batch: Batch) -> None:
         batch_size = sum(map(len, batch.values()))
-        if batch_size > _MAX_UNCONDITIONAL_BATCH_SIZE:
+        if batch_size > MAX_UNCONDITIONAL_BATCH_SIZE:
             saved_ids = await self._send_request(FindBlobs(list(batch)))
             batch = {blob_id: data for blob_id, data in batch.items() if blob_id not in saved_ids}
         if batch_size > BLOB_CHUNK_SIZE:

@@ -104,8 +104,10 @@ class BlobCache:
 
     async def _read_blob(self, run_id: RunId, blob_id: BlobId, is_literal: bool) -> None:
         async def read_once(timeout_s: float) -> memoryview:
-            async with self._semaphores[get_shard_index(run_id), is_literal]:
-                return await self._blob_client.read_blob(run_id, blob_id, timeout_s)
+            semaphore = self._semaphores[get_shard_index(run_id), is_literal]
+            return await self._blob_client.read_blob(
+                run_id, blob_id, timeout_s, semaphore=semaphore
+            )
 
         data = await retry_blob_transfer(run_id, read_once)
         if is_literal or len(data) > MAX_CACHED_CODE_BLOB_SIZE:
