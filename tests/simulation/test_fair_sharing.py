@@ -49,7 +49,12 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
         return sum(measure_small_run(shape, 0.4, seed) for seed in SEEDS)
 
     duration_s = measure_total_duration()
-    monkeypatch.setattr(Placer, "_is_urgent_range", lambda *_: False)
+    compute_keep_count = Placer._compute_keep_count
+    monkeypatch.setattr(
+        Placer,
+        "_compute_keep_count",
+        lambda *arguments: max(compute_keep_count(*arguments), SLOTS_PER_WORKER),
+    )
     assert duration_s < measure_total_duration()
 
 

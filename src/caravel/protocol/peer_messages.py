@@ -23,14 +23,15 @@ class Leave(Message):
 
 
 class Backlog(Message):
-    """The sender has queued tasks, of which the most urgent has `deadline`."""
+    """The sender has queued tasks. Its surplus is those that will not start soon."""
 
-    deadline: float
+    surplus_deadline: float  # The earliest one, or infinity without a surplus.
     lifetime_s: float
 
 
 class Pull(Message):
     task_count: int
+    max_deadline: float | None = None  # Set by a full worker, which takes only earlier surplus.
 
 
 class PullReply(Message):

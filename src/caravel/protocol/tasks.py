@@ -54,6 +54,7 @@ class TaskSpec(Record):
     expected_digest: bytes | None = None  # Set for a restore.
     is_isolated: bool = False  # See `ISOLATION_LOSS_COUNT`.
     max_inline_size: int = MAX_INLINE_OUTPUT_SIZE  # An output up to this size is in its commit.
+    is_in_narrow_stage: bool = False  # Its run has few ready tasks, so its delay delays the run.
 
 
 class TaskOutput(Record):

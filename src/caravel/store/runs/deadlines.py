@@ -10,8 +10,13 @@ NOMINAL_STAGE_DURATION_S = 0.6
 DEPTH_SLACK_FRACTION = 0.4
 # A run of short tasks gets this far ahead of the nominal pace at most, so it is not starved.
 MAX_LEAD_S = 4.0
-PRIORITY_STEP_S = 3600.0
+PRIORITY_STEP_S = 1e6
+# Slack in proportion to the remaining work keeps a long run from becoming overdue.
 RUN_SIZE_WEIGHT = 7.0
+# Shortest remaining work first: a burst delays a few large runs, not all that it overlaps.
+BURST_WEIGHT_PER_LEVEL = 12.0
+MAX_WEIGHTED_LEVEL_COUNT = 16
+MAX_BURST_SLACK_S = 60.0
 # A shard sees only its part of a user's backlog. The weight grows with that part, so that a large
 # backlog is never overdue and so never precedes the new runs of other users.
 MIN_BACKLOG_WEIGHT = 2.0
@@ -36,15 +41,20 @@ def compute_levels(plan: Plan) -> list[int]:
     return [last_level - height for height in heights]
 
 
-def compute_base_deadline(
-    now: float, priority: int, task_count: int, user_task_count: int, slot_count: int
-) -> float:
-    """Add slack in proportion to the cluster time of the run and of its user's backlog."""
-    task_s = NOMINAL_TASK_DURATION_S / max(slot_count, 1)
-    backlog_s = user_task_count * task_s
-    backlog_weight = min(MIN_BACKLOG_WEIGHT + BACKLOG_WEIGHT_PER_S * backlog_s, MAX_BACKLOG_WEIGHT)
-    slack_s = RUN_SIZE_WEIGHT * task_count * task_s + backlog_weight * backlog_s
-    return now + slack_s - priority * PRIORITY_STEP_S
+def compute_task_cost_s(slot_count: int) -> float:
+    """Return the time of the whole cluster that a nominal task uses."""
+    return NOMINAL_TASK_DURATION_S / max(slot_count, 1)
+
+
+def compute_base_deadline(now: float, priority: int, user_backlog_s: float) -> float:
+    weight = min(MIN_BACKLOG_WEIGHT + BACKLOG_WEIGHT_PER_S * user_backlog_s, MAX_BACKLOG_WEIGHT)
+    return now + weight * user_backlog_s - priority * PRIORITY_STEP_S
+
+
+def compute_size_slack_s(remaining_work_s: float, level_count: int) -> float:
+    """Return the part of a run's deadlines that shrinks as its tasks commit."""
+    burst_slack_s = BURST_WEIGHT_PER_LEVEL * level_count * remaining_work_s
+    return RUN_SIZE_WEIGHT * remaining_work_s + min(burst_slack_s, MAX_BURST_SLACK_S)
 
 
 def compute_task_deadline(

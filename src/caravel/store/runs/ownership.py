@@ -10,6 +10,7 @@ from caravel.store.runs.record import Assignment, RunRecord
 
 class TaskOwnership:
     def __init__(self, record: RunRecord) -> None:
+        self.size_slack_s = 0.0  # Added to the deadline of each assignment when it is read.
         self._assignments = record.assignments
         self._epochs = record.epochs
         self._tasks_by_owner: defaultdict[WorkerId | None, set[int]] = defaultdict(set)
@@ -56,7 +57,8 @@ class TaskOwnership:
         return won_indices
 
     def get_ticket(self, task_index: int) -> Ticket:
-        return self._assignments[task_index].deadline, task_index, self._epochs[task_index]
+        deadline = self._assignments[task_index].deadline + self.size_slack_s
+        return deadline, task_index, self._epochs[task_index]
 
     def list_tickets(self, owner: WorkerId | None) -> list[Ticket]:
         task_indices = self._tasks_by_owner.get(owner)

@@ -77,9 +77,12 @@ class RunRecord(Record):
     status: RunStatus = RunStatus.PENDING
     failure: RunFailure | None = None
     finished_at: float | None = None
+    task_cost_s: float = 0.0  # Scales the part of each deadline that the remaining tasks add.
 
 
-def create_record(header: RunHeader, plan: Plan, now: float, base_deadline: float) -> RunRecord:
+def create_record(
+    header: RunHeader, plan: Plan, now: float, base_deadline: float, task_cost_s: float
+) -> RunRecord:
     template_task_counts = [0] * len(plan.templates)
     for template_index in unpack_indices(plan.template_indices):
         template_task_counts[template_index] += 1
@@ -98,6 +101,7 @@ def create_record(header: RunHeader, plan: Plan, now: float, base_deadline: floa
         template_task_counts=template_task_counts,
         template_commit_counts=[0] * len(plan.templates),
         pending_output_count=len(unpack_indices(plan.output_indices)),
+        task_cost_s=task_cost_s,
     )
 
 

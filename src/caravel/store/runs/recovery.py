@@ -66,7 +66,7 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> CommandResult:
         faults.failure_count += 1
         can_retry = failure.kind in ("exception", "timeout") and faults.failure_count <= retries
     if can_retry:
-        deadline = run.ownership.get_ticket(task_index)[0]
+        deadline = record.assignments[task_index].deadline
         waiters = run.ownership.unassign_task(task_index).waiters
         run.ownership.assign_task(task_index, command.worker_id, deadline).waiters = waiters
         result.specs.append(run.build_spec(task_index))
@@ -156,7 +156,7 @@ def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReferenc
 
 def _start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
     # A restore is already late, so it goes without the run's slack.
-    deadline = min(run.record.submitted_at, run.record.base_deadline)
+    deadline = min(run.record.submitted_at, run.record.base_deadline) - run.ownership.size_slack_s
     return run.ownership.assign_task(task_index, owner, deadline)
 
 

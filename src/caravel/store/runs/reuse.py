@@ -25,6 +25,7 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
         record.ready_indices[task_index] = failed_record.ready_indices[task_index]
         record.pending_output_count -= task_index in run.output_indices
         record.template_commit_counts[template_indices[task_index]] += 1
+        run.subtract_committed_tasks(1)
         # A negative counter never reaches zero, so the task never becomes ready.
         record.pending_input_counts[task_index] = -1
         for successor in run.get_successors(task_index):

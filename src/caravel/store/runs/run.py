@@ -9,10 +9,16 @@ from caravel.protocol.plan import TaskTemplate, unpack_indices
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.deadlines import compute_task_deadline
+from caravel.store.runs.deadlines import (
+    MAX_WEIGHTED_LEVEL_COUNT,
+    compute_size_slack_s,
+    compute_task_deadline,
+)
 from caravel.store.runs.inline_sizes import compute_inline_sizes
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, RunRecord
+
+MAX_NARROW_STAGE_TASK_COUNT = 64
 
 
 class ActiveRun:
@@ -32,6 +38,14 @@ class ActiveRun:
         self._argument_offsets = unpack_indices(plan.argument_offsets)
         self._literal_offsets = unpack_indices(plan.literal_offsets)
         self._literal_indices = unpack_indices(plan.literal_indices)
+        self._level_count = min(max(record.levels, default=0) + 1, MAX_WEIGHTED_LEVEL_COUNT)
+        self.remaining_task_count = plan.task_count
+        self.subtract_committed_tasks(sum(record.template_commit_counts))
+
+    def subtract_committed_tasks(self, task_count: int) -> None:
+        self.remaining_task_count -= task_count
+        remaining_work_s = self.remaining_task_count * self.record.task_cost_s
+        self.ownership.size_slack_s = compute_size_slack_s(remaining_work_s, self._level_count)
 
     def get_template(self, task_index: int) -> TaskTemplate:
         return self.record.plan.templates[self._template_indices[task_index]]
@@ -64,7 +78,7 @@ class ActiveRun:
             self.run_id,
             task_index,
             record.epochs[task_index],
-            record.assignments[task_index].deadline,
+            record.assignments[task_index].deadline + self.ownership.size_slack_s,
             template,
             plan.arguments[offsets[task_index] : offsets[task_index + 1]],
             literal_blob_ids,
@@ -74,6 +88,7 @@ class ActiveRun:
             None if output is None else output.digest,
             faults is not None and faults.loss_count >= limits.ISOLATION_LOSS_COUNT,
             self._inline_sizes[is_durable],
+            len(record.assignments) <= MAX_NARROW_STAGE_TASK_COUNT,
         )
 
     def start_roots(self) -> None:
@@ -144,6 +159,7 @@ class ActiveRun:
             output.fetch_s,
         )
         record.template_commit_counts[template_index] += 1
+        self.subtract_committed_tasks(1)
         self.ownership.unassign_task(task_index)
         if output.log_text:
             self.append_log(task_index, output.log_text)

@@ -17,7 +17,7 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.store.runs import recovery
 from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.deadlines import compute_base_deadline
+from caravel.store.runs.deadlines import compute_base_deadline, compute_task_cost_s
 from caravel.store.runs.record import (
     RunHeader,
     RunRecord,
@@ -55,11 +55,10 @@ class RunTable:
     ) -> None:
         """Save a run with a new ID and a valid `plan`, on a cluster of `slot_count` slots."""
         now = self.context.now
-        user_task_count = self.count_outstanding_tasks(header.user)
-        base_deadline = compute_base_deadline(
-            now, header.priority, plan.task_count, user_task_count, slot_count
-        )
-        run = ActiveRun(create_record(header, plan, now, base_deadline), self.context)
+        task_cost_s = compute_task_cost_s(slot_count)
+        backlog_s = self.count_outstanding_tasks(header.user) * task_cost_s
+        base_deadline = compute_base_deadline(now, header.priority, backlog_s)
+        run = ActiveRun(create_record(header, plan, now, base_deadline, task_cost_s), self.context)
         self.runs[header.run_id] = run
         if failed_record is not None:
             reuse_durable_outputs(run, failed_record)
@@ -114,7 +113,7 @@ class RunTable:
 
     def count_outstanding_tasks(self, user: str | None = None) -> int:
         return sum(
-            run.record.plan.task_count - sum(run.record.template_commit_counts)
+            run.remaining_task_count
             for run in self.runs.values()
             if user is None or run.record.header.user == user
         )

@@ -1,5 +1,6 @@
 """Takes owned tasks from the queue through fetch and execution to their commit."""
 
+import math
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
@@ -19,8 +20,7 @@ FETCH_RESERVATION_S = 0.5
 MIN_FETCH_BYTES_PER_S = 5e6
 MAX_FETCH_RESERVATION_S = 20.0
 COMMIT_RESERVATION_S = 0.1
-# With slower commits, holding slots for successors while tasks are queued costs capacity.
-MAX_SLOT_IDLE_S = 0.02
+SLOTS_PER_LEAD_TASK = 8
 DURATION_SMOOTHING = 0.1
 NOMINAL_COMMIT_LATENCY_S = 0.001
 
@@ -46,12 +46,13 @@ class Dispatcher:
             worker_id, host, commands, self.queue, accept_restores, on_change
         )
         self.claiming_count = 0
+        # A full worker takes this many tasks at a time: enough that no slot awaits a claim.
+        self.lead_count = math.ceil(slot_count / SLOTS_PER_LEAD_TASK)
         self.is_draining = False
         self.mean_duration_s = 0.4
         self.executed_task_count = 0
         # No task has ended since the worker was idle, so a queued task would wait a whole duration.
         self.is_in_first_wave = True
-        self._commit_latency_s = 0.0
         self._worker_id = worker_id
         self._host = host
         self._runner = runner
@@ -65,6 +66,13 @@ class Dispatcher:
         if self.is_draining or self._isolated_task is not None:
             return 0
         return self.slots.count_free() - self.claiming_count - len(self.queue.entries)
+
+    def count_lead_vacancies(self, deadline: float) -> int:
+        """Return how many more tasks with `deadline` would be among the next to start."""
+        count = self.lead_count - self.claiming_count
+        if count <= 0 or self.is_in_first_wave or self.is_draining or self._isolated_task:
+            return 0
+        return count - self.queue.count_tasks_until(deadline, count)
 
     def start_tasks(self) -> None:
         queue, slots = self.queue, self.slots
@@ -81,6 +89,15 @@ class Dispatcher:
                 self._advance_isolation(task)
             else:
                 self._execute_task(task)
+        # The top of the heap approximates the tasks that start next.
+        for entry in queue.entries[: 2 * self.lead_count + 1]:
+            if entry[3].needs_prefetch:
+                self._prefetch_inputs(entry[3])
+
+    def _prefetch_inputs(self, task: LocalTask) -> None:
+        task.needs_prefetch = False
+        if sum([output.size for output in task.spec.inputs]) < LARGE_OUTPUT_SIZE:
+            self._fetch_inputs(task)
 
     def release_expired_slots(self) -> None:
         if not self._runner.is_memory_scarce() or None not in self.slots.expiry_times.values():
@@ -92,7 +109,7 @@ class Dispatcher:
             self._on_change()
 
     def remove_task(self, task: LocalTask) -> None:
-        """Forget a task. If it was queued, `queue.purge_removed_tasks` must follow."""
+        """Forget a task. If it was queued, `queue.rebuild_order` must follow."""
         self.slots.release(task)
         task.remove()
         if not self.slots.expiry_times and not self.queue.entries:
@@ -106,7 +123,7 @@ class Dispatcher:
         if run.tasks:
             for task in list(run.tasks.values()):
                 self.remove_task(task)
-            self.queue.purge_removed_tasks()
+            self.queue.rebuild_order()
 
     def _fetch_inputs(self, task: LocalTask) -> bool:
         if not task.has_fetch:
@@ -178,8 +195,7 @@ class Dispatcher:
         self.executed_task_count += 1
         self.is_in_first_wave = False
         self.mean_duration_s += DURATION_SMOOTHING * (output.duration_s - self.mean_duration_s)
-        task.state, task.reported_at = TaskState.REPORTING, self._host.get_time()
-        task.output = output
+        task.state, task.output = TaskState.REPORTING, output
         task.run.has_short_tasks = output.duration_s < NOMINAL_COMMIT_LATENCY_S
         self.slots.release(task)
         command = CommitTask(
@@ -194,21 +210,27 @@ class Dispatcher:
         self._commands.send_command(command, self._handle_report_result, task)
         if self._needs_reservation(spec, output) and self.slots.count_free():
             # Keep the slot for the successor, which would otherwise wait or leave its input.
-            self.slots.occupy(task, task.reported_at + COMMIT_RESERVATION_S)
+            self.slots.occupy(task, self._host.get_time() + COMMIT_RESERVATION_S)
         self._on_change()
 
     def _needs_reservation(self, spec: TaskSpec, output: TaskOutput) -> bool:
         if not self.queue.entries or output.size >= LARGE_OUTPUT_SIZE:
             return True
-        if self._commit_latency_s > MAX_SLOT_IDLE_S:
-            return self.queue.is_urgent_deadline(spec.deadline)
+        # Under a backlog an idle slot costs capacity, which only a narrow stage is worth.
         # A short task frees the slot again before the commit's result arrives.
         next_task = self.queue.peek()
-        return spec.deadline < next_task.spec.deadline and not next_task.run.has_short_tasks
+        return (
+            spec.is_in_narrow_stage
+            and spec.deadline < next_task.spec.deadline
+            and not next_task.run.has_short_tasks
+        )
 
     def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
         if task := self._find_task(spec):
-            task.state, task.reported_at = TaskState.REPORTING, self._host.get_time()
+            task.has_fetch = False
+            if task.state is TaskState.QUEUED:  # A prefetch failed. The task fetches again.
+                return
+            task.state = TaskState.REPORTING
             self.slots.release(task)
             request_id = self._commands.generate_request_id()
             command = FailAttempt(
@@ -220,7 +242,6 @@ class Dispatcher:
     def _handle_report_result(self, task: LocalTask, result: CommandResult) -> None:
         if task.state is not TaskState.REPORTING:
             return
-        self._commit_latency_s = self._host.get_time() - task.reported_at
         if result.are_receipts_stale and task.output:
             task.state = TaskState.RUNNING
             self.slots.release(task)

@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import POLLED_SHARD_COUNT
+from caravel.protocol.limits import MIB, POLLED_SHARD_COUNT
 from caravel.protocol.peer_messages import HandOver
 from caravel.protocol.tasks import Ticket
 from caravel.protocol.worker_messages import Delegate, Heartbeat, Ownership
@@ -17,7 +17,9 @@ from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.tasks import LocalRun
 
 HEARTBEAT_INTERVAL_S = 0.7
+BUSY_HEARTBEAT_INTERVAL_S = 2.0
 IDLE_HEARTBEAT_INTERVAL_S = 9.0
+MAX_DEFERRED_MEMORY_SIZE = 32 * MIB
 # A command this recent shows the leader that the worker is alive, as a heartbeat would.
 RECENT_COMMAND_AGE_S = 0.5
 MIN_DELEGATION_TIMEOUT_S = 0.15
@@ -68,6 +70,7 @@ class HeartbeatExchange:
 
     def send_due_heartbeats(self) -> None:
         active_indices = {run.shard_index for run in self._dispatcher.runs.values()}
+        active_indices -= self._find_deferrable_shards()
         if self._host.needs_peers():
             active_indices.update(self._shards)
         polling_order = sorted(
@@ -80,6 +83,19 @@ class HeartbeatExchange:
         for shard_index, shard in self._shards.items():
             if is_draining or shard_index in due_indices or shard.last_sent_at < idle_before:
                 self.send_heartbeat(shard_index)
+
+    def _find_deferrable_shards(self) -> set[int]:
+        """Return the shards whose reply would neither reorder a queue nor free much memory."""
+        now, entries = self._host.get_time(), self._dispatcher.queue.entries
+        shard_indices = {
+            index
+            for index, shard in self._shards.items()
+            if now - shard.last_sent_at < BUSY_HEARTBEAT_INTERVAL_S
+            and now - self._commands.last_send_times[index] < RECENT_COMMAND_AGE_S
+        }.difference([entry[3].run.shard_index for entry in entries])
+        if shard_indices and self._runner.get_memory_size() > MAX_DEFERRED_MEMORY_SIZE:
+            return set()
+        return shard_indices
 
     def _find_urgent_shards(self) -> set[int]:
         """Return the shards with an unconfirmed delegation, or that could suspect this worker."""
@@ -130,9 +146,10 @@ class HeartbeatExchange:
         needs_extra_heartbeat = dispatcher.is_draining
         for run_id, tickets in ownership.owned_tickets.items():
             run = dispatcher.runs.get(run_id)
-            if run and (tickets or run.tasks or run.orphan_tickets):
+            if run and (tickets or run.tasks or run.orphan_keys):
                 self._reconcile_run(shard, run, tickets)
-                needs_extra_heartbeat |= bool(run.orphan_tickets)
+                needs_extra_heartbeat |= bool(run.orphan_keys)
+        dispatcher.queue.rebuild_order()
         if self._neighbors:
             for run_id, outputs in ownership.needed_outputs.items():
                 # The choice is stable, so a repeat goes to the peer that is already copying.
@@ -159,22 +176,35 @@ class HeartbeatExchange:
     def _reconcile_run(
         self, shard: _ShardState, run: LocalRun, owned_tickets: list[Ticket]
     ) -> None:
-        orphans = {ticket for ticket in owned_tickets if not run.holds_task(ticket[1])}
-        if len(owned_tickets) - len(orphans) < len(run.tasks):
+        orphans, held_count = {}, 0
+        for ticket in owned_tickets:
+            if task := run.tasks.get(ticket[1]):
+                # A queued task would otherwise delay a run that has little else left.
+                task.spec.deadline = ticket[0]
+                held_count += 1
+            elif ticket[1] not in run.claiming_indices:
+                orphans[ticket[1:]] = ticket
+        if held_count < len(run.tasks):
             owned_indices = {ticket[1] for ticket in owned_tickets}
             for task in run.list_waiting_tasks():
                 if task.spec.task_index not in owned_indices:
                     self._dispatcher.remove_task(task)
-            self._dispatcher.queue.purge_removed_tasks()
-        lost_tickets = orphans & run.orphan_tickets
+        if orphans or run.orphan_keys:
+            self._place_lost_tickets(shard, run, orphans)
+
+    def _place_lost_tickets(
+        self, shard: _ShardState, run: LocalRun, orphans: dict[tuple[int, int], Ticket]
+    ) -> None:
+        lost_keys = run.orphan_keys.intersection(orphans)
         now = self._host.get_time()
-        if lost_tickets and now < run.orphaned_at + shard.delegation_timeout_s:
+        if lost_keys and now < run.orphaned_at + shard.delegation_timeout_s:
             return
-        if lost_tickets and len(run.orphan_tickets) - len(lost_tickets) < CLAIM_PROGRESS_COUNT:
-            orphans -= lost_tickets
-            self._placer.place_delegation(run, Delegate(run.run_id, sorted(lost_tickets)))
+        if lost_keys and len(run.orphan_keys) - len(lost_keys) < CLAIM_PROGRESS_COUNT:
+            self._placer.place_delegation(
+                run, Delegate(run.run_id, sorted(map(orphans.pop, lost_keys)))
+            )
             # The tickets may only be slow, and then every repeat adds to the overload.
             shard.delegation_timeout_s = min(
                 2 * shard.delegation_timeout_s, MAX_DELEGATION_TIMEOUT_S
             )
-        run.orphan_tickets, run.orphaned_at = orphans, now
+        run.orphan_keys, run.orphaned_at = set(orphans), now

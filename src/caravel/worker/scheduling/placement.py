@@ -70,31 +70,11 @@ class Placer:
         self, run: LocalRun, delegation: Delegate, sender: WorkerId | None = None
     ) -> None:
         """Claim the tickets that this worker will run, and delegate the rest."""
-        dispatcher = self._dispatcher
-        slot_count = dispatcher.slots.count
-        tickets, share_count = delegation.tickets, delegation.share_count
-        keep_count = max(dispatcher.count_spare_slots(), 0)
-        forward_count = delegation.forward_count + (keep_count == 0)
-        forward_limit = MAX_FORWARD_COUNT
-        if dispatcher.is_in_first_wave and not dispatcher.queue.entries:
-            forward_limit = min(MAX_FIRST_WAVE_FORWARD_COUNT, self.worker_count)
-        if not share_count:
-            share_count = math.ceil(len(tickets) / max(self.worker_count, len(self._neighbors) + 1))
-        if dispatcher.is_draining:
-            keep_count = 0
-        elif not keep_count and self._is_urgent_range(tickets):
-            # Its tasks take the first free slot of several workers, not several slots of one.
-            keep_count, forward_count = share_count, 0
-        elif not self._neighbors or (
-            forward_count > forward_limit and len(tickets) <= max(slot_count, share_count)
-        ):
-            keep_count = len(tickets)
-        elif share_count > slot_count:
-            # The fan-out exceeds the whole cluster, so every worker queues its share.
-            keep_count = share_count
-        elif forward_count > forward_limit and len(self._neighbors) == 1:
-            # A range cannot be split over one neighbor, so it would be forwarded forever.
-            keep_count = slot_count
+        tickets = delegation.tickets
+        worker_count = max(self.worker_count, len(self._neighbors) + 1)
+        share_count = delegation.share_count or math.ceil(len(tickets) / worker_count)
+        forward_count = delegation.forward_count + (self._dispatcher.count_spare_slots() <= 0)
+        keep_count = self._compute_keep_count(len(tickets), share_count, forward_count)
         attachments = delegation.attachments
         if keep_count:
             if attachments and sender:
@@ -105,10 +85,25 @@ class Placer:
                 Delegate(run.run_id, surplus, forward_count, share_count, attachments)
             )
 
-    def _is_urgent_range(self, tickets: list[Ticket]) -> bool:
+    def _compute_keep_count(self, ticket_count: int, share_count: int, forward_count: int) -> int:
         dispatcher = self._dispatcher
-        can_spread = bool(tickets and self._neighbors) and not dispatcher.claiming_count
-        return can_spread and dispatcher.queue.is_urgent_deadline(tickets[0][0])
+        if dispatcher.is_draining:
+            return 0
+        if not self._neighbors:
+            return ticket_count
+        if share_count > dispatcher.slots.count:  # The fan-out exceeds the whole cluster.
+            return share_count
+        if (spare_count := dispatcher.count_spare_slots()) > 0:
+            return spare_count
+        forward_limit = MAX_FORWARD_COUNT
+        if dispatcher.queue.entries:
+            forward_limit = 0
+        elif dispatcher.is_in_first_wave:
+            forward_limit = min(MAX_FIRST_WAVE_FORWARD_COUNT, self.worker_count)
+        if forward_count <= forward_limit:
+            return 0
+        # The cluster is full. Spread thinly, so that each queue is a sample of all waiting tasks.
+        return max(share_count, dispatcher.lead_count)
 
     def _send_ranges(self, delegation: Delegate) -> None:
         """Send contiguous ranges of the tickets, which keep siblings together, to neighbors."""
@@ -180,4 +175,4 @@ class Placer:
                 tickets.append(task.get_ticket())
                 self._dispatcher.remove_task(task)
             self._send_ranges(Delegate(run.run_id, tickets))
-        self._dispatcher.queue.purge_removed_tasks()
+        self._dispatcher.queue.rebuild_order()

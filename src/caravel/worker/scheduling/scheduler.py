@@ -83,7 +83,7 @@ class Scheduler:
         if isinstance(message, Backlog):
             self._stealer.handle_backlog(peer_id, message)
         elif isinstance(message, Pull):
-            self._stealer.handle_pull(peer_id, message.task_count)
+            self._stealer.handle_pull(peer_id, message)
         elif isinstance(message, Delegate):
             run = self.track_run(message.run_id)
             self.placer.place_delegation(run, message, peer_id)

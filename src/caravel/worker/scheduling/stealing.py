@@ -1,5 +1,6 @@
-"""Moves queued tasks to neighbors with free slots. An idle cluster sends nothing."""
+"""Moves queued tasks to neighbors that can start them sooner. An idle cluster sends nothing."""
 
+import math
 from collections import defaultdict
 
 from caravel.protocol.identifiers import RunId, WorkerId
@@ -27,7 +28,10 @@ MAX_LIFETIME_S = 2.0
 # A long wait is worth more announcements: at least one per this much of it.
 WAIT_PER_ANNOUNCEMENT_S = 0.06
 # While neighbors have backlogs too, few of them can pull, and more messages only add load.
-BUSY_CLUSTER_ANNOUNCEMENT_COUNT = 6
+BUSY_CLUSTER_ANNOUNCEMENT_COUNT = 4
+# A task that would wait longer is surplus, which a full neighbor may pull if it can start it next.
+MIN_SURPLUS_WAIT_S = 0.1
+URGENCY_MARGIN_S = 0.5
 
 
 class WorkStealer:
@@ -49,7 +53,7 @@ class WorkStealer:
         self._informed_count = 0
         self._announcement_expiry_time = 0.0
         self._next_neighbor_index = 0
-        # The neighbors' announcements, as (deadline, expiry time).
+        # The neighbors' announcements, as (surplus deadline, expiry time).
         self._backlogs: dict[WorkerId, tuple[float, float]] = {}
         self._pull_expiry_time = self._busy_cluster_until = 0.0
         self._is_recheck_scheduled = False
@@ -59,10 +63,10 @@ class WorkStealer:
     def balance_backlog(self) -> None:
         if self._queue.entries:
             self._announce_backlog()
-            return
-        self._informed_count = 0
-        if self._backlogs and (spare_count := self._dispatcher.count_spare_slots()) > 0:
-            self._pull_tasks(spare_count)
+        else:
+            self._informed_count = 0
+        if self._backlogs:
+            self._pull_tasks()
 
     def _announce_backlog(self) -> None:
         """Inform one neighbor per queued task, and twice as many whenever the backlog persists."""
@@ -75,6 +79,8 @@ class WorkStealer:
         if self._dispatcher.is_in_first_wave:
             target_count = len(neighbors)
         elif now < self._busy_cluster_until:
+            if len(self._queue.entries) <= self._compute_surplus_rank():
+                return
             target_count = min(target_count, BUSY_CLUSTER_ANNOUNCEMENT_COUNT)
         target_count = min(target_count, len(neighbors))
         if target_count <= self._informed_count or not (backlog := self._describe_backlog()):
@@ -85,34 +91,74 @@ class WorkStealer:
         self._informed_count = target_count
         self._announcement_expiry_time = now + backlog.lifetime_s
 
-    def _pull_tasks(self, task_count: int) -> None:
+    def _pull_tasks(self) -> None:
         """Pull from the neighbor with the most urgent backlog."""
         now, backlogs = self._host.get_time(), self._backlogs
         while backlogs and now >= self._pull_expiry_time:
             peer_id = min(backlogs, key=backlogs.__getitem__)
-            if backlogs.pop(peer_id)[1] >= now:
+            surplus_deadline, expiry_time = backlogs[peer_id]
+            if now <= expiry_time:
+                if (pull := self._build_pull(surplus_deadline)) is None:
+                    return
                 self._pull_expiry_time = now + PULL_TIMEOUT_S
-                self._host.send_to_peer(peer_id, Pull(task_count))
+                self._host.send_to_peer(peer_id, pull)
+            del backlogs[peer_id]
+
+    def _build_pull(self, surplus_deadline: float) -> Pull | None:
+        dispatcher = self._dispatcher
+        if (task_count := dispatcher.count_spare_slots()) > 0:
+            return Pull(task_count)
+        max_deadline = surplus_deadline + URGENCY_MARGIN_S
+        if max_deadline < math.inf and (
+            task_count := dispatcher.count_lead_vacancies(max_deadline)
+        ):
+            return Pull(task_count, max_deadline if self._queue.entries else math.inf)
+        return None
 
     def remove_neighbor(self, peer_id: WorkerId) -> None:
         self._backlogs.pop(peer_id, None)
 
     def handle_backlog(self, peer_id: WorkerId, backlog: Backlog) -> None:
         now = self._host.get_time()
-        self._backlogs[peer_id] = backlog.deadline, now + backlog.lifetime_s
+        self._backlogs[peer_id] = backlog.surplus_deadline, now + backlog.lifetime_s
         if self._queue.entries:
             self._busy_cluster_until = now + MAX_LIFETIME_S
 
-    def handle_pull(self, peer_id: WorkerId, task_count: int) -> None:
+    def handle_pull(self, peer_id: WorkerId, pull: Pull) -> None:
+        if pull.max_deadline is None:
+            tasks = self._pop_cheapest_tasks(pull.task_count)
+        else:
+            tasks = self._list_surplus(pull.task_count, pull.max_deadline)
+            self._queue.pop_tasks(self._compute_surplus_rank(), len(tasks))
         tasks_by_run: defaultdict[RunId, list[LocalTask]] = defaultdict(list)
-        for _ in range(max(task_count, len(self._queue.entries) // QUEUE_SHARE_DIVISOR)):
-            if (selection := self._select_task()) is None:
-                break
-            task = self._queue.pop_at_rank(selection[0]) if selection[0] else self._queue.pop()
+        for task in tasks:
             task.remove()
             tasks_by_run[task.run.run_id].append(task)
         delegations = [self._build_delegation(*item) for item in tasks_by_run.items()]
         self._host.send_to_peer(peer_id, PullReply(delegations, self._describe_backlog()))
+
+    def _pop_cheapest_tasks(self, task_count: int) -> list[LocalTask]:
+        tasks: list[LocalTask] = []
+        task_count = max(task_count, len(self._queue.entries) // QUEUE_SHARE_DIVISOR)
+        while len(tasks) < task_count and (selection := self._select_task()):
+            tasks += self._queue.pop_tasks(selection[0], 1)
+        return tasks
+
+    def _compute_surplus_rank(self) -> int:
+        interval_s = self._dispatcher.mean_duration_s / self._dispatcher.slots.count
+        return round(MIN_SURPLUS_WAIT_S / max(interval_s, 1e-9))
+
+    def _list_surplus(self, task_count: int, max_deadline: float) -> list[LocalTask]:
+        """Return consecutive tasks from the surplus rank on, as long as they are cheap to move."""
+        rank = self._compute_surplus_rank()
+        if rank >= min(len(self._queue.entries), 2 * self._dispatcher.slots.count):
+            return []
+        tasks = []
+        for task in self._queue.list_first_tasks(rank + task_count)[rank:]:
+            if task.spec.deadline > max_deadline or self._get_move_size(task) >= LARGE_OUTPUT_SIZE:
+                break
+            tasks.append(task)
+        return tasks
 
     def _build_delegation(self, run_id: RunId, tasks: list[LocalTask]) -> Delegate:
         digests = {item.task_index: item.digest for task in tasks for item in task.spec.inputs}
@@ -125,10 +171,11 @@ class WorkStealer:
             self.handle_backlog(peer_id, reply.backlog)
 
     def _describe_backlog(self) -> Backlog | None:
-        if (selection := self._select_task()) is None:
+        if self._select_task() is None:
             return None
-        wait_s = self._estimate_queue_wait()
-        return Backlog(selection[1].spec.deadline, min(MIN_LIFETIME_S + wait_s, MAX_LIFETIME_S))
+        surplus = self._list_surplus(1, math.inf)
+        lifetime_s = min(MIN_LIFETIME_S + self._estimate_queue_wait(), MAX_LIFETIME_S)
+        return Backlog(surplus[0].spec.deadline if surplus else math.inf, lifetime_s)
 
     def _estimate_queue_wait(self) -> float:
         dispatcher = self._dispatcher

@@ -8,8 +8,6 @@ from dataclasses import dataclass, field
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec, Ticket
 
-URGENCY_MARGIN_S = 0.5
-
 
 class TaskState(enum.Enum):
     QUEUED = enum.auto()
@@ -28,8 +26,8 @@ class LocalRun:
     shard_index: int
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
     claiming_indices: set[int] = field(default_factory=set)
-    # Tickets that the last heartbeat showed as owned although the worker does not hold them.
-    orphan_tickets: set[Ticket] = field(default_factory=set)
+    # (task_index, epoch) of the tasks that the last heartbeat showed as owned but not held here.
+    orphan_keys: set[tuple[int, int]] = field(default_factory=set)
     orphaned_at: float = 0.0
     # For each unreachable output: the generation that was reported, and the tasks that wait.
     blocked_tasks: dict[int, tuple[int, list["LocalTask"]]] = field(default_factory=dict)
@@ -53,7 +51,7 @@ class LocalTask:
     state: TaskState = TaskState.DELAYED
     move_size: int | None = None  # Caches the bytes that moving the task would transfer.
     has_fetch: bool = False
-    reported_at: float = 0.0
+    needs_prefetch: bool = True
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
 
@@ -87,9 +85,15 @@ class TaskQueue:
         spec = task.spec
         heapq.heappush(self.entries, (spec.deadline, spec.task_index, next(self._sequence), task))
 
-    def is_urgent_deadline(self, deadline: float) -> bool:
-        """Return whether `deadline` is far ahead of a backlog, as that of a small run is."""
-        return bool(self.entries) and deadline + URGENCY_MARGIN_S < self.entries[0][0]
+    def count_tasks_until(self, deadline: float, max_count: int) -> int:
+        """Count the tasks that precede `deadline`, in time proportional to the result."""
+        entries, positions, count = self.entries, [0], 0
+        while positions and count < max_count:
+            position = positions.pop()
+            if position < len(entries) and entries[position][0] <= deadline:
+                count += 1
+                positions += 2 * position + 1, 2 * position + 2
+        return count
 
     def peek(self) -> LocalTask:
         return self.entries[0][3]
@@ -102,11 +106,10 @@ class TaskQueue:
         self._push_entries(entries)
         return [entry[3] for entry in entries]
 
-    def pop_at_rank(self, rank: int) -> LocalTask:
-        entries = self._pop_entries(rank)
-        task = self.pop()
-        self._push_entries(entries)
-        return task
+    def pop_tasks(self, rank: int, count: int) -> list[LocalTask]:
+        entries = self._pop_entries(rank + count)
+        self._push_entries(entries[:rank])
+        return [entry[3] for entry in entries[rank:]]
 
     def _pop_entries(self, count: int) -> list[_QueueEntry]:
         return [heapq.heappop(self.entries) for _ in range(min(count, len(self.entries)))]
@@ -115,6 +118,11 @@ class TaskQueue:
         for entry in entries:
             heapq.heappush(self.entries, entry)
 
-    def purge_removed_tasks(self) -> None:
-        self.entries[:] = [entry for entry in self.entries if entry[3].state is TaskState.QUEUED]
+    def rebuild_order(self) -> None:
+        """Drop the tasks that were removed, and apply the deadlines that changed."""
+        self.entries[:] = [
+            (task.spec.deadline, task_index, sequence, task)
+            for _, task_index, sequence, task in self.entries
+            if task.state is TaskState.QUEUED
+        ]
         heapq.heapify(self.entries)

@@ -1,0 +1,85 @@
+"""Placement and queue order while every worker has a backlog."""
+
+import math
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+
+from caravel.protocol.peer_messages import Backlog, Pull, PullReply
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
+from caravel.protocol.worker_messages import CommandResult, Delegate, Ownership
+from caravel.worker.scheduling.scheduler import Scheduler
+
+RUN_ID = "00" * 14
+WORKER_ID = "local:1/a"
+PEER_ID = "peer:1/b"
+SLOT_COUNT = 8
+
+
+def create_scheduler(queued_deadlines, input_size=1000):
+    """Tasks 0 to 7 run. The tasks from 8 on are queued with `queued_deadlines`."""
+    host = Mock(get_time=lambda: 0.0)
+    runner = Mock(export_outputs=Mock(return_value=[]), get_memory_size=lambda: 0)
+    scheduler = Scheduler(WORKER_ID, SLOT_COUNT, host, runner, Random(0))
+    scheduler.placer.worker_count = 100
+    scheduler.dispatcher.is_in_first_wave = False
+    inputs = [OutputReference(100, b"", input_size, WORKER_ID, 0, None, False)]
+    specs = [
+        TaskSpec(RUN_ID, index, 1, deadline, Mock(), b"", [], inputs, False)
+        for index, deadline in enumerate([0.0] * SLOT_COUNT + queued_deadlines)
+    ]
+    committed_task = Mock(run=scheduler.track_run(RUN_ID))
+    scheduler.placer.accept_result(committed_task, CommandResult(0, specs, []))
+    scheduler.add_neighbor(PEER_ID)
+    return scheduler, host, runner
+
+
+def list_peer_messages(host, message_type):
+    messages = (call.args[1] for call in host.send_to_peer.call_args_list)
+    return [message for message in messages if isinstance(message, message_type)]
+
+
+def test_full_worker_keeps_one_task_of_a_range():
+    scheduler, host, _ = create_scheduler([10.0])
+    tickets = [(5.0, index, 1) for index in range(20, 26)]
+    scheduler.handle_peer_message(PEER_ID, Delegate(RUN_ID, tickets))
+    assert host.send_to_store.call_args.args[1].tickets == tickets[:1]
+    assert [message.tickets for message in list_peer_messages(host, Delegate)] == [tickets[1:]]
+
+
+@pytest.mark.parametrize(("deadline", "expected_count"), [(5.0, 1), (10.0, 0), (math.inf, 0)])
+def test_full_worker_pulls_only_surplus_that_it_would_start_next(deadline, expected_count):
+    scheduler, host, _ = create_scheduler([10.0])
+    scheduler.handle_peer_message(PEER_ID, Backlog(deadline, 1.0))
+    assert len(list_peer_messages(host, Pull)) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("max_deadline", "input_size", "expected_indices"),
+    [(3.0, 1000, [10]), (2.9, 1000, []), (3.0, 10**7, [])],
+)
+def test_pull_by_a_full_worker_takes_small_surplus(max_deadline, input_size, expected_indices):
+    scheduler, host, _ = create_scheduler([1.0, 2.0, 3.0, 4.0], input_size)
+    scheduler.handle_peer_message(PEER_ID, Pull(2, max_deadline))
+    [reply] = list_peer_messages(host, PullReply)
+    tickets = [ticket for delegation in reply.delegations for ticket in delegation.tickets]
+    assert [task_index for _, task_index, _ in tickets] == expected_indices
+    assert len(scheduler.dispatcher.queue.entries) == 4 - len(expected_indices)
+
+
+def test_heartbeat_reply_reorders_the_queue():
+    scheduler, _, _ = create_scheduler([10.0, 20.0])
+    scheduler.handle_store_connect(0)
+    tickets = [(10.0, index, 1) for index in range(9)] + [(1.0, 9, 1)]
+    scheduler.handle_store_message(0, Ownership({RUN_ID: tickets}, [], {}))
+    assert scheduler.dispatcher.queue.peek().spec.task_index == 9
+
+
+def test_failed_prefetch_leaves_the_task_queued():
+    scheduler, host, runner = create_scheduler([10.0])
+    spec = runner.fetch_inputs.call_args.args[0]
+    assert spec.task_index == SLOT_COUNT
+    scheduler.dispatcher.handle_task_failure(spec, TaskFailure("exception", "StorageFullError", ""))
+    assert scheduler.dispatcher.queue.peek().spec is spec
+    assert not host.send_to_store.called
