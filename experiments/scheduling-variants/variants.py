@@ -45,7 +45,7 @@ def build_queue_order(get_deadline):
         run.record.ready_indices[task_index] = run.context.log_index
         run.ownership.assign_task(task_index, owner, get_deadline(run))
 
-    return {MARK_READY: mark_ready}
+    return {MARK_READY: mark_ready, "caravel.store.runs.run.compute_size_slack_s": lambda *_: 0.0}
 
 
 def sleep_until_round(batcher: CommandBatcher, delay_s):
