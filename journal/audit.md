@@ -54,3 +54,73 @@ if it were always empty, so a new test shows that it lists an open upload and th
   oldest snapshot that any replica may still load with this file.
 - The store trusts a client's blob receipts. A false receipt stalls only that client's run.
 - Workers with different Python minor versions may join one cluster, and placement ignores that.
+
+# Second audit
+
+Another model read every line of what the first one skipped: `cli/`, `dashboard/`, `client/`,
+`cluster/`, `configuration/`, `graph/`, `serialization/` and `raft/{peers,messages,wire}.py`. It then
+tried its suspicions on real clusters, with what an analyst has at hand: NumPy scalars, enums, SciPy
+distributions, shell loops and copied project directories.
+
+## Bugs
+
+Each has a test. Those marked (r) were found by reading, and their tests ran only after the fix.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| Wrong result: 20 tasks drew 10 distinct numbers | `from random import random`, `numpy.random.rand` and `scipy.stats.norm` hold a global generator, and pickle copies its state. | Pickle those generators by name. |
+| Wrong result: a sweep over 2, 3, 4, 5 ran 2, 3, 3, 5 | `submit` imported its file, and the bytecode cache compares only size and whole seconds. | Compile the source, as for a script. |
+| Wrong result | An `Optional[bool]` parameter received the string `"false"`. Annotations were matched by name. | Resolve the annotation. |
+| Wrong output | `result --json` merged the keys `1` and `"1"`, dropped the labels of a Series and printed `datetime64[ns]` as integers. A CSV string lost its CRLF. | Refuse the collision and keep the rest. |
+| Wrong time | A run's `TZ` had no effect without `tzset`. | Call it when the environment changes. |
+| An intact cluster needs `force-verify` | A copy of its directory had run and overwritten the continuity markers. | A marker of another directory counts as missing. |
+| Cluster file with wrong ports | `up` chose new ports for a user's file, or for running replicas, before it failed. Without replica data it waited for the start timeout. | Check first. |
+| SIGSEGV after a script's last line | A uvloop timer in the daemon thread expired after the interpreter's finalization. | Stop the loop after the last exit handler. |
+| Hang until the timeout | msgspec refuses subclasses of `str`. A `numpy.str_` run name closed the shared connection at each resend. | Convert text where it is validated. |
+| Hang until the timeout | An asyncio client was used on a second event loop. | Say so. |
+| Run fails | cloudpickle omits the aliases and member attributes of a script's enum, and copies `dataclasses.MISSING`. | Extend the reductions. |
+| `list_runs` fails | 45 runs with 6,000 long task names each made a reply of 68.5 MB. | Report 100 names per run. |
+| Unintended deletion | `delete RUN --user NAME` ignored `--user`. With an unfinished run it stopped halfway (r). | Refuse both before deleting. |
+| Exit code 0 without a run | The pipeline file called `sys.exit(0)`. | Report it as an error. |
+| `except OSError` sees `errno=None` | The error of `Client.get` copied only `__dict__`. It could not be pickled either. | Copy slots too. |
+| Signal to an unrelated process | `down` trusted the pid in a lock file on a shared mount. | Record the boot and the pid namespace. |
+| Replica cannot restart (r) | `sudo caravel shard replace` made root the owner of the 0600 cluster file. | Keep the owner, and symbolic links. |
+| Secret leak | `git add` took `.caravel/cluster.toml`, and `--env` needed the value in `argv` (r). | A `.gitignore`, and `--env NAME`. |
+| Lost pre-vote | A `CampaignRequest` started a reply timer and has no reply, so a later request closed a healthy connection. | Start no timer. |
+
+The crash at exit was seen once, and 300 ordinary exits did not repeat it. A C exit handler that
+sleeps for 1 s, as a slow library destructor would, reproduced it at the first attempt. A plain
+`atexit` handler is no fix: handlers that were registered earlier run later, and may use the client.
+
+One marker per directory was the other option for copies. It is unsafe: a replica that moves to a
+copy and back would find a valid marker for an outdated disk. A single marker that only its writer
+accepts reduces each such move to a reboot, which the protocol already tolerates. The price is that
+an old backup at a new path counts as unverified instead of damaged, also as after a reboot.
+
+## Variants of input files
+
+| File | Variants | Result |
+|---|---|---|
+| `cluster.toml` | 29 | 19 read correctly, 10 refused with their cause. |
+| Object storage file | 27 | An empty bucket name was accepted, and is now refused. Other bucket names are taken as typed. |
+| Pipeline file | 23 | An upper-case extension was refused, and now works. The 11 other refusals are invalid or empty Python. |
+
+The dashboard's token check and HTML escaping, the escaping of terminal output, name prefixes with
+SQL wildcards, and `raft/messages.py` and `raft/wire.py` showed no fault.
+
+## Design
+
+`cluster/administration.py` had three jobs, and is now `shard_map.py`, `users.py` and
+`leader_balance.py`, on top of `shard_requests.py`. Argument conversion left `pipeline_file.py`. The
+clients' `user` parameter had no caller. Of 68 pairs of similar code, the four identical ones are
+parameter lists. A list of all words and function names in the source, tests and benchmarks showed
+almost no informal term.
+
+## Not fixed
+
+- An executor caches a function by its bytes, across runs. Four calls of a `functools.partial` that
+  zeroes its array returned 5000, 5000, 0, 0, and in the next run only zeros. A load per task would end
+  that, and would also load a closure's model per task. The manual says to use `bind`.
+- Each executor's copy of a generator that the user created draws the same numbers.
+- `bind` does not copy a dict that a loop then changes, so all its tasks see the last value.
+- The metrics endpoint serves one connection at a time, so a slow client delays `/health`.
