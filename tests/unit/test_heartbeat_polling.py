@@ -20,7 +20,9 @@ class PollingWorker:
     def __init__(self):
         self.time_s = 0.0
         self.host = Mock(get_time=lambda: self.time_s, needs_peers=lambda: False)
-        self.scheduler = Scheduler("local:1/a", 1, self.host, Mock(), Random(0))
+        self.scheduler = Scheduler(
+            "local:1/a", 1, self.host, Mock(get_memory_size=lambda: 0), Random(0)
+        )
         self.runs = [self.scheduler.track_run(generate_run_id(i)) for i in range(SHARD_COUNT)]
         for shard_index in range(SHARD_COUNT):
             self.scheduler.handle_store_connect(shard_index)
