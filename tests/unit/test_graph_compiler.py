@@ -1,6 +1,7 @@
 import collections
 import dataclasses
 import functools
+import gc
 import operator
 import pickle
 import threading
@@ -230,3 +231,15 @@ def test_argument_description_shows_literals():
 def test_sequential_exception_names_the_task():
     with pytest.raises(TypeError, match=r"in task add\(1, 'a'\)"):
         caravel.run_sequential(add.bind(1, "a"))
+
+
+@pytest.mark.parametrize("is_enabled", [True, False])
+def test_failed_compilation_restores_the_state_of_garbage_collection(is_enabled):
+    if not is_enabled:
+        gc.disable()
+    try:
+        with pytest.raises(caravel.GraphError):
+            compile_keyed_graph({"a": (abs, "a")}, "a")
+        assert gc.isenabled() == is_enabled
+    finally:
+        gc.enable()

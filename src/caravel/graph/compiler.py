@@ -1,9 +1,11 @@
 """Compiles a graph to a `Plan` and its blobs."""
 
+import contextlib
 import dataclasses
+import gc
 import itertools
 import types
-from collections.abc import Hashable, Mapping, Sequence, Sized
+from collections.abc import Hashable, Iterator, Mapping, Sequence, Sized
 from typing import Any
 
 import msgspec
@@ -36,6 +38,20 @@ class CompiledGraph:
     stored_blobs: dict[BlobId, bytes]
 
 
+@contextlib.contextmanager
+def _pause_garbage_collection() -> Iterator[None]:
+    """A compilation's objects form no cycles, yet would trigger collections of the whole heap."""
+    was_enabled = gc.isenabled()
+    if was_enabled:
+        gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@_pause_garbage_collection()
 def compile_outputs(
     outputs: Any, environment_variables: Mapping[str, str] | None = None
 ) -> CompiledGraph:
@@ -85,6 +101,7 @@ def compile_outputs(
     return CompiledGraph(plan, blobs.stored_blobs)
 
 
+@_pause_garbage_collection()
 def compile_keyed_graph(
     graph: Mapping[Any, Any],
     keys: Any,
@@ -198,7 +215,7 @@ def _build_templates(
 def _encode_keys(graph: OrderedGraph) -> bytes | None:
     if graph.nodes[-1].key is None:
         return None
-    keys = (str(node.key)[: limits.MAX_NAME_LENGTH] for node in graph.nodes)
+    keys = [str(node.key)[: limits.MAX_NAME_LENGTH] for node in graph.nodes]
     return compress_task_keys([key if key.isprintable() else ascii(key) for key in keys])
 
 

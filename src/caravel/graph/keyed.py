@@ -1,7 +1,7 @@
 """Converts a graph of the form `{key: (function, *args)}` to nodes."""
 
 import operator
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from typing import Any, TypeVar
 
 from caravel.graph.nodes import Node, Task, task
@@ -62,15 +62,23 @@ class _KeyedGraphConverter:
     def fill_arguments(self) -> None:
         while self._unfilled_nodes:
             node = self._unfilled_nodes.pop()
-            node.arguments = tuple(map(self._convert_argument, node.arguments))
+            node.arguments = tuple(self._convert_values(node.arguments))
 
-    def _convert_argument(self, value: Any) -> Any:
-        if type(value) is not list:
-            return self._get_node(value) if _is_key(value, self._graph) else value
+    def _convert_values(self, values: Iterable[Any]) -> list[Any]:
+        graph, items = self._graph, []
+        for value in values:
+            if type(value) is list:
+                value = self._convert_list(value)
+            elif _is_key(value, graph):
+                value = self._get_node(value)
+            items.append(value)
+        return items
+
+    def _convert_list(self, value: list[Any]) -> list[Any]:
         if id(value) not in self._lists:
             # A list without keys stays the same object, also while it contains itself.
             self._lists[id(value)] = value, value
-            items = list(map(self._convert_argument, value))
+            items = self._convert_values(value)
             if any(map(operator.is_not, items, value)):
                 self._lists[id(value)] = items, value
         return self._lists[id(value)][0]

@@ -23,7 +23,7 @@ class OrderedGraph:
         self.task_indices: dict[Node[Any], int] = {}
         self.nodes: list[Node[Any]] = []
         self.arguments: list[bytes] = []
-        self.input_indices: list[tuple[int, ...]] = []
+        self.input_indices: list[list[int]] = []
         self.literal_indices: list[tuple[int, ...]] = []
         self.literal_blobs = self._encoder.literal_table.blobs
         for node in output_nodes:
@@ -48,8 +48,8 @@ class OrderedGraph:
                 task_indices[node] = len(self.nodes)
                 self.nodes.append(node)
                 self.arguments.append(arguments)
-                self.input_indices.append(tuple(map(task_indices.__getitem__, input_nodes)))
-                self.literal_indices.append(tuple(literal_indices))
+                self.input_indices.append([task_indices[item] for item in input_nodes])
+                self.literal_indices.append(tuple(literal_indices) if literal_indices else ())
 
     def _enter_node(self, node: Node[Any]) -> tuple[Node[Any], _EncodedCall, Iterator[Node[Any]]]:
         self.task_indices[node] = _IN_PROGRESS
