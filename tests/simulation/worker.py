@@ -1,5 +1,6 @@
 """The production scheduler, with models of its runner, its overlay and its leader link."""
 
+import itertools
 from functools import partial
 
 from caravel.protocol.identifiers import build_output_blob_id
@@ -21,6 +22,7 @@ from tests.simulation.store import upload_blob
 from tests.simulation.workload import RETRY_COUNT, Behavior
 
 LEADER_PROBE_INTERVAL_S = 0.25
+BATCH_DURATION_S = 0.003
 NEIGHBOR_TIMEOUT_S = 1.0
 
 
@@ -69,11 +71,40 @@ class FakeRunner:
         if not all(self._is_local(spec.run_id, output) for output in spec.inputs):
             self._worker.process.call_later(0, self.events.handle_task_interrupted, spec)
             return
+        task = self._record_execution(spec)
+        self._worker.process.call_later(task.duration_s, self._finish_execution, spec, task)
+
+    def execute_batch(self, specs):
+        batch = []
+        for spec in specs:
+            if not all(self._is_local(spec.run_id, output) for output in spec.inputs):
+                break
+            batch.append(spec)
+        if batch:
+            self._worker.process.call_later(BATCH_DURATION_S, self._end_batch, batch)
+        return len(batch)
+
+    def _end_batch(self, batch):
+        def can_continue(spec):
+            task = self._system.workloads[spec.run_id].tasks[spec.task_index]
+            return task.behavior is Behavior.DETERMINISTIC and task.duration_s < BATCH_DURATION_S
+
+        finished_specs = list(itertools.takewhile(can_continue, batch[:-1]))
+        last_spec, *revoked_specs = batch[len(finished_specs) :]
+        self._system.counters["batches"] += 1
+        self.events.handle_slot_transferred(last_spec)
+        for spec in finished_specs:
+            self._finish_execution(spec, self._record_execution(spec))
+        for spec in revoked_specs:
+            self.events.handle_task_interrupted(spec)
+        self.execute_task(last_spec)
+
+    def _record_execution(self, spec):
         self._system.checker.check_execution(spec)
         task = self._system.workloads[spec.run_id].tasks[spec.task_index]
         task.execution_count += 1
         self._system.counters["restores" if spec.expected_digest else "executions"] += 1
-        self._worker.process.call_later(task.duration_s, self._finish_execution, spec, task)
+        return task
 
     def _finish_execution(self, spec, task):
         if task.behavior is Behavior.KILLS_WORKER:

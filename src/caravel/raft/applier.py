@@ -31,7 +31,6 @@ class Applier:
     ) -> None:
         self.is_leader = False
         self.applied_index = core.log.applied_index
-        self.pending_proposal_count = 0
         self._core = core
         self._state_machine = state_machine
         self._snapshots = snapshots
@@ -68,8 +67,6 @@ class Applier:
         while (entry := log.take_committed_entry()) is not None:
             self.applied_index = log.applied_index
             if entry.payload is not None:
-                if self.is_leader:
-                    self.pending_proposal_count -= 1
                 self._state_machine.apply_entry(log.applied_index, entry.payload)
             elif entry.nonce != NO_NONCE:
                 self._state_machine.apply_nonce(log.applied_index, entry.replica_index, entry.nonce)
@@ -85,7 +82,7 @@ class Applier:
     def set_leadership(self, is_leader: bool) -> None:
         if is_leader == self.is_leader:
             return
-        self.is_leader, self.pending_proposal_count = is_leader, 0
+        self.is_leader = is_leader
         while self._reads:
             self._complete_read(is_confirmed=False)
         self._state_machine.handle_leadership(is_leader)

@@ -147,11 +147,6 @@ class RaftNode:
     def addresses(self) -> list[str]:
         return self._network.addresses
 
-    @property
-    def uncommitted_entry_count(self) -> int:
-        """The number of this leader's proposals that have not reached `apply_entry` yet."""
-        return self._applier.pending_proposal_count
-
     def propose(self, payload: bytes) -> bool:
         """Append `payload` if this is the leader. It is applied unless leadership ends first."""
         if len(payload) > MAX_RAFT_PAYLOAD_SIZE:
@@ -161,7 +156,6 @@ class RaftNode:
             )
         if not (self.is_leader and self._core.propose(payload)):
             return False
-        self._applier.pending_proposal_count += 1
         self._schedule_step()
         return True
 
@@ -171,7 +165,7 @@ class RaftNode:
         await self._applier.confirm_read()
 
     def transfer_leadership(self, replica_index: int | None) -> bool:
-        """Start a transfer, to the best follower if None. It lapses if the target lags."""
+        """Start a transfer, to the best follower if None. It expires if the target lags."""
         self._schedule_step()
         return self._core.transfer_leadership(replica_index, time.monotonic())
 

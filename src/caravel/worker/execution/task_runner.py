@@ -112,7 +112,7 @@ class TaskRunner:
         return self._pool.submit_batch(build_executions())
 
     def handle_batch_end(self, last_execution: _PinnedExecution) -> None:
-        self.events.handle_slot_transferred(last_execution.spec)  # type: ignore[attr-defined]
+        self.events.handle_slot_transferred(last_execution.spec)
 
     def handle_execution_revoked(self, execution: _PinnedExecution) -> None:
         self.events.handle_task_interrupted(execution.spec)

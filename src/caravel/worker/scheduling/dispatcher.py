@@ -11,6 +11,7 @@ from caravel.worker.scheduling.commands import CommandSender, ResultHandler
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.restores import RestoreTracker
 from caravel.worker.scheduling.runner import Runner
+from caravel.worker.scheduling.short_tasks import ShortTaskBatcher
 from caravel.worker.scheduling.slots import Slots
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskQueue, TaskState
 
@@ -45,6 +46,7 @@ class Dispatcher:
         self.restores = RestoreTracker(
             worker_id, host, commands, self.queue, accept_restores, on_change
         )
+        self.short_tasks = ShortTaskBatcher(host, runner, self.queue, on_change)
         self.claiming_count = 0
         # A full worker takes this many tasks at a time: enough that no slot awaits a claim.
         self.lead_count = math.ceil(slot_count / SLOTS_PER_LEAD_TASK)
@@ -80,7 +82,10 @@ class Dispatcher:
             self._advance_isolation(self._isolated_task)
         while queue.entries and slots.count_free() > 0 and self._isolated_task is None:
             task = queue.pop()
-            if not self._fetch_inputs(task):
+            if self.short_tasks.templates and self.short_tasks.start_batch(task):
+                task.state = TaskState.RUNNING
+                slots.occupy(task)
+            elif not self._fetch_inputs(task):
                 task.state = TaskState.FETCHING
                 slots.occupy(task, self._host.get_time() + _compute_fetch_reservation_s(task.spec))
             elif task.spec.is_isolated:
@@ -183,7 +188,12 @@ class Dispatcher:
             self.slots.release(task)
             self._on_change()
 
+    def handle_slot_transferred(self, spec: TaskSpec) -> None:
+        if task := self._find_task(spec):
+            self.slots.occupy(task)
+
     def handle_task_interrupted(self, spec: TaskSpec) -> None:
+        self.short_tasks.templates.discard(spec.template)
         if task := self._find_task(spec):
             self.slots.release(task)
             self.queue.push(task)
@@ -208,7 +218,8 @@ class Dispatcher:
             max(self.count_spare_slots(), 1),
         )
         self._commands.send_command(command, self._handle_report_result, task)
-        if self._needs_reservation(spec, output) and self.slots.count_free():
+        is_short = self.short_tasks.record_output(spec, output)
+        if not is_short and self._needs_reservation(spec, output) and self.slots.count_free():
             # Keep the slot for the successor, which would otherwise wait or leave its input.
             self.slots.occupy(task, self._host.get_time() + COMMIT_RESERVATION_S)
         self._on_change()

@@ -16,6 +16,9 @@ class RunnerListener(Protocol):
     def handle_slot_released(self, spec: TaskSpec) -> None:
         """The function returned, and the upload of its durable output began."""
 
+    def handle_slot_transferred(self, spec: TaskSpec) -> None:
+        """`spec` is the last task of its batch that starts, so it has the batch's slot."""
+
     def handle_task_success(self, spec: TaskSpec, output: TaskOutput) -> None: ...
 
     def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None: ...

@@ -136,5 +136,7 @@ class Scheduler:
         dispatcher = self.dispatcher
         if dispatcher.is_draining:
             self.placer.delegate_waiting_tasks()
+        if dispatcher.short_tasks.templates and dispatcher.short_tasks.defer_start():
+            return
         dispatcher.start_tasks()
         self._stealer.balance_backlog()
