@@ -3,7 +3,7 @@
 import asyncio
 import ctypes
 
-_TRIM_INTERVAL_S = 30.0
+_TRIM_INTERVAL_S = 10.0
 _malloc_trim = ctypes.CDLL(None).malloc_trim
 
 

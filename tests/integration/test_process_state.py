@@ -1,12 +1,18 @@
 """A task's changes to its process end with the task."""
 
+import gc
+import logging
 import os
 import signal
 import sys
+import threading
 
 import pytest
 
 import caravel
+from caravel.protocol.limits import SLOT_MEMORY_PER_CACHED_FUNCTION
+
+MEMORY_LIMIT = 10**8
 
 
 @pytest.fixture(scope="module")
@@ -15,7 +21,9 @@ def cluster(tmp_path_factory):
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setenv("TMPDIR", str(tmp_path_factory.mktemp("t" * 120)))
         directory = tmp_path_factory.mktemp("cluster with spaces")
-        local_cluster = caravel.LocalCluster(1, slots=1, directory=directory, memory_limit=1e8)
+        local_cluster = caravel.LocalCluster(
+            1, slots=1, directory=directory, memory_limit=MEMORY_LIMIT
+        )
     with local_cluster:
         yield local_cluster
 
@@ -64,3 +72,50 @@ def test_forked_child_exits_with_its_own_exit_code(client):
         return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
 
     assert submit_function(client, fork_child).result(120) == 7
+
+
+def test_forked_child_has_no_thread_or_logging_lock_of_its_parent(client):
+    def fork_beside_thread():
+        handler, barrier = logging.Handler(), threading.Barrier(2)
+
+        def hold_lock():
+            with handler.lock:
+                barrier.wait()
+                barrier.wait()
+
+        thread = threading.Thread(target=hold_lock)
+        thread.start()
+        barrier.wait()
+        if (pid := os.fork()) == 0:
+            os._exit(threading.active_count() if handler.lock.acquire(blocking=False) else 0)
+        barrier.wait()
+        thread.join()
+        return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+    assert submit_function(client, fork_beside_thread).result(120) == 1
+
+
+def test_executor_frees_evicted_environments_and_loads_them_again(client):
+    def count_environments():
+        gc.collect()
+        names = [type(item).__name__ for item in gc.get_objects()]
+        return os.environ["VERSION"], names.count("Environment")
+
+    max_function_count = MEMORY_LIMIT // SLOT_MEMORY_PER_CACHED_FUNCTION
+    for version in map(str, [*range(max_function_count + 10), 0, 1]):
+        node = caravel.task(count_environments).bind()
+        run = client.submit(node, environment_variables={"VERSION": version})
+        loaded_version, environment_count = run.result(120)
+        assert loaded_version == version
+        assert 1 <= environment_count <= max_function_count + 1  # The sample task has one.
+
+
+def test_unread_inputs_of_a_failed_task_do_not_reach_the_next_task(client):
+    class Unloadable:
+        def __reduce__(self):
+            return int, ("text",)
+
+    inputs = [caravel.task(Unloadable).bind(), caravel.task(bytes).bind(5000)]
+    with pytest.raises(caravel.RunFailedError, match="cannot load the arguments"):
+        client.submit(caravel.task(len).bind(inputs)).result(120)
+    assert client.submit(caravel.task(len, retries=0).bind(inputs[1])).result(120) == 5000

@@ -1,10 +1,7 @@
-"""Turns a fork of the fork server into one worker's executor."""
+"""Configures the standard streams and the libraries that tasks use."""
 
-import contextlib
-import fcntl
 import io
 import os
-import signal
 import sys
 from typing import cast
 
@@ -22,19 +19,6 @@ def configure_standard_streams() -> None:
         cast(io.TextIOWrapper, stream).reconfigure(
             line_buffering=True, encoding="utf-8", errors="backslashreplace"
         )
-
-
-def arm_liveness_pipe(descriptor: int) -> None:
-    """Have the kernel kill this process group when the worker's end of the pipe closes.
-
-    Signal-driven I/O needs no thread and no GIL, and does not depend on the fork server.
-    """
-    fcntl.fcntl(descriptor, fcntl.F_SETOWN, -os.getpid())
-    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
-    with contextlib.suppress(BlockingIOError):
-        os.read(descriptor, 1)
-        raise ConnectionResetError("the worker exited before its executor was ready")
 
 
 def compute_gdal_cache_megabytes(memory_share: int) -> int:

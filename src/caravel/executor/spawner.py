@@ -15,6 +15,7 @@ import traceback
 from collections.abc import Callable
 from typing import NoReturn
 
+from caravel.executor import fork_handlers
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.cpu_priority import lower_cpu_priority
 from caravel.executor.fork_server import PRELOAD_VARIABLE
@@ -97,6 +98,7 @@ class Spawner:
             _signal.signal(_signal.SIGCHLD, _signal.SIG_DFL)
             for descriptor in (self._signal_writer, *self._handlers):
                 os.close(descriptor)
+            fork_handlers.register_deferred_handlers()
             self._template.run_executor(connection_descriptor, self._exit_socket_path)
         except ConnectionError:
             pass

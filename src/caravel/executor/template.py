@@ -59,10 +59,8 @@ class ExecutorTemplate:
         if not ancillary_items:
             raise ConnectionResetError("the worker sent no descriptors")
         descriptors = memoryview(ancillary_items[0][2]).cast("i")
-        arena_descriptor, log_descriptor, liveness_descriptor, executor.batch_descriptor = (
-            descriptors
-        )
-        process_setup.arm_liveness_pipe(liveness_descriptor)
+        # The third is the liveness pipe, which only has to stay open.
+        arena_descriptor, log_descriptor, _, executor.batch_descriptor = descriptors
         os.dup2(self._arena_descriptor, 0)  # The placeholder is the null device.
         os.dup2(arena_descriptor, self._arena_descriptor, False)
         os.dup2(log_descriptor, self._log_descriptor, False)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import signal
 import socket
@@ -126,12 +127,23 @@ async def spawn_executor(
         liveness_reader, liveness_writer = os.pipe()
         worker_ends.callback(os.close, liveness_writer)
         executor_ends.callback(os.close, liveness_reader)
+        _arm_liveness_pipe(liveness_reader, greeting.pid)
         batch_channel = worker_ends.enter_context(contextlib.closing(BatchChannel()))
         batch_descriptor = batch_channel.executor_end.fileno()
         descriptors = [arena_descriptor, log_writer, liveness_reader, batch_descriptor]
         socket.send_fds(connection, [b"\0"], descriptors)
         worker_ends.pop_all()
     return ExecutorConnection(connection, greeting, log_reader, liveness_writer, batch_channel)
+
+
+def _arm_liveness_pipe(reader_descriptor: int, process_group_id: int) -> None:
+    """Have the kernel kill the process group when the write end of the pipe closes.
+
+    Signal-driven I/O needs no thread and no GIL, and does not depend on the fork server.
+    """
+    fcntl.fcntl(reader_descriptor, fcntl.F_SETOWN, -process_group_id)
+    fcntl.fcntl(reader_descriptor, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(reader_descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
 async def _connect_socket(connection: socket.socket, path: str) -> None:

@@ -1,0 +1,28 @@
+"""Defers the fork handlers of `threading` and `logging`. Import it before those modules.
+
+The handlers reset the state of other threads, and the fork server has none. Running them would copy
+0.2 MiB of pages in each executor. See journal/process-memory.md.
+"""
+
+import importlib
+import os
+from collections.abc import Callable
+
+_deferred_handlers: list[dict[str, Callable[[], object]]] = []
+
+
+def register_deferred_handlers() -> None:
+    """Call this in an executor, whose tasks may start threads and fork."""
+    for handlers in _deferred_handlers:
+        os.register_at_fork(**handlers)
+
+
+def _import_modules() -> None:
+    register_at_fork = os.register_at_fork
+    os.register_at_fork = lambda **handlers: _deferred_handlers.append(handlers)
+    importlib.import_module("threading")
+    importlib.import_module("logging")
+    os.register_at_fork = register_at_fork
+
+
+_import_modules()
