@@ -119,3 +119,7 @@ def test_unread_inputs_of_a_failed_task_do_not_reach_the_next_task(client):
     with pytest.raises(caravel.RunFailedError, match="cannot load the arguments"):
         client.submit(caravel.task(len).bind(inputs)).result(120)
     assert client.submit(caravel.task(len, retries=0).bind(inputs[1])).result(120) == 5000
+
+
+def test_mutation_of_a_bound_object_does_not_reach_the_next_run(client):
+    assert [submit_function(client, [1, 2, 3].pop).result(120) for _ in range(3)] == [3, 3, 3]

@@ -206,10 +206,22 @@ def _build_templates(
         options = item.task_options
         timeout_s = None if options.timeout is None else float(options.timeout)
         template = TaskTemplate(
-            item.name, blob_id, environment_blob_id, options.retries, timeout_s, options.checkpoint
+            item.name,
+            blob_id,
+            environment_blob_id,
+            options.retries,
+            timeout_s,
+            options.checkpoint,
+            _has_bound_state(item.function),
         )
         template_indices[item] = templates.setdefault(template, len(templates))
     return list(templates), template_indices
+
+
+def _has_bound_state(function: object) -> bool:
+    if isinstance(function, types.BuiltinFunctionType):
+        return not isinstance(function.__self__, types.ModuleType | None)
+    return not isinstance(function, types.FunctionType | type)
 
 
 def _encode_keys(graph: OrderedGraph) -> bytes | None:

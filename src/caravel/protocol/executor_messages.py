@@ -21,7 +21,7 @@ class FileRange(Record):
 
 DataSource = bytes | FileRange
 FunctionKey = tuple[BlobId, BlobId | None]
-"""`(function_blob_id, environment_blob_id)`."""
+"""`(function_blob_id, environment_blob_id)`. The first ends in the run ID if it is per run."""
 
 
 class ExecutorGreeting(Record):

@@ -104,7 +104,8 @@ class Environment:
         if name in sys.modules or name not in self._spec.modules:
             return
         parent_name, _, child_name = name.rpartition(".")
-        self.import_module(parent_name)
+        if parent_name:
+            self.import_module(parent_name)
         if name in sys.modules or (spec := self.find_spec(name)) is None:
             return
         module = sys.modules[name] = types.ModuleType(name)

@@ -22,6 +22,7 @@ from caravel.protocol.executor_messages import (
     ExecutorSettings,
     FileRange,
     FunctionCode,
+    FunctionKey,
     FunctionStarted,
     OutputAllocated,
     TaskSucceeded,
@@ -57,6 +58,14 @@ class Execution(msgspec.Struct):
     executor: ExecutorConnection | None = None
     timer: TaskTimer | None = None
     abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
+    function_key: FunctionKey = (b"", None)
+
+    def __post_init__(self) -> None:
+        template = self.spec.template
+        function_id = template.function_blob_id
+        if template.has_bound_state:  # No run may see another run's mutation of that state.
+            function_id += self.spec.run_id.encode()
+        self.function_key = function_id, template.environment_blob_id
 
 
 ExecutionT = TypeVar("ExecutionT", bound=Execution)
@@ -132,8 +141,7 @@ class ExecutorPool(Generic[ExecutionT]):
             return
         index = -1
         if len(idle_executors) > 1:
-            template = execution.spec.template
-            key = (template.function_blob_id, template.environment_blob_id)
+            key = execution.function_key
             index = len(idle_executors) - 1
             # If none has loaded the function, this ends at -1: the top of the stack.
             while index >= 0 and key not in idle_executors[index].cached_functions:
@@ -147,9 +155,7 @@ class ExecutorPool(Generic[ExecutionT]):
         executor = self._idle_executors.pop()
         batch, requests = [first_execution], [self._build_request(executor, first_execution)]
         for execution in executions:
-            template = execution.spec.template
-            key = (template.function_blob_id, template.environment_blob_id)
-            if not executor.cached_functions.get(key):
+            if not executor.cached_functions.get(execution.function_key):
                 break  # If it were revoked, its code would be missing from the executor's cache.
             batch.append(execution)
             requests.append(self._build_request(executor, execution))
@@ -211,7 +217,7 @@ class ExecutorPool(Generic[ExecutionT]):
     def _build_request(self, executor: ExecutorConnection, execution: ExecutionT) -> ExecuteTask:
         spec = execution.spec
         template = spec.template
-        key = (template.function_blob_id, template.environment_blob_id)
+        key = execution.function_key
         code = None
         cached_functions = executor.cached_functions
         if not cached_functions.pop(key, False):
@@ -269,9 +275,7 @@ class ExecutorPool(Generic[ExecutionT]):
         log_text = executor.log.take_text()
         if not isinstance(reply, TaskSucceeded):
             # The function may not have loaded, so the next task brings the code again.
-            template = execution.spec.template
-            key = (template.function_blob_id, template.environment_blob_id)
-            executor.cached_functions[key] = False
+            executor.cached_functions[execution.function_key] = False
         if reply.should_retire:
             executor.kill()
         else:
