@@ -278,3 +278,24 @@ def test_write_buffer_is_bounded(credentials, monkeypatch):
         assert connection.is_closed
 
     run_with_server(check_bound, credentials)
+
+
+@both_loops
+@pytest.mark.parametrize("is_drained", [True, False])
+def test_tls_burst_waits_outside_the_tls_buffer(tmp_path, run_loop, is_drained):
+    async def send_burst(server):
+        connection, events = await server.connect()
+        (sender,) = await wait_until_async(lambda: server.connections)
+        expected = [os.urandom(size) for size in (20 * MIB, 1, MIB, 2)]
+        for message in expected:
+            sender.send(message)
+            sender.flush()
+        assert sender.get_write_buffer_size() > MIB > sender._transport.get_write_buffer_size()
+        if is_drained:
+            await sender.drain()
+            assert sender.get_write_buffer_size() < MIB
+        sender.close()
+        await wait_until_async(lambda: "closed" in events)
+        assert connection.is_closed and events == [*expected, "closed"]
+
+    run_with_server(send_burst, add_certificates(create_node_credentials(), tmp_path), run_loop)

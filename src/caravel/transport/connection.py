@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import ssl
+from collections import deque
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -20,6 +21,8 @@ logger = logging.getLogger(__name__)
 CONNECT_ERRORS = (OSError, AuthenticationError, IncompatibleVersionError)
 
 _CLOSE_TIMEOUT_S = 10.0
+# OpenSSL's output buffer never shrinks, so each connection would retain its largest burst.
+_TLS_WRITE_SIZE = 64 * 1024
 
 
 def _ignore_event(*_: Any) -> None:
@@ -51,6 +54,11 @@ class Connection(asyncio.Protocol):
         self._decoder = FrameDecoder(message_type)
         self._unsent_proof = unsent_proof
         self._writing_resumed: asyncio.Event | None = None
+        self._tls_backlog: deque[memoryview] | None = None  # Not empty only while paused.
+        self._tls_backlog_size = 0
+        if transport.get_extra_info("ssl_object") is not None:
+            self._tls_backlog = deque()
+            transport.set_write_buffer_limits(_TLS_WRITE_SIZE)
         transport.set_protocol(self)
 
     def send(self, message: Any) -> None:
@@ -76,7 +84,14 @@ class Connection(asyncio.Protocol):
             data, self._unsent_proof = self._unsent_proof + data, b""
         if not data or self._transport.is_closing():
             return
-        self._transport.write(data)
+        if self._tls_backlog is None or (
+            len(data) <= _TLS_WRITE_SIZE and not self.is_writing_paused
+        ):
+            self._transport.write(data)
+        else:
+            self._tls_backlog.append(memoryview(data))
+            self._tls_backlog_size += len(data)
+            self._write_tls_backlog()
         if self.is_writing_paused and self.get_write_buffer_size() > MAX_WRITE_BUFFER_SIZE:
             self._abort(f"unsent data exceeds max_write_buffer_size={MAX_WRITE_BUFFER_SIZE}")
 
@@ -87,7 +102,11 @@ class Connection(asyncio.Protocol):
             await self._writing_resumed.wait()
 
     def get_write_buffer_size(self) -> int:
-        return 0 if self.is_closed else self._transport.get_write_buffer_size()
+        return (
+            0
+            if self.is_closed
+            else self._transport.get_write_buffer_size() + self._tls_backlog_size
+        )
 
     def pause_reading(self) -> None:
         """Stop reading from the socket. Messages that were already read are still delivered."""
@@ -103,6 +122,9 @@ class Connection(asyncio.Protocol):
         self.flush()
         if self.is_closed:
             return
+        backlog, self._tls_backlog = self._tls_backlog, None
+        if backlog:
+            self._transport.writelines(backlog)
         if self.get_write_buffer_size():
             # A peer that never reads must not hold the socket and its buffer forever.
             self._loop.call_later(_CLOSE_TIMEOUT_S, self._transport.abort)
@@ -132,8 +154,20 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self.is_writing_paused = False
-        if self._writing_resumed is not None:
-            self._writing_resumed.set()
+        writing_resumed = self._writing_resumed
+        self._write_tls_backlog()
+        if self.is_writing_paused:
+            self._writing_resumed = writing_resumed  # Its waiters continue to wait.
+        elif writing_resumed is not None:
+            writing_resumed.set()
+
+    def _write_tls_backlog(self) -> None:
+        while self._tls_backlog and not self.is_writing_paused and not self._transport.is_closing():
+            data = self._tls_backlog.popleft()
+            if len(data) > _TLS_WRITE_SIZE:
+                self._tls_backlog.appendleft(data[_TLS_WRITE_SIZE:])
+            self._tls_backlog_size -= min(len(data), _TLS_WRITE_SIZE)
+            self._transport.write(data[:_TLS_WRITE_SIZE])
 
     def _abort(self, reason: str) -> None:
         logger.warning("closing the connection to %s: %s", self._describe_peer(), reason)
@@ -143,6 +177,7 @@ class Connection(asyncio.Protocol):
     def _mark_closed(self) -> None:
         if not self.is_closed:
             self.is_closed = True
+            self._tls_backlog = None
             self.resume_writing()
             self._loop.call_soon(self._report_close)
 
