@@ -47,13 +47,17 @@ a part in progress may still be stored, so "no part remains" is not something th
 promise. The manual asks for a lifecycle rule. However, the narrowed listing would also have passed
 if it were always empty, so a new test shows that it lists an open upload and that the abort closes it.
 
-## Not fixed
+## Three findings that were fixed later
 
-- `tombstones`, `idempotency_keys` and `released_references` in the history are never pruned. A
-  deleted run leaves one row, one for its key, and one per blob. Pruning the last table needs the
-  oldest snapshot that any replica may still load with this file.
-- The store trusts a client's blob receipts. A false receipt stalls only that client's run.
-- Workers with different Python minor versions may join one cluster, and placement ignores that.
+- **Unpruned history tables:** see [store-history.md](store-history.md).
+- **The store trusts a client's blob receipts.** The audit judged that a false receipt stalls only that
+  client's run. Wrong: a read of a missing blob held one of the worker's four read permits across all
+  its retries, so another user's run waited too (`test_missing_blobs.py`). The permit is now held per
+  attempt. Signed receipts were not built: they would not cover a blob that is really lost.
+- **Workers with different Python minor versions.** With two workers each of 3.11 and 3.12, 20 of 20 runs
+  of 40 tasks failed. Refusing one version needs an authority, and neither the store's own version nor
+  the first worker to register is one. So offers and peer samples stay within a version, which also
+  permits a rolling change. All 20 runs then completed, each on its own version.
 
 # Second audit
 

@@ -76,6 +76,36 @@ slow down: the slowest took 66 ms with the chosen setting. The first version of 
 commits on the uploader's own event loop and reported a median of 75 ms; the 40 ms above has the
 same flaw. One client reads about 500 MB/s. `sendfile` and `recv_into` were not tried.
 
+## Many small outputs, and commits during bulk uploads
+
+Reading 1,000 blobs of 16 kB took as long as writing them with syncs. Each read was a thread call, and
+four threads and the event loop handed the GIL to each other. Saving took 0.26 s even on tmpfs, because
+the client starts three tasks and three requests per upload. Commits during bulk uploads took 3 ms on
+tmpfs and 12 ms on disk, so they waited for the device, not for the event loop.
+
+`python -m benchmarks.blobs` on an 8-core VM, three alternating runs. The plain write of the same 480 MB
+varied between 1.8 and 2.9 s, and was slower for the last two rows.
+
+| Variant | Save 1,000, s | Read 1,000, s | `Run.result()` of 1,000, s | Save 8 x 60 MB, s | Median commit meanwhile, ms |
+|---|---|---|---|---|---|
+| Before | 0.36-0.57 | 0.31-0.56 | 0.19-0.32 | 0.69-1.02 | 6.8-12.2 |
+| Concurrent reads share a query; one blob sync at a time | 0.48-0.67 | 0.10-0.15 | 0.19-0.27 | 1.22-1.42 | 4.9-6.3 |
+| Also: uploads of one loop iteration share a request; 64 small reads in flight | 0.20-0.27 | 0.13-0.15 | 0.08-0.18 | 1.16-1.30 | 4.8-6.1 |
+
+The two changes of each row affect different columns. The sync limit by itself, three alternating runs:
+
+| Syncs in flight, interval | Save 8 x 60 MB, s | Median commit, ms | Slowest commit, ms |
+|---|---|---|---|
+| 4, 2 MiB | 0.91-1.34 | 10.0-16.2 | 36-80 |
+| 1, 2 MiB (chosen) | 0.94-1.33 | 3.6-6.0 | 29-38 |
+| 1, 1 MiB | 1.43-1.73 | 3.9-4.8 | 39-49 |
+
+The two tables disagree on whether the limit slows bulk uploads; it may cost up to half again their time.
+
+Two attempts were dropped. One multi-row `INSERT` per group gained nothing (0.46-0.50 s against 0.28-0.47)
+and raised the replica's peak for 208 kB blobs from 51 to 78 MB. Huge pages for the read buffer cut one
+60 MB read from 0.17-0.22 s to 0.11-0.14 s, but eight at once took over 1 s in four of six runs.
+
 ## Object storage
 
 Replicas proxy the bytes, so credentials stay on store machines and the digest is verified before an

@@ -13,6 +13,7 @@ import caravel
 from caravel.cluster import task_isolation
 from caravel.cluster.task_isolation import ISOLATION_MODE_VARIABLE, prepare_task_isolation
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
+from caravel.worker.data.buffers import Buffer
 
 
 @pytest.fixture
@@ -65,8 +66,10 @@ def test_task_can_neither_unmount_nor_open_node_memory(start_cluster):
         assert run_task(cluster, collect_error_numbers, *arguments) == [errno.EPERM, errno.EACCES]
 
 
-def test_replaced_cluster_file_stays_hidden(start_cluster, tmp_path, monkeypatch):
-    directory = tmp_path / ".caravel"
+@pytest.mark.parametrize(("name", "mode"), [(".caravel", "auto"), ("project", "required")])
+def test_replaced_cluster_file_stays_hidden(start_cluster, tmp_path, monkeypatch, name, mode):
+    monkeypatch.setenv(ISOLATION_MODE_VARIABLE, mode)
+    directory = tmp_path / name
     directory.mkdir()
     monkeypatch.chdir(directory)
     with start_cluster(directory) as cluster:
@@ -87,6 +90,14 @@ def test_replacement_fork_server_is_isolated(start_cluster):
             if process.pid not in node_pids:
                 process.kill()
         assert list_readable_paths(cluster, [cluster.cluster_file]) == []
+
+
+def test_worker_does_not_follow_a_link_in_its_spill_directory(cluster, tmp_path):
+    (tmp_path / "0").symlink_to(cluster.cluster_file)
+    buffer = Buffer(10, lambda _: None, path=str(tmp_path / "0"))
+    for read_buffer in (buffer.map_view, lambda: buffer.read_range(0, 10)):
+        with pytest.raises(OSError, match="symbolic link"):
+            read_buffer()
 
 
 def test_isolation_can_be_turned_off(start_cluster, monkeypatch):

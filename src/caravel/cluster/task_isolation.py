@@ -35,7 +35,7 @@ def prepare_task_isolation(
     # Executors open the spill files of their worker by path.
     workers_directory = directory / WORKERS_DIRECTORY_NAME
     workers_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    hidden_paths = _list_hidden_paths(cluster_file, directory, is_temporary)
+    hidden_paths = _list_hidden_paths(cluster_file, directory, is_temporary or mode == "required")
     settings = json.dumps(
         {
             "hidden_paths": sorted(set(map(os.path.realpath, hidden_paths))),
@@ -55,7 +55,7 @@ def prepare_task_isolation(
     return TaskIsolation({}, message)
 
 
-def _list_hidden_paths(cluster_file: Path, directory: Path, is_temporary: bool) -> list[Path]:
+def _list_hidden_paths(cluster_file: Path, directory: Path, hides_directories: bool) -> list[Path]:
     config = load_cluster_config(cluster_file)
     paths = [cluster_file]
     if config.credentials.certificate_file is not None:
@@ -66,7 +66,7 @@ def _list_hidden_paths(cluster_file: Path, directory: Path, is_temporary: bool) 
         # Only a mount on the directory also covers files that are replaced or added later. A
         # directory that the user named can hold the inputs and outputs of tasks.
         is_dedicated = parent.name == DEFAULT_DIRECTORY.name or parent == _SERVICE_DIRECTORY
-        if (is_dedicated or is_temporary) and not Path(sys.prefix).is_relative_to(parent):
+        if (is_dedicated or hides_directories) and not Path(sys.prefix).is_relative_to(parent):
             paths.append(parent)
         paths += list_replica_directories(parent)
     return paths

@@ -1,0 +1,39 @@
+# Keeping the cluster secret from task code
+
+## Problem
+
+A user's credential must not act as a worker or replica. But tasks ran under the worker's account, so
+one line of task code could read `cluster.toml` or the worker's memory.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Landlock | Not built. Its rules are an allow-list, so denying `./.caravel` means allowing each sibling. A file created later in the project directory would be unreadable. |
+| A second account for executors | Not built. It needs privileges, so it cannot be the default, and the worker could not signal its executors. |
+| `PR_SET_DUMPABLE` in the nodes | It protects memory and no file. The namespaces make it unnecessary. |
+| A mount namespace for the fork server | Chosen. It needs no privilege, and nothing runs per task or per executor. |
+
+An ordinary account also enters a user namespace, which fails the ptrace check for `/proc/PID/mem` and
+`/proc/PID/root`. Root does not, because it would lose access to other accounts' files; it drops three
+capabilities instead. That stops a mistake, not a malicious task, which can still read the disk device.
+
+## What the first design missed
+
+- A worker starts its own fork server if the shared one dies, and a task can kill the shared one. So the
+  isolation is part of `start_fork_server`, as a script that precedes the `exec`.
+- A mount on a file is detached when another namespace replaces the file, which `caravel shard replace`
+  does. Only a mount on the directory lasts. But `LocalCluster(directory=".")` may hold the tasks' own
+  files, so by default only the directories that Caravel names are hidden as a whole.
+- The spill directory stays writable, so a link there could make the worker read the secret for the task.
+  Workers open spill files with `O_NOFOLLOW`.
+- A working directory inside the hidden one still refers to the covered directory.
+
+Refusing to start without namespaces would break every worker in a default Docker container, so that is
+a warning, and only the systemd unit requires them.
+
+## Check
+
+`tests/integration/test_task_isolation.py` covers these cases. Under systemd 252 with the shipped units
+and the account `caravel`, a task saw only `workers/` in `/var/lib/caravel`, had no capabilities, could
+not unmount the directory, and got `EACCES` for the memory and root of every process but the executors.
