@@ -122,3 +122,19 @@ def test_generator_and_environment_of_the_client_do_not_travel(cluster, tmp_path
         print(number == settings.GENERATOR.random(), secret)
     """
     assert run_script(cluster, tmp_path, source, MODULES) == "False None"
+
+
+def test_workers_do_not_import_a_module_that_only_the_client_uses(cluster, tmp_path):
+    source = """
+        import tasks
+        tasks.plot_result()
+        tasks.CONFIG.threshold = 5
+        print(client.submit(caravel.task(tasks.get_threshold).bind()).result(timeout=120))
+    """
+    modules = {
+        "settings.py": SETTINGS,
+        "tasks.py": "from settings import CONFIG\ndef get_threshold(): return CONFIG.threshold\n"
+        "def plot_result(): import plotting",
+        "plotting.py": "from __main__ import client\nCONFIG = bytearray()",
+    }
+    assert run_script(cluster, tmp_path, source, modules) == "5"

@@ -38,6 +38,7 @@ class ModuleValueCollector:
         self._names = classify_module_names(
             tuple(modules),
             tuple(module.compressed_source for module in modules.values()),
+            frozenset(references.module_names),
             frozenset(references.definition_names),
             task_code,
         )
@@ -56,7 +57,7 @@ class ModuleValueCollector:
             if type(value) in _PLAIN_TYPES and _is_small_plain_data(value):
                 if name not in self._names.per_process or name in self._writes.names:
                     plain_values[name] = value
-            elif not self._names.is_used_by_tasks(name):
+            elif not self._names.is_used_by_tasks(module_name, name):
                 continue
             elif name in self._writes.assigned_names or not _is_definition(name, value):
                 self._add_object(module_name, module, name, value)

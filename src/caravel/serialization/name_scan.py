@@ -45,9 +45,12 @@ class ModuleNames(NamedTuple):
     written_by_tasks: set[str]
     used_by_tasks: set[str]
     installed: set[str]  # Imported from a package that does not travel.
+    task_modules: set[str]  # The modules that tasks may import.
 
-    def is_used_by_tasks(self, name: str) -> bool:
-        return not self.used_by_tasks.isdisjoint((name, *_DYNAMIC_ACCESS_NAMES))
+    def is_used_by_tasks(self, module_name: str, name: str) -> bool:
+        return module_name in self.task_modules and not self.used_by_tasks.isdisjoint(
+            (name, *_DYNAMIC_ACCESS_NAMES)
+        )
 
 
 class _Statement(NamedTuple):
@@ -94,6 +97,7 @@ def scan_names(
 def classify_module_names(
     module_names: tuple[str, ...],
     compressed_sources: tuple[bytes, ...],
+    root_module_names: frozenset[str],
     task_names: frozenset[str],
     task_code: frozenset[types.CodeType],
 ) -> ModuleNames:
@@ -141,9 +145,43 @@ def classify_module_names(
         if is_definition and (usage.assigned or usage.mutated):
             for name in bound_names - used_by_tasks:
                 written_by_function.setdefault(name, set()).update(usage.assigned, usage.mutated)
+    sources = dict(zip(module_names, compressed_sources, strict=True))
+    task_modules = _find_imported_modules(sources, used_by_tasks | root_module_names)
     return ModuleNames(
-        names, written_by_function, object_names, written_by_tasks, used_by_tasks, installed_names
+        names,
+        written_by_function,
+        object_names,
+        written_by_tasks,
+        used_by_tasks,
+        installed_names,
+        task_modules,
     )
+
+
+def _find_imported_modules(sources: dict[str, bytes], root_names: set[str]) -> set[str]:
+    """Return the modules among `root_names`, and those that they import outside of functions."""
+    if not root_names.isdisjoint(("import_module", "__import__")):
+        return set(sources)
+    imports: dict[str, set[str]] = collections.defaultdict(set)
+    for name, source in sources.items():
+        imports[name.rpartition(".")[2]].update(_list_top_level_imports(source) if source else ())
+    names = _find_reachable_names(".".join(root_names).split("."), imports)
+    return {name for name in sources if name.rpartition(".")[2] in names}
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _list_top_level_imports(compressed_source: bytes) -> list[str]:
+    """Return the components of the imported names."""
+    nodes: list[ast.AST] = [ast.parse(zlib.decompress(compressed_source))]
+    names = []
+    for node in nodes:
+        if isinstance(node, ast.alias):
+            names += node.name.split(".")
+        elif isinstance(node, ast.ImportFrom) and node.module:
+            names += node.module.split(".")
+        if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.expr):
+            nodes += [child for child in ast.iter_child_nodes(node) if not _is_main_guard(child)]
+    return names
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -189,7 +227,7 @@ def _scan_statement(node: ast.stmt) -> NameUsage:
     return scan_names(compile(ast.Module([node], []), "<statement>", "exec", dont_inherit=True))
 
 
-def _is_main_guard(node: ast.stmt) -> bool:
+def _is_main_guard(node: ast.AST) -> bool:
     return (
         isinstance(node, ast.If)
         and not node.orelse

@@ -81,13 +81,14 @@ class FrameDecoder:
     def decode_messages(self, data: bytes) -> list[Any]:
         """Return the messages that `data` completes. The stream is unusable after `FrameError`."""
         try:
-            # Most reads are one short frame, for which a copy is cheaper than a memoryview.
+            # Most reads are one frame. For a short one, a copy is cheaper than a memoryview.
             if (
-                _LENGTH_SIZE < len(data) <= _MAX_COPIED_FRAME_SIZE
+                len(data) > _LENGTH_SIZE
                 and not self._partial_frame
                 and _unpack_length(data)[0] == len(data) - _LENGTH_SIZE
             ):
-                return self._decode(data[_LENGTH_SIZE:])
+                frame = data if len(data) <= _MAX_COPIED_FRAME_SIZE else memoryview(data)
+                return self._decode(frame[_LENGTH_SIZE:])
             return self._decode_frames(data)
         except FrameError:
             raise
