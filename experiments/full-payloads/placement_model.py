@@ -53,6 +53,9 @@ class Worker:
 
     def record_peak_size(self):
         size = self.primary_size + sum(self.copy_sizes.values())
+        while size > self.peak_size and sum(self.cache.values()) > CACHE_SIZE:
+            size -= next(iter(self.cache.values()))
+            self.evict_copy(next(iter(self.cache)))
         self.peak_size = max(self.peak_size, size)
 
     def get_time(self):
@@ -119,8 +122,6 @@ class Worker:
                 self.cache[key] = reference.size
                 if reference.reader_count == 1:
                     self.evict_copy(key)
-        while sum(self.cache.values()) > CACHE_SIZE:
-            self.evict_copy(next(iter(self.cache)))
 
     def evict_copy(self, key):
         del self.cache[key], self.copy_sizes[key], self.arrival_times[key]

@@ -38,11 +38,13 @@ class ExtentAllocator:
         self._by_size: list[tuple[int, int]] = []
         self._add_extent(0, capacity)
 
-    def allocate(self, size: int) -> int | None:
+    def find_extent(self, size: int) -> int | None:
         index = bisect_left(self._by_size, (size, 0))
-        if index == len(self._by_size):
+        return self._by_size[index][1] if index < len(self._by_size) else None
+
+    def allocate(self, size: int) -> int | None:
+        if (offset := self.find_extent(size)) is None:
             return None
-        offset = self._by_size[index][1]
         free_size = self._remove_extent(offset)
         if free_size > size:
             self._add_extent(offset + size, free_size - size)
@@ -98,6 +100,11 @@ class Arena:
     def allocate(self, size: int) -> int | None:
         """Return the offset of `size` bytes, or None if no free extent is large enough."""
         return self._allocator.allocate(round_to_pages(size))
+
+    def has_resident_extent(self, size: int) -> bool:
+        """Return whether `allocate(size)` would reuse pages."""
+        offset = self._allocator.find_extent(round_to_pages(size))
+        return offset is not None and not self.mapping.list_missing_huge_pages(offset, size)
 
     def free(self, offset: int, size: int) -> None:
         size = round_to_pages(size)

@@ -63,6 +63,8 @@ class ObjectStore:
         while self._evictable.size > max(_CACHE_SHARE * self.memory_limit, _MIN_CACHE_LIMIT):
             if self._evictable.size < 2 * self._evictable.get_oldest().size:
                 break  # One large shared input would be fetched again for every reader.
+            if self.arena.has_resident_extent(size):
+                break
             self._evict_oldest(self._evictable)
         charged_size = round_to_pages(size)
         if not self._reserve_memory(charged_size):
