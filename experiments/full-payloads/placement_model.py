@@ -36,7 +36,7 @@ EDGE_KINDS = "broadcast", "shared", "join", "chain"
 
 def classify_edge(spec, reference):
     if reference.reader_count > 1:
-        return "broadcast" if reference.reader_count > 16 else "shared"
+        return "broadcast" if reference.reader_count > 64 else "shared"
     return "join" if sum(item.reader_count == 1 for item in spec.inputs[:3]) > 1 else "chain"
 
 
