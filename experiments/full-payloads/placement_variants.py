@@ -44,7 +44,7 @@ VARIANTS = {
     "no-reservation": (Dispatcher, "start_tasks", start_tasks_without_reservations),
     "steal-first": (WorkStealer, "_select_task", select_first_task),
     "scatter-siblings": (ActiveRun, "_should_colocate", lambda *arguments: False),
-    "no-join-move": (Placer, "_move_join", lambda *arguments: False),
+    "no-join-move": (Placer, "_select_holder", lambda *arguments: None),
     "short-reservation": (dispatcher_module, "MIN_FETCH_BYTES_PER_S", float("inf")),
     "breadth-first": (deadlines, "LARGE_OUTPUT_SIZE", float("inf")),
 }

@@ -35,6 +35,11 @@ class OutputReference(Record):
     reader_count: int = 1  # The number of successors, or 1 if there is none.
 
     @property
+    def size_per_reader(self) -> int:
+        """A copy of a shared output serves several tasks, so each bears a part of its cost."""
+        return self.size // self.reader_count
+
+    @property
     def is_durable(self) -> bool:
         return self.is_stored or self.inline_data is not None
 

@@ -176,15 +176,17 @@ class ActiveRun:
         if is_run_output or record.failure is not None:
             self.finish_if_done()
         spec_count = command.spec_count
-        if output.size >= limits.LARGE_OUTPUT_SIZE and self._should_colocate(ready_indices):
+        if len(ready_indices) > spec_count and self._should_colocate(ready_indices):
             spec_count = len(ready_indices)  # A ticket does not tell what moving its task costs.
         return self._build_result(command.request_id, ready_indices, spec_count)
 
     def _should_colocate(self, task_indices: list[int]) -> bool:
-        if not 1 < len(task_indices) <= limits.MAX_COLOCATED_TASK_COUNT:
-            return False
-        inputs = self.build_spec(task_indices[0]).inputs
-        return sum([output.size for output in inputs]) >= limits.MIN_COLOCATED_INPUT_SIZE
+        """Return whether the tasks, judged by the first, should run where their inputs are."""
+        input_indices = self.get_inputs(task_indices[0])
+        if len(input_indices) == 1 and len(task_indices) > limits.MAX_COLOCATED_TASK_COUNT:
+            return False  # A relay tree distributes their input.
+        inputs = map(self.record.outputs.__getitem__, input_indices)
+        return sum([item.size_per_reader for item in inputs if item]) >= limits.LARGE_OUTPUT_SIZE
 
     def _mark_ready(self, task_index: int, owner: WorkerId | None, input_size: int) -> None:
         record = self.record

@@ -8,7 +8,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MIB
+from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_TASK_COUNT, MIB
 from caravel.protocol.tasks import TaskSpec, Ticket
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, Delegate
 from caravel.worker.scheduling.commands import CommandSender
@@ -21,7 +21,7 @@ TREE_ARITY = 8
 MAX_FORWARD_COUNT = 2
 # A burst fills whole neighborhoods, where no pull would reach a queued task.
 MAX_FIRST_WAVE_FORWARD_COUNT = 40
-MIN_JOIN_SAVING_SIZE = 8 * MIB
+MIN_JOIN_SAVING_SIZE = 1 * MIB
 
 
 class Placer:
@@ -48,10 +48,17 @@ class Placer:
     def accept_result(self, task: LocalTask, result: CommandResult) -> None:
         """Place the tasks that the commit or the failure of `task` made this worker's own."""
         run = task.run
+        tickets_by_holder: dict[WorkerId, list[Ticket]] = {}
         for spec in result.specs:
-            if len(spec.inputs) > 1 and not result.retry_delay_s and self._move_join(run, spec):
-                continue
-            self._add_task(run, spec, None, result.retry_delay_s)
+            if not result.retry_delay_s and (holder := self._select_holder(spec)):
+                ticket = spec.deadline, spec.task_index, spec.epoch
+                tickets_by_holder.setdefault(holder, []).append(ticket)
+            else:
+                self._add_task(run, spec, None, result.retry_delay_s)
+        for holder, tickets in tickets_by_holder.items():
+            # With this share, the holder queues all of them. Pulls then weigh each transfer.
+            delegation = Delegate(run.run_id, tickets, share_count=MAX_TASK_COUNT)
+            self._host.send_to_peer(holder, delegation)
         if result.tickets:
             # A repeated commit also lists tasks held here. A peer that claimed one would repeat it.
             tickets = [ticket for ticket in result.tickets if not run.holds_task(ticket[1])]
@@ -150,22 +157,15 @@ class Placer:
         else:
             self._dispatcher.queue.push(task)
 
-    def _move_join(self, run: LocalRun, spec: TaskSpec) -> bool:
-        """Send a join to the holder of most of its input bytes, if that saves enough."""
-        if sum([output.size for output in spec.inputs]) < MIN_JOIN_SAVING_SIZE:
-            return False
+    def _select_holder(self, spec: TaskSpec) -> WorkerId | None:
+        """Return the peer with most of the task's input bytes, if running there saves enough."""
+        if len(spec.inputs) < 2 or sum([item.size for item in spec.inputs]) < MIN_JOIN_SAVING_SIZE:
+            return None
         sizes: Counter[WorkerId | None] = Counter()
         for output in spec.inputs:
-            # A copy of a shared input serves several tasks, so each bears a part of its cost.
-            sizes[output.holder] += output.size // output.reader_count
+            sizes[output.holder] += output.size_per_reader
         [(holder, size)] = sizes.most_common(1)
-        if holder is None or size - sizes[self._worker_id] < MIN_JOIN_SAVING_SIZE:
-            return False
-        ticket = spec.deadline, spec.task_index, spec.epoch
-        self._host.send_to_peer(
-            holder, Delegate(run.run_id, [ticket], MAX_FIRST_WAVE_FORWARD_COUNT)
-        )
-        return True
+        return holder if size - sizes[self._worker_id] >= MIN_JOIN_SAVING_SIZE else None
 
     def delegate_waiting_tasks(self) -> None:
         """Give every task that has not started to the neighbors."""
