@@ -150,7 +150,8 @@ class StoreApplication:
                 self._connections.pop().close()
             return
         process = self._replica.process
-        loop = SimpleNamespace(call_later=process.start_timer)
+        # Only busy polling uses `call_soon`, and it has no effect in simulated time.
+        loop = SimpleNamespace(call_later=process.start_timer, call_soon=lambda callback: None)
         with patch("asyncio.get_running_loop", lambda: loop):
             self._batcher = CommandBatcher(self._replica.core, self.state.count_ready_tasks)
         self._outcome_callbacks = []

@@ -11,6 +11,7 @@ from caravel.protocol.worker_messages import CommitTask
 from caravel.store.commands import decode_batch
 from caravel.store.leader import batcher as batcher_module
 from caravel.store.leader.batcher import PIPELINED_COMMAND_COUNT, CommandBatcher
+from tests.support import wait_until_async
 
 
 class Leader:
@@ -64,5 +65,23 @@ def test_only_a_partial_batch_of_long_tasks_or_wide_runs_is_delayed(
             leader.now += batcher_module.MAX_ROUND_INTERVAL_S
             await asyncio.sleep(2 * batcher_module.MAX_ROUND_INTERVAL_S)
         assert leader.entry_sizes == [1, len(durations_s)]
+
+    uvloop.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "ready_count", "is_polling"),
+    [(0.0001, 1, True), (0.1, 1, False), (0.0001, 1000, False)],
+)
+def test_leader_polls_briefly_and_only_for_a_narrow_run_of_short_tasks(
+    monkeypatch, duration_s, ready_count, is_polling
+):
+    async def run_scenario():
+        leader = Leader(monkeypatch, ready_count)
+        await leader.commit_tasks([duration_s])
+        await wait_until_async(lambda: not leader.batcher.poller.is_polling)
+        monkeypatch.setattr(batcher_module, "POLL_DURATION_S", 60.0)
+        await leader.commit_tasks([duration_s])
+        assert leader.batcher.poller.is_polling == is_polling
 
     uvloop.run(run_scenario())

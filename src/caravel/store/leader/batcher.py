@@ -20,6 +20,7 @@ from caravel.store.commands import (
     Outcome,
     encode_batch,
 )
+from caravel.store.leader.busy_polling import BusyPoller
 
 # A batch of this size does not wait for the round in flight, so that on a saturated shard the
 # leader applies one entry while the followers apply another.
@@ -38,6 +39,9 @@ MAX_ROUND_INTERVAL_S = 0.008
 # task is below the leader's cost per commit, so it does not limit the throughput of those runs.
 ROUND_INTERVAL_PER_READY_TASK_S = 20e-6
 SHORT_TASK_DURATION_S = 0.01
+# A lower interval means a few ready tasks that are each shorter than a round, such as a chain.
+MAX_POLLED_INTERVAL_S = 0.0001
+POLL_DURATION_S = 0.0015
 
 
 class CommandBatcher:
@@ -47,6 +51,7 @@ class CommandBatcher:
         self._raft = raft
         self._count_ready_tasks = count_ready_tasks
         self._loop = asyncio.get_running_loop()
+        self.poller = BusyPoller()
         self._request_ids = itertools.count()
         self._outcomes: dict[int, asyncio.Future[Outcome]] = {}
         self._is_closed = False
@@ -71,6 +76,8 @@ class CommandBatcher:
             if interval_s < self._backlog_interval_s and command.output.size < LARGE_OUTPUT_SIZE:
                 interval_s = self._backlog_interval_s
             self._command_interval_s = min(MAX_ROUND_INTERVAL_S, interval_s)
+            if interval_s < MAX_POLLED_INTERVAL_S:
+                self.poller.start_polling(POLL_DURATION_S)
         if self._command_interval_s < self._round_interval_s:
             self._round_interval_s = self._command_interval_s
             if not self.proposed_batches:
