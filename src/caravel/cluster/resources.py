@@ -25,11 +25,16 @@ def get_memory_capacity(root: Path = Path("/")) -> int:
     limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
     for line in (root / "proc/self/cgroup").read_text().splitlines():
         _, controller, cgroup = line.split(":", 2)
+        if controller and "memory" not in controller.split(","):
+            continue
         file_name = "memory.limit_in_bytes" if controller else "memory.max"  # cgroup v1 or v2.
         cgroup_path = Path(cgroup.lstrip("/"))
         for ancestor in (cgroup_path, *cgroup_path.parents):
             limit_file = root / "sys/fs/cgroup" / controller / ancestor / file_name
-            if limit_file.exists() and (text := limit_file.read_text().strip()).isdecimal():
+            if (
+                os.access(limit_file, os.R_OK)
+                and (text := limit_file.read_text().strip()).isdecimal()
+            ):
                 limits.append(int(text))
     return min(limits)
 
