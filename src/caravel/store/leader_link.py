@@ -26,6 +26,8 @@ MIN_CONNECT_TIMEOUT_S = 0.7
 MAX_CONNECT_TIMEOUT_S = 5.0
 MIN_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 0.3
+# Exchanges further apart rarely have a second message, and deferring a write costs a callback.
+MAX_COALESCED_INTERVAL_S = 0.02
 
 
 class LeaderLink:
@@ -47,6 +49,7 @@ class LeaderLink:
         self.addresses = addresses
         # Called when most replicas reject the credentials or the version. The link keeps trying.
         self.on_fatal_error: Callable[[CaravelError], None] = lambda error: None
+        self.is_polled = False  # Saves the wakeups of a timer per link.
         self._credentials = credentials
         self._channel = channel
         self._message_type = message_type
@@ -56,7 +59,7 @@ class LeaderLink:
         self._connection: Connection | None = None
         self._task: asyncio.Task[None] | None = None  # Connects, or searches for the leader.
         self._standbys: dict[str, StandbyConnection] = {}
-        self._renewed_at = 0.0
+        self._renewed_at = self._exchange_started_at = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
         self._silent_since: float | None = None
         self._attempt_count = 0  # Since a leader last answered.
@@ -76,11 +79,22 @@ class LeaderLink:
         """Send `message`, or drop it while disconnected."""
         if self._connection is None:
             return
+        expects_more = True
         if self._silent_since is None:
-            self._silent_since = time.monotonic()
-            if self._silence_timer is None:
+            now = self._silent_since = time.monotonic()
+            expects_more = now - self._exchange_started_at < MAX_COALESCED_INTERVAL_S
+            self._exchange_started_at = now
+            if self._silence_timer is None and not self.is_polled:
                 self._schedule_silence_check(SEARCH_AFTER_SILENCE_S)
-        self._connection.send(message)
+        self._connection.send(message, expects_more)
+
+    def poll_silence(self) -> None:
+        """With `is_polled`, the owner calls this about every `SEARCH_AFTER_SILENCE_S`."""
+        if self._silence_timer is None and self._measure_silence_s() > MIN_SWITCH_SILENCE_S:
+            self._check_silence()
+
+    def _measure_silence_s(self) -> float:
+        return 0.0 if self._silent_since is None else time.monotonic() - self._silent_since
 
     def flush(self) -> None:
         if self._connection is not None:
@@ -228,8 +242,7 @@ class LeaderLink:
 
     def _handle_promotion(self) -> None:
         # A deposed leader promotes connections too, so a leader that answers is never left.
-        silence_s = 0.0 if self._silent_since is None else time.monotonic() - self._silent_since
-        if self._connection is None or silence_s > MIN_SWITCH_SILENCE_S:
+        if self._connection is None or self._measure_silence_s() > MIN_SWITCH_SILENCE_S:
             self._use_promoted_standby()
 
     def _use_promoted_standby(self) -> bool:

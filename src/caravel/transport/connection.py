@@ -11,6 +11,7 @@ from caravel.protocol.errors import AuthenticationError, IncompatibleVersionErro
 from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_WRITE_BUFFER_SIZE
 from caravel.transport import handshake
 from caravel.transport.addresses import split_address
+from caravel.transport.congestion import select_congestion_control
 from caravel.transport.credentials import NODE_PRINCIPAL, Credentials, Principal
 from caravel.transport.framing import BATCH_SIZE, FrameDecoder, FrameEncoder, FrameError
 from caravel.transport.tls import NODE_SERVER_NAME, get_client_context
@@ -61,8 +62,8 @@ class Connection(asyncio.Protocol):
             transport.set_write_buffer_limits(_TLS_WRITE_SIZE)
         transport.set_protocol(self)
 
-    def send(self, message: Any) -> None:
-        """Encode `message` now and write it with the others of this event loop iteration."""
+    def send(self, message: Any, expects_more: bool = True) -> None:
+        """Encode `message`. With `expects_more`, defer the write to the end of the iteration."""
         if self.is_closed:
             return
         encoder = self._encoder
@@ -72,7 +73,7 @@ class Connection(asyncio.Protocol):
             logger.exception("closing the connection to %s", self._describe_peer())
             self.close()
             return
-        if frame_size >= BATCH_SIZE:
+        if frame_size >= BATCH_SIZE or not expects_more:
             self.flush()
         elif encoder.message_count == 1:
             self._loop.call_soon(self.flush)
@@ -242,6 +243,7 @@ async def _authenticate_node(
             raise type(outcome)(f"cannot connect to address={address}: {outcome}")
         if transport.is_closing():
             raise ConnectionResetError(f"address={address} closed the connection in the handshake")
+        select_congestion_control(transport, credentials.principal)
     except ssl.SSLCertVerificationError as error:
         raise AuthenticationError(
             f"the certificate of address={address} does not verify: {error.verify_message}; "

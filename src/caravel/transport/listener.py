@@ -13,6 +13,7 @@ from caravel.transport import handshake
 from caravel.transport.acceptor import Acceptor
 from caravel.transport.addresses import bind_socket, join_address, split_address
 from caravel.transport.connection import Connection
+from caravel.transport.congestion import select_congestion_control
 from caravel.transport.credentials import Credentials, Principal, derive_secret, require_node_role
 from caravel.transport.handshake import PROOF_SIZE, Status
 from caravel.transport.tls import create_server_context
@@ -196,6 +197,7 @@ class _ServerHandshake(asyncio.Protocol):
             self._refuse_peer("the client proof is wrong")
             return
         self._listener._pending.discard(self._transport)
+        select_congestion_control(self._transport, self._principal)
         channel = self._listener._channels[self._channel]
         protocol = channel.attach_protocol(self._transport, self._principal)
         _deliver_data(self._transport, protocol, self._received[PROOF_SIZE:])

@@ -47,12 +47,17 @@ class WorkerNetwork:
                 functools.partial(self.on_store_message, shard_index),
             )
             link.on_fatal_error = self.on_fatal_error
+            link.is_polled = True
             self._links.append(link)
             link.start()
 
     def _register_worker(self, shard_index: int) -> None:
         self.send_to_store(shard_index, self._registration)
         self.on_store_connect(shard_index)
+
+    def poll_links(self) -> None:
+        for link in self._links:
+            link.poll_silence()
 
     def is_connected(self) -> bool:
         return any(link.is_connected for link in self._links)

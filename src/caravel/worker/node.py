@@ -90,6 +90,7 @@ class WorkerNode:
     def _handle_tick(self) -> None:
         self._loop.call_later(HEARTBEAT_INTERVAL_S, self._handle_tick)
         self._overlay.close_silent_links()
+        self._network.poll_links()
         self._scheduler.handle_tick()
 
     def _handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:

@@ -74,7 +74,7 @@ class Overlay:
             if len(link.unsent_messages) < MAX_UNSENT_MESSAGE_COUNT:
                 link.unsent_messages.append(message)
             return
-        link.connection.send(message)
+        link.connection.send(message, expects_more=False)
         if link.reply_due_at is None and isinstance(message, (Pull, Delegate)):
             now = self._loop.time()
             if isinstance(message, Pull):

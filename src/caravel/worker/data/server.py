@@ -1,7 +1,6 @@
 """Serves stored objects, and objects that are still arriving, to other workers."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 import os
@@ -119,9 +118,6 @@ class _ReaderConnection(asyncio.Protocol):
     async def _answer_requests(self) -> None:
         if self._timer is None:
             self._start_timer()
-            # BBR's pacing limits a fast link. The kernel may not allow this user to choose.
-            with contextlib.suppress(OSError):
-                self._get_socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
         try:
             while self._requests:
                 await self._answer_request(self._requests[0])
