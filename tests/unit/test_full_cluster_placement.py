@@ -9,6 +9,7 @@ import pytest
 from caravel.protocol.peer_messages import Backlog, Pull, PullReply
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import CommandResult, Delegate, Ownership
+from caravel.worker.scheduling.placement import MAX_FORWARD_COUNT
 from caravel.worker.scheduling.scheduler import Scheduler
 
 RUN_ID = "00" * 14
@@ -43,7 +44,7 @@ def list_peer_messages(host, message_type):
 def test_full_worker_keeps_one_task_of_a_range():
     scheduler, host, _ = create_scheduler([10.0])
     tickets = [(5.0, index, 1) for index in range(20, 26)]
-    scheduler.handle_peer_message(PEER_ID, Delegate(RUN_ID, tickets))
+    scheduler.handle_peer_message(PEER_ID, Delegate(RUN_ID, tickets, MAX_FORWARD_COUNT))
     assert host.send_to_store.call_args.args[1].tickets == tickets[:1]
     assert [message.tickets for message in list_peer_messages(host, Delegate)] == [tickets[1:]]
 

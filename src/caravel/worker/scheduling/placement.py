@@ -103,9 +103,7 @@ class Placer:
         if (spare_count := dispatcher.count_spare_slots()) > 0:
             return spare_count
         forward_limit = MAX_FORWARD_COUNT
-        if dispatcher.queue.entries:
-            forward_limit = 0
-        elif dispatcher.is_in_first_wave:
+        if dispatcher.is_in_first_wave and not dispatcher.queue.entries:
             forward_limit = min(MAX_FIRST_WAVE_FORWARD_COUNT, self.worker_count)
         if forward_count <= forward_limit:
             return 0

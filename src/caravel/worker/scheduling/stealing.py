@@ -22,13 +22,13 @@ CANDIDATE_COUNT = 16
 RECHECK_INTERVAL_S = 0.02
 # A long queue gives away this fraction at once, so that short tasks need few pulls.
 QUEUE_SHARE_DIVISOR = 8
-# An announcement lapses soon after the queue should be empty: a later pull would find nothing.
+# An announcement expires soon after the queue should be empty: a later pull would find nothing.
 MIN_LIFETIME_S = 0.4
 MAX_LIFETIME_S = 2.0
 # A long wait is worth more announcements: at least one per this much of it.
 WAIT_PER_ANNOUNCEMENT_S = 0.06
 # While neighbors have backlogs too, few of them can pull, and more messages only add load.
-BUSY_CLUSTER_ANNOUNCEMENT_COUNT = 4
+BUSY_CLUSTER_ANNOUNCEMENT_COUNT = 3
 # A task that would wait longer is surplus, which a full neighbor may pull if it can start it next.
 MIN_SURPLUS_WAIT_S = 0.1
 URGENCY_MARGIN_S = 0.5
@@ -49,12 +49,13 @@ class WorkStealer:
         self._dispatcher = dispatcher
         self._queue = dispatcher.queue
         self._neighbors = neighbors
-        # This worker's announcement: how many neighbors have it, and when it lapses.
+        # This worker's announcement: how many neighbors have it, and when it expires.
         self._informed_count = 0
         self._announcement_expiry_time = 0.0
         self._next_neighbor_index = 0
         # The neighbors' announcements, as (surplus deadline, expiry time).
         self._backlogs: dict[WorkerId, tuple[float, float]] = {}
+        self._min_surplus_deadline = math.inf  # A lower bound, which saves most scans of them.
         self._pull_expiry_time = self._busy_cluster_until = 0.0
         self._is_recheck_scheduled = False
         # The dispatcher's `executed_task_count`, and when that value was first seen.
@@ -65,7 +66,7 @@ class WorkStealer:
             self._announce_backlog()
         else:
             self._informed_count = 0
-        if self._backlogs:
+        if self._backlogs and self._build_pull(self._min_surplus_deadline):
             self._pull_tasks()
 
     def _announce_backlog(self) -> None:
@@ -79,7 +80,7 @@ class WorkStealer:
         if self._dispatcher.is_in_first_wave:
             target_count = len(neighbors)
         elif now < self._busy_cluster_until:
-            if len(self._queue.entries) <= self._compute_surplus_rank():
+            if len(self._queue.entries) <= 2 * self._compute_surplus_rank():
                 return
             target_count = min(target_count, BUSY_CLUSTER_ANNOUNCEMENT_COUNT)
         target_count = min(target_count, len(neighbors))
@@ -97,6 +98,7 @@ class WorkStealer:
         while backlogs and now >= self._pull_expiry_time:
             peer_id = min(backlogs, key=backlogs.__getitem__)
             surplus_deadline, expiry_time = backlogs[peer_id]
+            self._min_surplus_deadline = surplus_deadline
             if now <= expiry_time:
                 if (pull := self._build_pull(surplus_deadline)) is None:
                     return
@@ -121,6 +123,7 @@ class WorkStealer:
     def handle_backlog(self, peer_id: WorkerId, backlog: Backlog) -> None:
         now = self._host.get_time()
         self._backlogs[peer_id] = backlog.surplus_deadline, now + backlog.lifetime_s
+        self._min_surplus_deadline = min(self._min_surplus_deadline, backlog.surplus_deadline)
         if self._queue.entries:
             self._busy_cluster_until = now + MAX_LIFETIME_S
 
