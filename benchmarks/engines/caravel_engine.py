@@ -91,7 +91,13 @@ class Client(EngineClient):
             "edge_size": sum(source.size for source, _ in edges),
             "local_edge_size": sum(a.size for a, b in edges if a.worker == b.worker),
             "is_touched": any(task.loss_count or task.restore_count for task in tasks),
-            "takeover_times": [
-                task.started_at for task in tasks if task.loss_count and not task.restore_count
+            "takeovers": [
+                (
+                    task.started_at,
+                    task.committed_at,
+                    any(tasks[i].restore_count for i in task.inputs),
+                )
+                for task in tasks
+                if task.loss_count and not task.restore_count
             ],
         }
