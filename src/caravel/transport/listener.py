@@ -12,8 +12,8 @@ from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_PENDING_HANDSHAKES
 from caravel.transport import handshake
 from caravel.transport.acceptor import Acceptor
 from caravel.transport.addresses import bind_socket, join_address, split_address
-from caravel.transport.connection import Connection
 from caravel.transport.congestion import select_congestion_control
+from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials, Principal, derive_secret, require_node_role
 from caravel.transport.handshake import PROOF_SIZE, Status
 from caravel.transport.tls import create_server_context
