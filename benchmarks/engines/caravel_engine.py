@@ -14,6 +14,7 @@ import caravel
 from benchmarks.engines import EngineClient, EngineCluster
 from benchmarks.workloads.workflow import Graph
 from caravel.client.critical_path import find_critical_path
+from caravel.cluster.layout import get_log_file
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.transport.metrics import fetch_metrics
 
@@ -46,6 +47,9 @@ class Cluster(EngineCluster):
         totals: Counter[str] = Counter()
         with asyncio.Runner() as runner:
             for node in nodes:
+                if not node.is_alive:
+                    log_text = get_log_file(self._cluster.directory, node.name).read_text()
+                    raise RuntimeError(f"node={node.name} exited; its log ends: {log_text[-1800:]}")
                 totals.update(runner.run(fetch_metrics(node.address, credentials, 60)).values)
         return {
             name.removesuffix("_total").partition("_")[2]: round(total)

@@ -130,8 +130,7 @@ class WorkStealer:
     def handle_pull(self, peer_id: WorkerId, pull: Pull) -> None:
         if pull.max_deadline is None:
             tasks = self._pop_cheapest_tasks(pull.task_count)
-        else:
-            tasks = self._list_surplus(pull.task_count, pull.max_deadline)
+        elif tasks := self._list_surplus(pull.task_count, pull.max_deadline):
             self._queue.pop_tasks(self._compute_surplus_rank(), len(tasks))
         tasks_by_run: defaultdict[RunId, list[LocalTask]] = defaultdict(list)
         for task in tasks:
