@@ -84,3 +84,10 @@ def test_failed_prefetch_leaves_the_task_queued():
     scheduler.dispatcher.handle_task_failure(spec, TaskFailure("exception", "StorageFullError", ""))
     assert scheduler.dispatcher.queue.peek().spec is spec
     assert not host.send_to_store.called
+
+
+def test_next_task_is_not_surplus_behind_long_tasks():
+    scheduler, _, _ = create_scheduler([1.0])
+    scheduler.dispatcher.mean_duration_s = 60.0
+    scheduler.handle_peer_message(PEER_ID, Pull(1, math.inf))
+    assert len(scheduler.dispatcher.queue.entries) == 1

@@ -101,7 +101,8 @@ class Dispatcher:
 
     def _prefetch_inputs(self, task: LocalTask) -> None:
         task.needs_prefetch = False
-        if sum([output.size for output in task.spec.inputs]) < LARGE_OUTPUT_SIZE:
+        input_size = sum([output.size for output in task.spec.inputs])
+        if input_size < LARGE_OUTPUT_SIZE and not task.spec.literal_blob_ids:
             self._fetch_inputs(task)
 
     def release_expired_slots(self) -> None:

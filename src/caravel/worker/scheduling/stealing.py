@@ -148,7 +148,8 @@ class WorkStealer:
 
     def _compute_surplus_rank(self) -> int:
         interval_s = self._dispatcher.mean_duration_s / self._dispatcher.slots.count
-        return round(MIN_SURPLUS_WAIT_S / max(interval_s, 1e-9))
+        # A task that a full worker pulled is not surplus there, or it would be pulled back.
+        return max(round(MIN_SURPLUS_WAIT_S / max(interval_s, 1e-9)), self._dispatcher.lead_count)
 
     def _list_surplus(self, task_count: int, max_deadline: float) -> list[LocalTask]:
         """Return consecutive tasks from the surplus rank on, as long as they are cheap to move."""
