@@ -1,11 +1,13 @@
 """One HTTP endpoint with the Prometheus metrics and the health of all nodes of a launcher."""
 
 import contextlib
+import socket
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
-from socketserver import TCPServer
+from socketserver import ThreadingTCPServer
 from typing import Any
 
 import msgspec
@@ -15,15 +17,21 @@ from prometheus_client.registry import Collector
 
 from caravel.cluster.inspection import probe_metrics
 from caravel.cluster.launcher import Launcher, NodeProcess
+from caravel.protocol.limits import MAX_METRICS_CONNECTION_COUNT
 from caravel.transport.addresses import bind_socket, split_address
 from caravel.transport.credentials import Credentials
 from caravel.transport.metrics import NodeMetrics
+
+_SOCKET_TIMEOUT_S = 2.0
 
 
 class _NodeCollector(Collector):
     def __init__(self, launcher: Launcher, credentials: Credentials) -> None:
         self._launcher = launcher
         self._credentials = credentials
+        self._probe_lock = threading.Lock()
+        self._probe_start_time = float("-inf")
+        self._reports: dict[str, NodeMetrics] = {}
 
     def collect(self) -> Iterable[Metric]:
         families: dict[str, Metric] = {}
@@ -45,8 +53,16 @@ class _NodeCollector(Collector):
         }
 
     def _probe_nodes(self) -> Iterable[tuple[NodeProcess, NodeMetrics | None]]:
+        """Requests that arrive during one probe share the next, which bounds the nodes' load."""
         nodes = [node for node in self._launcher.list_nodes() if not node.is_drained]
-        reports = probe_metrics([node.address for node in nodes if node.address], self._credentials)
+        request_time = time.monotonic()
+        with self._probe_lock:
+            if self._probe_start_time <= request_time:
+                start_time = time.monotonic()
+                addresses = [node.address for node in nodes if node.address]
+                self._reports = probe_metrics(addresses, self._credentials)
+                self._probe_start_time = start_time
+            reports = self._reports
         return [(node, reports.get(node.address) if node.is_alive else None) for node in nodes]
 
 
@@ -63,11 +79,45 @@ def _get_sample_values(metrics: NodeMetrics | None) -> dict[str, float]:
     return values
 
 
+class _MetricsServer(ThreadingTCPServer):
+    """At its limit it closes the oldest connection, so slow clients cannot exclude a new one."""
+
+    daemon_threads = True
+    request_queue_size = MAX_METRICS_CONNECTION_COUNT
+
+    def __init__(self, address: str, handler_class: type[BaseHTTPRequestHandler]) -> None:
+        super().__init__(split_address(address), handler_class, bind_and_activate=False)
+        self._connections: list[socket.socket] = []
+        self._condition = threading.Condition()
+        self.socket.close()
+        self.socket = bind_socket(address)
+        self.server_activate()
+
+    def process_request(self, request: Any, client_address: Any) -> None:
+        with self._condition:
+            if len(self._connections) >= MAX_METRICS_CONNECTION_COUNT:
+                with contextlib.suppress(OSError):
+                    self._connections[0].shutdown(socket.SHUT_RDWR)
+                self._condition.wait()
+            self._connections.append(request)
+        super().process_request(request, client_address)
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        with contextlib.suppress(ConnectionError):
+            super().finish_request(request, client_address)
+
+    def close_request(self, request: Any) -> None:
+        with self._condition:
+            self._connections.remove(request)
+            self._condition.notify()
+        super().close_request(request)
+
+
 @contextlib.contextmanager
 def serve_metrics_endpoint(
     address: str | None, launcher: Launcher, credentials: Credentials
 ) -> Iterator[None]:
-    """Serve /metrics and /health on `address`, one request at a time. None serves nothing."""
+    """Serve /metrics and /health on `address`. None serves nothing."""
     if address is None:
         yield
         return
@@ -76,7 +126,7 @@ def serve_metrics_endpoint(
     registry.register(collector)
 
     class RequestHandler(BaseHTTPRequestHandler):
-        timeout = 2.0
+        timeout = _SOCKET_TIMEOUT_S
 
         def do_GET(self) -> None:
             path = self.path.partition("?")[0]
@@ -100,10 +150,7 @@ def serve_metrics_endpoint(
             self.end_headers()
             self.wfile.write(body)
 
-    with TCPServer(split_address(address), RequestHandler, bind_and_activate=False) as server:
-        server.socket.close()
-        server.socket = bind_socket(address)
-        server.server_activate()
+    with _MetricsServer(address, RequestHandler) as server:
         threading.Thread(target=server.serve_forever, name="caravel-metrics", daemon=True).start()
         try:
             yield
