@@ -120,11 +120,11 @@ clients' `user` parameter had no caller. Of 68 pairs of similar code, the four i
 parameter lists. A list of all words and function names in the source, tests and benchmarks showed
 almost no informal term.
 
-## Not fixed
+## Fixed afterwards
 
-- An executor caches a function by its bytes, across runs. Four calls of a `functools.partial` that
-  zeroes its array returned 5000, 5000, 0, 0, and in the next run only zeros. A load per task would end
-  that, and would also load a closure's model per task. The manual says to use `bind`.
-- Each executor's copy of a generator that the user created draws the same numbers.
-- `bind` does not copy a dict that a loop then changes, so all its tasks see the last value.
-- The metrics endpoint serves one connection at a time, so a slow client delays `/health`.
+Four calls of a `functools.partial` that zeroes its array returned 5000, 5000, 0, 0, and in the next run
+only zeros. Copies of a user's generator drew the same numbers, and `bind` did not copy a dict that a
+loop then changed. See task-state.md.
+
+The metrics endpoint served one connection at a time, so a slow client delayed `/health`. It now has a
+thread per connection. At 64 it closes the oldest, since refusing the newest would keep the fault.

@@ -34,6 +34,7 @@ if TYPE_CHECKING:
         RunStateError,
         RunTimeoutError,
         SerializationError,
+        SharedGeneratorError,
     )
 
 __all__ = [
@@ -64,6 +65,7 @@ __all__ = [
     "RunStatus",
     "RunTimeoutError",
     "SerializationError",
+    "SharedGeneratorError",
     "TaskInfo",
     "TaskLog",
     "connect",

@@ -5,8 +5,7 @@ import os
 
 import pytest
 
-from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping
-from caravel.worker.data.arena import create_memfd
+from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
 
 FILE_SIZE = 3 * HUGE_PAGE_SIZE + 5000
 

@@ -10,11 +10,11 @@ import numpy as np
 import pytest
 
 from caravel.executor.inputs import InputReader
+from caravel.executor.mappings import create_memfd
 from caravel.protocol.executor_messages import FileRange
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MIB
 from caravel.serialization.values import deserialize_value, serialize_output, serialize_value
-from caravel.worker.data.arena import create_memfd
 
 CONTENT = random.Random(0).randbytes(MIB + 3)
 

@@ -12,6 +12,7 @@ HUGE_PAGE_SIZE = 2 * MIB
 _MAP_FIXED = 0x10
 _MAP_NORESERVE = 0x4000
 _MADV_COLLAPSE = 25
+_MFD_CLOEXEC = 1
 
 # Unlike the methods of `mmap.mmap`, these take an address and release the GIL.
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -20,6 +21,14 @@ _mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.
 _mmap.restype = ctypes.c_void_p
 madvise = _libc.madvise
 madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+
+
+def create_memfd(name: bytes) -> int:
+    # A Python that was built against an old glibc, as conda-forge's is, has no `os.memfd_create`.
+    descriptor: int = _libc.memfd_create(name, _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 class AlignedMapping:

@@ -16,6 +16,7 @@ from caravel.executor.inputs import InputReader
 from caravel.executor.outputs import OutputWriter, hash_segments
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
+from caravel.protocol.errors import SharedGeneratorError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
@@ -103,7 +104,7 @@ class Executor:
         try:
             if task.code is not None and task.code.evicted_key is not None:
                 self._functions.evict_function(task.code.evicted_key, task.function_key)
-            function = self._functions.prepare_function(task.function_key, task.code)
+            function = self._functions.prepare_function(task.function_key, task.code, task.run_id)
             variable_tracker.is_task_running = True
             error_prefix = "cannot load the arguments: "
             payload_size, self._last_output_size = self._last_output_size, 0
@@ -146,7 +147,8 @@ class Executor:
         except BaseException as error:
             if os.getpid() != self.pid:
                 exit_forked_child(error)
-            is_retryable = not error_prefix or isinstance(error, OSError | MemoryError)
+            is_from_function = not error_prefix and not isinstance(error, SharedGeneratorError)
+            is_retryable = is_from_function or isinstance(error, OSError | MemoryError)
             kind: FailureKind = "exception" if is_retryable else "serialization"
             return TaskFailed(build_failure(kind, error, error_prefix))
 

@@ -45,7 +45,7 @@ def warm_up_fork_server() -> None:
     if numpy := sys.modules.get("numpy"):
         values += [numpy.zeros(8), numpy.zeros(1024), numpy.float64(0)]
     tasks = [build_sample_task(value) for value in values]
-    tasks += [msgspec.structs.replace(task, code=None) for task in tasks]
+    tasks += [msgspec.structs.replace(task, code=None, run_id="other") for task in tasks]
     sys._clear_type_cache()  # Replacing an inherited entry would copy the page of its name.
     for _ in range(_REPETITION_COUNT):
         _run_setup_steps()

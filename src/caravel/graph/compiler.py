@@ -2,14 +2,15 @@
 
 import contextlib
 import dataclasses
+import functools
 import gc
 import itertools
-import types
-from collections.abc import Hashable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Iterator, Mapping, Sequence, Sized
 from typing import Any
 
 import msgspec
 
+from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import convert_keyed_graph, return_value
 from caravel.graph.metadata import (
     RunMetadata,
@@ -20,7 +21,12 @@ from caravel.graph.metadata import (
 )
 from caravel.graph.nodes import Node, Task, task
 from caravel.graph.options import validate_environment_variables
-from caravel.graph.traversal import OrderedGraph, build_serialization_error, check_limit
+from caravel.graph.traversal import (
+    OrderedGraph,
+    build_serialization_error,
+    check_limit,
+    serialize_to_bytes,
+)
 from caravel.protocol import limits
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
@@ -29,7 +35,7 @@ from caravel.serialization.environment import EnvironmentSpec, serialize_environ
 from caravel.serialization.local_modules import collect_local_modules
 from caravel.serialization.module_values import ModuleValueCollector
 from caravel.serialization.pickler import CodeReferences, serialize_classes
-from caravel.serialization.values import serialize_value
+from caravel.serialization.source_scan import are_modules_stateless
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -67,9 +73,11 @@ def compile_outputs(
     result_shape = serialize_to_bytes(shape, references, "a dict key in outputs")
 
     blobs = _BlobTable()
-    node_tasks = [node.task for node in graph.nodes]
-    function_blob_ids = _add_functions(node_tasks, references, blobs)
+    functions = FunctionTable(graph, references)
     spec = _build_environment(references, variables)
+    functions.add_generator_checks(spec.modules)
+    add_blob = functools.cache(blobs.add_blob)
+    function_blob_ids = {item: add_blob(data) for item, data in functions.list_functions()}
     class_definitions = spec.class_definitions
     is_empty = not (spec.modules or class_definitions or variables)
     environment_blob_id = None if is_empty else blobs.add_blob(serialize_environment(spec))
@@ -82,7 +90,9 @@ def compile_outputs(
     plan = Plan(
         task_count=len(graph.nodes),
         templates=templates,
-        template_indices=pack_indices(list(map(template_indices.__getitem__, node_tasks))),
+        template_indices=pack_indices(
+            list(map(template_indices.__getitem__, functions.node_tasks))
+        ),
         input_offsets=_pack_offsets(graph.input_indices),
         input_indices=_pack_rows(graph.input_indices),
         successor_offsets=_pack_offsets(successor_indices),
@@ -125,14 +135,6 @@ def list_output_nodes(outputs: Any) -> list[Node[Any]]:
     return nodes
 
 
-def serialize_to_bytes(value: object, references: CodeReferences, subject: str) -> bytes:
-    """Serialize `value`, or raise an error that names it as `subject`."""
-    try:
-        return b"".join(serialize_value(value, references))
-    except Exception as error:
-        raise build_serialization_error(subject, error) from error
-
-
 class _BlobTable:
     """Small blobs travel in the plan, which saves the round trip of an upload."""
 
@@ -152,30 +154,10 @@ class _BlobTable:
         return blob_id
 
 
-def _add_functions(
-    node_tasks: list[Task[..., Any]], references: CodeReferences, blobs: _BlobTable
-) -> dict[Task[..., Any], BlobId]:
-    function_keys = {item: _get_function_key(item.function) for item in dict.fromkeys(node_tasks)}
-    blob_ids: dict[Hashable, BlobId] = {}
-    for item, key in function_keys.items():
-        if key not in blob_ids:
-            subject = f"the function of {item!r}, or a variable that it uses"
-            data = serialize_to_bytes(item.get_portable_function(), references, subject)
-            blob_ids[key] = blobs.add_blob(data)
-    return {item: blob_ids[key] for item, key in function_keys.items()}
-
-
-def _get_function_key(function: object) -> Hashable:
-    """Each access to a method creates a new object, but its instance is serialized only once."""
-    if type(function) is types.MethodType:
-        return id(function.__func__), id(function.__self__)
-    return id(function)
-
-
 def _build_environment(references: CodeReferences, variables: dict[str, str]) -> EnvironmentSpec:
     """The objects of a module may need further code, so this repeats until they add none."""
     while True:
-        class_definitions = _serialize_classes(references)
+        class_definitions = serialize_run_classes(references)
         spec = EnvironmentSpec(collect_local_modules(references), class_definitions, variables)
         reference_count = references.count_references()
         if spec.modules:
@@ -184,11 +166,13 @@ def _build_environment(references: CodeReferences, variables: dict[str, str]) ->
                 if values := collector.collect_module(module_name):
                     spec.module_values[module_name] = values
             spec.module_objects = collector.serialize_objects()
+            has_objects = spec.module_objects is not None or collector.has_mutable_values
+            spec.is_stateless = not has_objects and are_modules_stateless(spec.modules, references)
         if references.count_references() == reference_count:
             return spec
 
 
-def _serialize_classes(references: CodeReferences) -> bytes:
+def serialize_run_classes(references: CodeReferences) -> bytes:
     try:
         return serialize_classes(references)
     except Exception as error:
@@ -206,22 +190,10 @@ def _build_templates(
         options = item.task_options
         timeout_s = None if options.timeout is None else float(options.timeout)
         template = TaskTemplate(
-            item.name,
-            blob_id,
-            environment_blob_id,
-            options.retries,
-            timeout_s,
-            options.checkpoint,
-            _has_bound_state(item.function),
+            item.name, blob_id, environment_blob_id, options.retries, timeout_s, options.checkpoint
         )
         template_indices[item] = templates.setdefault(template, len(templates))
     return list(templates), template_indices
-
-
-def _has_bound_state(function: object) -> bool:
-    if isinstance(function, types.BuiltinFunctionType):
-        return not isinstance(function.__self__, types.ModuleType | None)
-    return not isinstance(function, types.FunctionType | type)
 
 
 def _encode_keys(graph: OrderedGraph) -> bytes | None:

@@ -1,7 +1,9 @@
 """The `task` decorator and the nodes that form a graph."""
 
+import datetime
 import functools
 import inspect
+import pathlib
 import sys
 import types
 from collections.abc import Callable, Hashable, Iterable
@@ -11,6 +13,7 @@ from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOpti
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.structs import convert_to_exact_str
+from caravel.serialization.argument_snapshots import DEFERRED_TYPES, snapshot_argument
 from caravel.serialization.pickler import Dependency
 
 P = ParamSpec("P")
@@ -47,6 +50,11 @@ class Node(Dependency, Generic[R_co]):
         raise GraphError(f"{self!r} cannot be pickled; build the graph where it is submitted")
 
 
+_UNCOPIED_TYPES = DEFERRED_TYPES | {Node, pathlib.PosixPath, datetime.date, datetime.datetime}
+_NODE_TYPES = frozenset({Node})
+_MAX_SCANNED_TUPLE_LENGTH = 128
+
+
 class Task(Generic[P, R_co]):
     """A function and its options. Calling a task calls the function in this process."""
 
@@ -72,12 +80,12 @@ class Task(Generic[P, R_co]):
     def bind(self, /, *args: Any, **kwargs: Any) -> Node[R_co]:
         """Return a node that calls the function. Arguments may be, or contain, other nodes.
 
-        Arguments are serialized at submission, so do not modify them before then.
+        The task receives the values that the arguments have now.
         """
         if kwargs:
             args += tuple(kwargs.values())
-        if list in map(type, args):
-            args = tuple(map(_copy_node_list, args))
+        if not _UNCOPIED_TYPES.issuperset(map(type, args)):
+            args = tuple(map(_capture_argument, args))
         return Node(self, args, tuple(map(convert_to_exact_str, kwargs)) if kwargs else ())
 
     def options(self, **overrides: Unpack[TaskOptionOverrides]) -> "Task[P, R_co]":
@@ -148,9 +156,20 @@ def reduce(function: Callable[[list[Any]], R], nodes: Iterable[Any], arity: int 
     return combine.bind(level)
 
 
-def _copy_node_list(value: Any) -> Any:
-    """Fix a node's edges at `bind`, because loops often reuse the list of a batch."""
-    return value.copy() if type(value) is list and value and type(value[0]) is Node else value
+def _capture_argument(value: Any) -> Any:
+    """Return an equivalent of `value` that later changes to it do not affect."""
+    value_type = type(value)
+    if value_type in _UNCOPIED_TYPES:
+        return value
+    if (
+        value_type is tuple
+        and len(value) < _MAX_SCANNED_TUPLE_LENGTH
+        and _UNCOPIED_TYPES.issuperset(map(type, value))
+    ):
+        return value
+    if value_type is list and _NODE_TYPES.issuperset(map(type, value)):
+        return value.copy()
+    return snapshot_argument(value)
 
 
 def _get_function_name(function: Any) -> str:

@@ -8,6 +8,7 @@ from caravel.protocol.errors import GraphError, GraphTooLargeError, Serializatio
 from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
 from caravel.serialization.argument_encoder import ArgumentEncoder
 from caravel.serialization.pickler import CodeReferences
+from caravel.serialization.values import serialize_value
 
 _IN_PROGRESS = -1
 _MAX_REPORTED_CYCLE_LENGTH = 10
@@ -20,6 +21,8 @@ class OrderedGraph:
 
     def __init__(self, output_nodes: Iterable[Node[Any]], references: CodeReferences) -> None:
         self._encoder = ArgumentEncoder(references)
+        self._references = references
+        self.generators: dict[Node[Any], dict[int, object]] = {}  # Those in arguments, by `id`.
         self.task_indices: dict[Node[Any], int] = {}
         self.nodes: list[Node[Any]] = []
         self.arguments: list[bytes] = []
@@ -57,6 +60,8 @@ class OrderedGraph:
             call = self._encoder.encode_arguments(node.arguments, node.keyword_names)
         except Exception as error:
             raise build_serialization_error(f"an argument of {node!r}", error) from error
+        if self._references.generators:
+            self.generators[node] = self._references.take_generators()
         return node, call, iter(call[1])
 
 
@@ -65,6 +70,14 @@ def check_limit(name: str, value: int, limit: int) -> None:
         raise GraphTooLargeError(
             f"{name}={value} exceeds max_{name}={limit}; split the graph into several runs"
         )
+
+
+def serialize_to_bytes(value: object, references: CodeReferences, subject: str) -> bytes:
+    """Serialize `value`, or raise an error that names it as `subject`."""
+    try:
+        return b"".join(serialize_value(value, references))
+    except Exception as error:
+        raise build_serialization_error(subject, error) from error
 
 
 def build_serialization_error(subject: str, cause: Exception) -> Exception:

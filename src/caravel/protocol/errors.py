@@ -33,6 +33,10 @@ class SerializationError(CaravelError):
     """A function, argument or output cannot be serialized or deserialized."""
 
 
+class SharedGeneratorError(CaravelError):
+    """A task drew from a random generator of which other tasks have a copy."""
+
+
 class RunNotFoundError(CaravelError, LookupError):
     """No run has the given ID."""
 

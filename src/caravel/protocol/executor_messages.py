@@ -2,7 +2,7 @@
 
 import msgspec
 
-from caravel.protocol.identifiers import BlobId
+from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import TaskFailure
 
@@ -21,7 +21,7 @@ class FileRange(Record):
 
 DataSource = bytes | FileRange
 FunctionKey = tuple[BlobId, BlobId | None]
-"""`(function_blob_id, environment_blob_id)`. The first ends in the run ID if it is per run."""
+"""`(function_blob_id, environment_blob_id)`."""
 
 
 class ExecutorGreeting(Record):
@@ -51,6 +51,7 @@ class ExecuteTask(Message):
     literals: list[DataSource]
     should_report_start: bool = False
     expected_digest: bytes | None = None  # Set if the task recomputes a lost output.
+    run_id: RunId = ""
 
 
 class ExecuteBatch(Message):

@@ -16,7 +16,6 @@ class TaskTemplate(FrozenRecord, frozen=True):
     retries: int
     timeout_s: float | None
     is_checkpoint: bool
-    has_bound_state: bool = False  # A partial, a bound method or a callable instance.
 
 
 class Plan(Record):

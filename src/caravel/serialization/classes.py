@@ -27,6 +27,10 @@ def register_class(cls: type) -> str:
     return token
 
 
+def get_registered_token(cls: type) -> str | None:
+    return _tokens_by_class.get(cls)
+
+
 def resolve_class(token: str) -> type:
     cls = _active_classes.get(token, _classes_by_token.get(token))
     if cls is None:

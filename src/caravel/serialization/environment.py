@@ -15,6 +15,7 @@ import msgspec
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.structs import Record
 from caravel.serialization.classes import activate_classes, load_classes
+from caravel.serialization.generators import generator_tracker
 from caravel.serialization.value_merge import ModuleObjects, assign_globals, assign_objects
 from caravel.serialization.values import deserialize_value
 
@@ -38,6 +39,7 @@ class EnvironmentSpec(Record):
     # By module name, the serialized dict of the client's plain globals.
     module_values: dict[str, bytes] = msgspec.field(default_factory=dict)
     module_objects: ModuleObjects | None = None
+    is_stateless: bool = False  # If so, executors need not check the modules for changes.
 
 
 _decode_spec = msgspec.msgpack.Decoder(EnvironmentSpec).decode
@@ -48,6 +50,7 @@ class Environment:
 
     def __init__(self, spec: EnvironmentSpec) -> None:
         self.module_variables: dict[str, str | None] = {}  # Set during imports of its modules.
+        self.modules: list[types.ModuleType] = []  # Those whose import has started.
         self._spec = spec
         self._package_names = {name.partition(".")[0] for name in spec.modules}
         self._requested_names: set[str] = set()
@@ -55,6 +58,7 @@ class Environment:
         self._shadowed_modules: dict[str, types.ModuleType] = {}
         self._shadowed_variables: dict[str, str | None] = {}
         self._classes: dict[str, type] | None = None
+        self._class_generators: list[object] = []
         self._unassigned_objects = spec.module_objects
 
     def activate(self) -> None:
@@ -70,9 +74,12 @@ class Environment:
         modules.update(self._inactive_modules)
         sys.meta_path.insert(0, self)
         if self._classes is None and self._spec.class_definitions:
+            generator_tracker.take_generators()
             self._classes = load_classes(self._spec.class_definitions)
+            self._class_generators = [item for _, item in generator_tracker.take_generators()]
         if self._classes:
             activate_classes(self._classes)
+            generator_tracker.class_generators = self._class_generators
         if self._unassigned_objects is not None:
             assign_objects(self._unassigned_objects)
             self._unassigned_objects = None
@@ -81,6 +88,7 @@ class Environment:
         """Undo `activate`, also one that raised."""
         if self._classes:
             activate_classes({})
+            generator_tracker.class_generators = []
         if self in sys.meta_path:
             sys.meta_path.remove(self)
         modules = sys.modules
@@ -94,6 +102,9 @@ class Environment:
         if self._shadowed_variables:
             assign_variables(self._shadowed_variables)
             self._shadowed_variables = {}
+
+    def list_classes(self) -> list[type]:
+        return list(self._classes.values()) if self._classes else []
 
     def import_module(self, name: str) -> None:
         """Import `name` if it is shipped.
@@ -145,6 +156,7 @@ class Environment:
         """Select the default module type."""
 
     def exec_module(self, module: types.ModuleType) -> None:
+        self.modules.append(module)
         if bytecode := self._spec.modules[module.__name__].bytecode:
             exec(marshal.loads(bytecode), module.__dict__)
         if values := self._spec.module_values.get(module.__name__):
@@ -171,11 +183,10 @@ def serialize_environment(spec: EnvironmentSpec) -> bytes:
     return _HEADER + msgspec.msgpack.encode(spec)
 
 
-def load_environment(data: bytes) -> Environment:
-    """Decode `data`. No user code runs before `Environment.activate`."""
+def decode_environment(data: bytes) -> EnvironmentSpec:
     if not data.startswith(_HEADER):
         raise IncompatibleVersionError(
             f"environment_header={data[: len(_HEADER)].hex()} differs from {_HEADER.hex()}; "
             f"use the workers' versions of Caravel and Python ({sys.version.split()[0]})"
         )
-    return Environment(_decode_spec(data[len(_HEADER) :]))
+    return _decode_spec(data[len(_HEADER) :])

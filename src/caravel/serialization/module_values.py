@@ -34,6 +34,7 @@ class ModuleValueCollector:
 
     def __init__(self, modules: dict[str, ShippedModule], references: CodeReferences) -> None:
         task_code = frozenset(code for code, _ in references.code_objects)
+        self.has_mutable_values = False  # Among the plain data.
         self._references = references
         self._names = classify_module_names(
             tuple(modules),
@@ -57,6 +58,7 @@ class ModuleValueCollector:
             if type(value) in _PLAIN_TYPES and _is_small_plain_data(value):
                 if name not in self._names.per_process or name in self._writes.names:
                     plain_values[name] = value
+                    self.has_mutable_values |= not _is_hashable(value)
             elif not self._names.is_used_by_tasks(module_name, name):
                 continue
             elif name in self._writes.assigned_names or not _is_definition(name, value):
@@ -120,6 +122,14 @@ class ModuleValueCollector:
                 if size_limit is None or size <= size_limit:
                     self._paths.append(path)
                     self._objects.append(value)
+
+
+def _is_hashable(value: object) -> bool:
+    try:
+        hash(value)
+    except TypeError:
+        return False
+    return True
 
 
 def _is_definition(name: str, value: object) -> bool:

@@ -10,7 +10,13 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.errors import GraphError
-from caravel.serialization.classes import get_active_token, register_class, resolve_class
+from caravel.serialization.classes import (
+    get_active_token,
+    get_registered_token,
+    register_class,
+    resolve_class,
+)
+from caravel.serialization.generators import is_generator, reduce_generator
 from caravel.serialization.reducers import (
     PROCESS_SINGLETONS,
     REDUCERS,
@@ -39,9 +45,26 @@ class CodeReferences:
         self.definition_names: set[str] = set()  # Of functions and classes pickled by name.
         self.code_objects: set[tuple[types.CodeType, str]] = set()  # Each with its `__package__`.
         self.class_tokens: dict[type, str] = {}
+        self.generators: list[object] = []  # The random generators since `take_generators`.
 
     def count_references(self) -> int:
-        return sum(map(len, vars(self).values()))
+        return sum(map(len, vars(self).values())) - len(self.generators)
+
+    def is_empty(self) -> bool:
+        """A definition or a generator also adds the name of its module."""
+        return not (self.module_names or self.code_objects or self.class_tokens)
+
+    def add_references(self, other: "CodeReferences") -> None:
+        self.module_names |= other.module_names
+        self.definition_names |= other.definition_names
+        self.code_objects |= other.code_objects
+        self.class_tokens |= other.class_tokens
+        self.generators += other.generators
+
+    def take_generators(self) -> dict[int, object]:
+        generators = {id(generator): generator for generator in self.generators}
+        self.generators.clear()
+        return generators
 
 
 class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -54,7 +77,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         buffer_callback: Callable[[Any], object] | None = None,
     ) -> None:
         super().__init__(types.SimpleNamespace(write=write), PICKLE_PROTOCOL, buffer_callback)
-        self._references = references
+        self.references = references
 
     def reducer_override(self, value: Any) -> Any:
         if issubclass(type(value), type):
@@ -71,16 +94,21 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         reducer = reduce_process_singleton if is_singleton_type else REDUCERS.get(type(value))
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
+        if self.references is not None and is_generator(value):
+            self.references.generators.append(value)
+            return reduce_generator(value)
         reduction = super().reducer_override(value)
         if reduction is not NotImplemented and value.__code__ is SINGLE_DISPATCH_CODE:
             return reduce_single_dispatch(value)
-        if self._references is not None:
-            _record_references(self._references, value, reduction is NotImplemented)
+        if self.references is not None:
+            _record_references(self.references, value, reduction is NotImplemented)
         return reduction
 
     def _reduce_class(self, cls: type) -> Any:
-        references = self._references
+        references = self.references
         token = get_active_token(cls) if references is None else references.class_tokens.get(cls)
+        if token is None and references is not None and (token := get_registered_token(cls)):
+            references.class_tokens[cls] = token
         if token is not None:
             return resolve_class, (token,)
         reduction = self._define_class(cls)
@@ -92,12 +120,12 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Reduce `cls` to its name if it is importable, and otherwise to its definition."""
         reduction = super().reducer_override(cls)
         if reduction is NotImplemented or len(reduction) != _BY_VALUE_REDUCTION_LENGTH:
-            if self._references is not None:
-                self._references.module_names.add(cls.__module__)
-                self._references.definition_names.update(cls.__qualname__.split("."))
+            if self.references is not None:
+                self.references.module_names.add(cls.__module__)
+                self.references.definition_names.update(cls.__qualname__.split("."))
             return reduction
-        if self._references is not None:
-            self._references.class_tokens[cls] = register_class(cls)
+        if self.references is not None:
+            self.references.class_tokens[cls] = register_class(cls)
         constructor, (*arguments, _tracking_id, extra), state, *remainder = reduction
         state[0].pop("__slotnames__", None)  # A cache that pickling an instance fills.
         # The tracking ID is random, and a load with it overwrites the class of an earlier load.

@@ -1,5 +1,6 @@
 """Reducers for parts of a script that cloudpickle refuses or changes."""
 
+import contextvars
 import enum
 import functools
 import operator
@@ -18,6 +19,8 @@ PROCESS_SINGLETONS = {
     "RandomState": ("numpy.random", "rand.__self__"),
     "_MISSING_TYPE": ("dataclasses", "MISSING"),
 }
+# Receives each `functools.cache` function that is loaded, and returns the one to use.
+cached_function_hook = contextvars.ContextVar[Callable[[Any], Any]]("cached_function_hook")
 
 
 def reduce_process_singleton(value: object) -> Any:
@@ -27,6 +30,11 @@ def reduce_process_singleton(value: object) -> Any:
     if module is None or operator.attrgetter(attribute_path)(module) is not value:
         return NotImplemented
     return pkgutil.resolve_name, (f"{module_name}:{attribute_path}",)
+
+
+def is_process_singleton(value: object) -> bool:
+    is_candidate = type(value).__name__ in PROCESS_SINGLETONS
+    return is_candidate and reduce_process_singleton(value) is not NotImplemented
 
 
 def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> tuple[Any, ...]:
@@ -73,19 +81,21 @@ def _create_code(file_name: str, *arguments: Any) -> types.CodeType:
 
 def _reduce_cached_function(function: Any) -> Any:
     """Pickle would name the function, also if workers cannot import that name."""
-    if _is_importable(function):
+    if is_importable(function):
         return NotImplemented
     return _create_cached_function, (function.__wrapped__, function.cache_parameters())
 
 
 def _create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
-    return functools.lru_cache(**parameters)(function)
+    cached_function = functools.lru_cache(**parameters)(function)
+    hook = cached_function_hook.get(None)
+    return cached_function if hook is None else hook(cached_function)
 
 
-def _is_importable(function: Any) -> bool:
+def is_importable(function: Any) -> bool:
     try:
         attribute = operator.attrgetter(function.__qualname__)(sys.modules[function.__module__])
-    except (AttributeError, KeyError):
+    except (AttributeError, KeyError, TypeError):
         return False
     return attribute is function and function.__module__ != "__main__"
 
@@ -96,8 +106,9 @@ def _reduce_cached_property(descriptor: Any) -> tuple[Any, ...]:
 
 
 SINGLE_DISPATCH_CODE: types.CodeType = functools.singledispatch(abs).__code__  # type: ignore[attr-defined]
+CACHED_FUNCTION_TYPE: type = type(functools.cache(abs))
 REDUCERS: dict[type, Callable[[Any], Any]] = {
     types.CodeType: _reduce_code,
-    type(functools.cache(abs)): _reduce_cached_function,
+    CACHED_FUNCTION_TYPE: _reduce_cached_function,
     functools.cached_property: _reduce_cached_property,
 }

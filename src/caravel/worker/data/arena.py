@@ -1,28 +1,16 @@
 """A shared-memory file whose pages are reused, because a page fault costs far more than a copy."""
 
 import asyncio
-import ctypes
 import mmap
 import os
 from bisect import bisect_left, bisect_right, insort
 
-from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping
+from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
 
 # Pages that stay free for one to two intervals go back to the kernel.
 TRIM_INTERVAL_S = 5.0
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = HUGE_PAGE_SIZE
-_MFD_CLOEXEC = 1
-
-_libc = ctypes.CDLL(None, use_errno=True)
-
-
-def create_memfd(name: bytes) -> int:
-    # A Python that was built against an old glibc, as conda-forge's is, has no `os.memfd_create`.
-    descriptor: int = _libc.memfd_create(name, _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return descriptor
 
 
 def round_to_pages(size: int) -> int:

@@ -62,10 +62,7 @@ class Execution(msgspec.Struct):
 
     def __post_init__(self) -> None:
         template = self.spec.template
-        function_id = template.function_blob_id
-        if template.has_bound_state:  # No run may see another run's mutation of that state.
-            function_id += self.spec.run_id.encode()
-        self.function_key = function_id, template.environment_blob_id
+        self.function_key = template.function_blob_id, template.environment_blob_id
 
 
 ExecutionT = TypeVar("ExecutionT", bound=Execution)
@@ -236,6 +233,7 @@ class ExecutorPool(Generic[ExecutionT]):
             [*sources[input_count:]],
             template.timeout_s is not None,
             spec.expected_digest,
+            spec.run_id,
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:

@@ -1,0 +1,91 @@
+"""Pickles one argument without its dependencies and the parts that other tasks may also hold."""
+
+import functools
+import marshal
+import types
+from typing import Any
+
+from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
+from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.pickler import CodePickler, CodeReferences, Dependency
+
+_MIN_SHARED_COLLECTION_LENGTH = 128
+_COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
+_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("pandas", "NDFrame")})
+
+
+class SharedValue:
+    """Inside an argument, loads as `value`, which is stored once however many tasks hold it."""
+
+    __slots__ = ("value",)
+
+    def __init__(self, value: object) -> None:
+        self.value = value
+
+
+class ArgumentPickler(CodePickler):
+    def __init__(self, references: CodeReferences) -> None:
+        self._chunks: list[bytes] = []
+        super().__init__(self._chunks.append, references)
+        self._parts: list[Any] = []
+        self._part_indices: dict[int, int] = {}
+        # Each entry holds its object, so that the `id` is not reused.
+        self.checked_collections: dict[int, tuple[bool, object]] = {}
+
+    def pickle_argument(self, value: object) -> tuple[bytes, list[Any]]:
+        """Return a pickle, and the parts of which its persistent IDs are the indices."""
+        self.dump(value)
+        result = b"".join(self._chunks), self._parts
+        # `clear_memo` would keep, and each time wipe, the largest table so far.
+        self.memo: dict[int, object] = {}
+        self._chunks.clear()
+        self._part_indices.clear()
+        self._parts = []
+        return result
+
+    def persistent_id(self, value: Any) -> int | None:
+        value_type = type(value)
+        if value_type in NUMBER_TYPES or (
+            value_type is str and len(value) <= MAX_INLINE_LITERAL_SIZE
+        ):
+            return None
+        if value_type is SharedValue:
+            value = value.value
+        elif not isinstance(value, Dependency) and not self.is_shareable(value):
+            return None
+        index = self._part_indices.setdefault(id(value), len(self._parts))
+        if index == len(self._parts):
+            self._parts.append(value)
+        return index
+
+    def is_shareable(self, value: Any) -> bool:
+        """Return whether `value` may be large and can be pickled apart from its container."""
+        value_type: type = type(value)
+        if value_type is str or value_type is bytes or value_type is bytearray:
+            return len(value) > MAX_INLINE_LITERAL_SIZE
+        if value_type not in _COLLECTION_TYPES:
+            if value_type is types.FunctionType:
+                return value.__module__ == "__main__" or "<" in value.__qualname__
+            return _is_array_type(value_type)
+        if len(value) < _MIN_SHARED_COLLECTION_LENGTH:
+            return False
+        entry = self.checked_collections.get(id(value))
+        if entry is None:
+            entry = self.checked_collections[id(value)] = self.is_plain_data(value), value
+        return entry[0]
+
+    def is_plain_data(self, collection: Any) -> bool:
+        """Return whether `collection` holds no dependency and no object with an identity."""
+        try:
+            marshal.dumps(collection)
+        except ValueError:
+            return False
+        return True
+
+
+@functools.lru_cache
+def _is_array_type(cls: type) -> bool:
+    return any(
+        (base.__module__.partition(".")[0], base.__name__) in _ARRAY_BASE_CLASSES
+        for base in cls.__mro__
+    )

@@ -1,0 +1,89 @@
+"""Refuses a draw from a random generator of which several tasks have a copy.
+
+The check is at run time, because many objects, such as fitted models, hold an unused generator.
+"""
+
+import collections
+import functools
+import pickle
+import pkgutil
+import threading
+from collections.abc import Callable
+from typing import Any
+
+from caravel.protocol.errors import SharedGeneratorError
+from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
+
+_BASE_CLASSES = frozenset(
+    {
+        ("random", "Random"),
+        *(("numpy", name) for name in ("Generator", "BitGenerator", "RandomState")),
+    }
+)
+
+
+class _GeneratorTracker(threading.local):
+    def __init__(self) -> None:
+        self.class_generators: list[object] = []  # Held by the script classes of the current run.
+        self.loaded_generators = collections.deque[tuple[int, object]](
+            maxlen=MAX_TRACKED_GENERATOR_COUNT
+        )
+
+    def take_generators(self) -> list[tuple[int, object]]:
+        """Return the copies loaded since the last call, each after the `id` of its original."""
+        generators = list(self.loaded_generators)
+        self.loaded_generators.clear()
+        return generators
+
+
+generator_tracker = _GeneratorTracker()
+
+
+def is_generator(value: object) -> bool:
+    value_type: type = type(value)
+    return _is_generator_type(value_type)
+
+
+@functools.lru_cache
+def _is_generator_type(cls: type) -> bool:
+    return any(
+        (base.__module__.partition(".")[0], base.__name__) in _BASE_CLASSES for base in cls.__mro__
+    )
+
+
+def reduce_generator(generator: Any) -> tuple[Any, ...]:
+    constructor, arguments, *remainder = generator.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    return _create_generator, (id(generator), constructor, arguments), *remainder
+
+
+def _create_generator(original_id: int, constructor: Callable[..., Any], arguments: Any) -> Any:
+    generator = constructor(*arguments)
+    generator_tracker.loaded_generators.append((original_id, generator))
+    return generator
+
+
+def call_and_check_generators(
+    function: Callable[..., Any],
+    shared_ids: frozenset[int],
+    global_names: tuple[str, ...],
+    /,
+    *args: Any,
+    **kwargs: Any,
+) -> Any:
+    """Call `function`. `global_names` are the `module:name` of further shared generators."""
+    generators = [item for key, item in generator_tracker.take_generators() if key in shared_ids]
+    generators += [*generator_tracker.class_generators, *map(pkgutil.resolve_name, global_names)]
+    initial_states = list(map(_serialize_state, generators))
+    result = function(*args, **kwargs)
+    for generator, initial_state in zip(generators, initial_states, strict=True):
+        if _serialize_state(generator) != initial_state:
+            raise SharedGeneratorError(
+                f"the task drew from a {type(generator).__name__} of which other tasks have a "
+                "copy, so they would draw the same numbers; pass each task its own seed, or one "
+                "generator of rng.spawn(task_count)"
+            )
+    return result
+
+
+def _serialize_state(generator: object) -> bytes:
+    return pickle.dumps(generator.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:])

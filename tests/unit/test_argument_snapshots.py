@@ -1,0 +1,125 @@
+"""A task receives the values that its arguments had at `bind`."""
+
+import dataclasses
+import tracemalloc
+import weakref
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import caravel
+from caravel.graph.compiler import compile_outputs
+from caravel.serialization import argument_snapshots
+
+return_value = caravel.task(lambda value: value)
+
+
+@dataclasses.dataclass
+class Settings:
+    values: list
+
+
+@pytest.mark.parametrize(
+    "create_container",
+    [
+        lambda: [0],
+        lambda: [0] * 5000,
+        lambda: {0: 0},
+        lambda: bytearray(5000),
+        lambda: np.zeros(3),
+        lambda: np.zeros(2_000_000)[::2],
+        lambda: np.ma.zeros(3),
+        lambda: pd.Series([0, 0]),
+    ],
+)
+def test_each_bind_keeps_the_current_value(create_container):
+    container = create_container()
+    settings = Settings([container])
+    read_items = caravel.task(
+        lambda first, second, third: (first[0], second[0][0], third.values[0][0])
+    )
+    values = [0, 1, 1, 1, 2, 1, 1]
+    nodes = []
+    for value in values:
+        container[0] = value
+        nodes.append(read_items.bind(container, (container,), third=settings))
+    container[0] = 9
+    assert caravel.run_sequential(nodes) == [(value,) * 3 for value in values]
+
+
+def test_reused_container_keeps_its_nodes():
+    inputs, nodes = {}, []
+    for value in range(3):
+        inputs["tile"] = return_value.bind(value)
+        nodes.append(return_value.bind(inputs))
+    assert caravel.run_sequential(nodes) == [{"tile": 0}, {"tile": 1}, {"tile": 2}]
+
+
+def test_long_list_may_gain_and_lose_a_node():
+    values, nodes = [0] * 200, []
+    for value in (0, 0, 0, return_value.bind(1), 2):
+        values[0] = value
+        nodes.append(return_value.bind((values,)))
+    assert [result[0][0] for result in caravel.run_sequential(nodes)] == [0, 0, 0, 1, 2]
+
+
+def test_small_argument_is_compared_at_every_bind():
+    settings, nodes = {}, []
+    for index in range(3000):
+        settings["is_selected"] = index == 2900
+        nodes.append(return_value.bind(settings))
+    results = caravel.run_sequential(nodes[2899:2902])
+    assert [result["is_selected"] for result in results] == [False, True, False]
+
+
+def test_large_argument_is_stored_once_and_compared_rarely(monkeypatch):
+    comparisons = []
+    compute_fingerprint = argument_snapshots.compute_array_fingerprint
+    monkeypatch.setattr(
+        argument_snapshots,
+        "compute_array_fingerprint",
+        lambda array: comparisons.append(None) or compute_fingerprint(array),
+    )
+    array = np.zeros(1_000_000)
+    nodes = [return_value.bind({"array": array, "index": index}) for index in range(3000)]
+    assert len(compile_outputs(nodes).plan.literal_blob_ids) == 1
+    assert len(comparisons) < len(nodes) / 20
+
+
+def test_views_with_equal_content_share_memory():
+    array = np.zeros(100_000)
+    views = [array[:] for _ in range(50)]
+    tracemalloc.start()
+    nodes = list(map(return_value.bind, views))
+    size, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert size < len(nodes) * array.nbytes / 10
+
+
+@pytest.mark.parametrize("later_bind_count", [0, 1, 1000])
+def test_change_between_comparisons_is_refused(later_bind_count):
+    array = np.zeros(1_000_000)
+    nodes = [return_value.bind([array]) for _ in range(100)]
+    array[0] = 1
+    nodes += [return_value.bind([array]) for _ in range(later_bind_count)]
+    for _ in range(2):
+        with pytest.raises(caravel.GraphError, match="was modified after many calls of bind"):
+            compile_outputs(nodes)
+
+
+def test_large_argument_may_change_after_submission():
+    array = np.zeros(1_000_000)
+    read_item = caravel.task(lambda values: values[0])
+    nodes = [read_item.bind(array) for _ in range(100)]
+    compile_outputs(nodes)
+    array[0] = 1
+    assert caravel.run_sequential([nodes[-1], read_item.bind(array)]) == [0, 1]
+
+
+def test_argument_is_released_with_its_nodes():
+    array = np.zeros(3)
+    reference = weakref.ref(array)
+    nodes = [return_value.bind([array]), return_value.bind([array])]
+    del array, nodes
+    assert reference() is None
