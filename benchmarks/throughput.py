@@ -42,10 +42,10 @@ def submit_streams(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_engine_arguments(parser, workers=16, slots=4)
-    parser.set_defaults(shards=5)
+    add_engine_arguments(parser, workers=20, slots=2)
+    parser.set_defaults(shards=8)
     parser.add_argument("--clients", type=int, default=8, help="client processes")
-    parser.add_argument("--streams", type=int, default=8, help="concurrent runs per client")
+    parser.add_argument("--streams", type=int, default=16, help="concurrent runs per client")
     parser.add_argument("--runs", type=int, default=800, help="per repeat")
     parser.add_argument("--run-size", type=int, default=660)
     parser.add_argument("--repeats", type=int, default=3)

@@ -15,7 +15,7 @@ from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.process_control import set_process_name
 from caravel.cluster.resources import validate_directory_path
 from caravel.configuration.worker_settings import WorkerSettings
-from caravel.executor.cpu_priority import lower_cpu_priority
+from caravel.executor.cpu_priority import WORKER_NICENESS, lower_cpu_priority
 from caravel.protocol.blob_messages import BlobServerToClient
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.executor_messages import ExecutorReply
@@ -69,7 +69,7 @@ def run_node(
             validate_directory_path(cluster_directory)
             run_store_node(config, spec.shard_index, spec.replica_index, directory, report_ready)
         else:
-            lower_cpu_priority()
+            lower_cpu_priority(WORKER_NICENESS)
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             settings = WorkerSettings(
                 spec.name, spec.host, spec.slots, spec.memory_limit, directory, fork_server_path

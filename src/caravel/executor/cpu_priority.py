@@ -6,11 +6,14 @@ processes of a session one share of the CPU. See journal/cpu-priorities.md.
 
 import os
 
-_NICENESS = 7
+# A replica has the weight of 45 workers, so it keeps most of a core when 1,000 are runnable.
+WORKER_NICENESS = 17
+# On a saturated machine tasks should wait, not the worker that answers fetches for all of them.
+EXECUTOR_NICENESS = 19
 
 
-def lower_cpu_priority() -> None:
+def lower_cpu_priority(niceness: int) -> None:
     """Give this process and its children a lower weight, and no preemption when they wake."""
-    os.nice(max(_NICENESS - os.nice(0), 0))
+    os.nice(max(niceness - os.nice(0), 0))
     if os.sched_getscheduler(0) == os.SCHED_OTHER:  # Any other policy is the operator's choice.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

@@ -17,7 +17,7 @@ from typing import NoReturn
 
 from caravel.executor import fork_handlers
 from caravel.executor.child_processes import configure_multiprocessing
-from caravel.executor.cpu_priority import lower_cpu_priority
+from caravel.executor.cpu_priority import EXECUTOR_NICENESS, lower_cpu_priority
 from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.heap import occupy_free_blocks, release_free_pages
 from caravel.executor.process_setup import configure_standard_streams
@@ -148,7 +148,7 @@ def main() -> None:
     spawn_listener = socket.socket(fileno=int(sys.argv.pop()))
     spawn_listener.setblocking(False)
     directory = os.path.dirname(spawn_listener.getsockname())
-    lower_cpu_priority()
+    lower_cpu_priority(EXECUTOR_NICENESS)
     _preload_modules()
     configure_standard_streams()
     configure_multiprocessing()
