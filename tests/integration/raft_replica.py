@@ -98,6 +98,12 @@ class Commands:
     async def transfer_leadership(self, replica_index):
         return self.node.transfer_leadership(replica_index)
 
+    async def block_event_loop(self, duration_s):
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline:
+            time.sleep(0.01)
+            self.node.send_overdue_heartbeats()
+
     async def fail_syncs(self):
         def fail_sync(descriptor):
             raise OSError(errno.EIO, "injected sync failure")

@@ -122,6 +122,12 @@ def test_leadership_moves_on_request_and_on_stop(shard):
     shard.commit_payloads(1)
 
 
+def test_leader_that_works_through_an_election_timeout_is_not_deposed(shard):
+    leader = shard.wait_for_convergence(10)
+    shard.run_command(leader, "block_event_loop", 1.5)
+    assert shard.run_command(leader, "confirm_read")
+
+
 def test_failed_sync_ends_the_process(shard):
     leader = shard.wait_for_convergence(10)
     shard.send_command(leader, "fail_syncs")

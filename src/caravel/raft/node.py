@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 TIMER_RESOLUTION_S = 0.001
 TRANSFER_POLL_INTERVAL_S = 0.005
+MAX_HEARTBEAT_INTERVAL_S = 0.1
 
 
 class RaftNode:
@@ -55,6 +56,7 @@ class RaftNode:
         self._state_machine = state_machine
         self._tasks = BackgroundTasks()
         self._is_running = self._is_step_pending = self._is_verifying = False
+        self._heartbeat_deadline = 0.0
         callbacks = PeerCallbacks(
             self._handle_message,
             self._handle_connect,
@@ -169,6 +171,14 @@ class RaftNode:
         self._schedule_step()
         return self._core.transfer_leadership(replica_index, time.monotonic())
 
+    def send_overdue_heartbeats(self) -> None:
+        """Call this during work that can delay the loop's timers beyond the election timeout."""
+        if (now := time.monotonic()) > self._heartbeat_deadline and self._core.replication:
+            self._heartbeat_deadline = now + MAX_HEARTBEAT_INTERVAL_S
+            self._core.replication.request_heartbeats()
+            self._flush_effects()
+            self._schedule_step()
+
     def describe_stall(self) -> str | None:
         """Explain why the shard has no leader, or return None if this replica knows one."""
         if self._core.leader_index is not None:
@@ -199,7 +209,9 @@ class RaftNode:
         self._schedule_timer()
 
     def _handle_timer(self) -> None:
-        self._core.handle_timer(time.monotonic())
+        now = time.monotonic()
+        self._heartbeat_deadline = now + MAX_HEARTBEAT_INTERVAL_S
+        self._core.handle_timer(now)
         self._schedule_timer()
         self._run_step()
 

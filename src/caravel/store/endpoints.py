@@ -83,6 +83,7 @@ class ReplicaEndpoints:
         standbys, self._standbys = self._standbys, {}
         for connection, accept in standbys.items():
             connection.send(promotion)
+            self._served_connections.add(connection)
             accept(connection)
 
     def _handle_client_close(self, connection: Connection) -> None:

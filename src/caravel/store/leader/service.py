@@ -28,6 +28,8 @@ class LeaderService:
     ) -> None:
         self.batcher = CommandBatcher(raft, state.count_ready_tasks)
         self.workers = WorkerGateway(state, self.batcher, get_shards)
+        # After an election, one loop iteration reads the resent commands of every worker.
+        self.workers.on_activity = raft.send_overdue_heartbeats
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
         self._raft = raft

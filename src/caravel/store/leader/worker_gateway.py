@@ -42,6 +42,7 @@ class WorkerGateway:
         self.registry.previous_worker_count = len(state.table.worker_ids)
         self.offers = TaskOffers(state.table, self.registry)
         self.suspicion_count = 0
+        self.on_activity: Callable[[], None] = lambda: None
         self._state = state
         self._batcher = batcher
         self._get_shards = get_shards
@@ -107,6 +108,7 @@ class WorkerGateway:
 
         def handle_message(message: WorkerToStore) -> None:
             session.silent_tick_count = 0
+            self.on_activity()
             if isinstance(message, Heartbeat):
                 self._answer_heartbeat(session, message)
             elif isinstance(message, Register) or len(queue) >= MAX_QUEUED_COMMAND_COUNT:
