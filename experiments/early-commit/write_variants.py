@@ -1,6 +1,6 @@
 """Time the 30 MB chain on one cluster, alternating between ways to write an output.
 
-Each run's first task replaces `_write_segments` in the only executor.
+Each run's first task replaces `_copy_segments` in the only executor.
 """
 
 import ctypes
@@ -18,6 +18,7 @@ from caravel.executor import outputs, process
 SIZE = 30 * 10**6
 HOP_COUNT = 60
 ROUND_COUNT = 7
+HASH_CHUNK_SIZE = 256 << 10
 THREAD_CHUNK_SIZE = 4 << 20
 
 
@@ -25,21 +26,26 @@ def get_address(view):
     return np.frombuffer(view, "u1").ctypes.data
 
 
-def copy_without_hash(source, target, hasher):
-    target[:] = source
+def copy_and_hash(source, target):
+    hasher = xxhash.xxh3_128()
+    for start in range(0, len(source), HASH_CHUNK_SIZE):
+        chunk = target[start : start + HASH_CHUNK_SIZE]
+        chunk[:] = source[start : start + HASH_CHUNK_SIZE]
+        hasher.update(chunk)
 
 
-def copy_ends_only(source, target, hasher):
+def copy_ends_only(source, target):
     """A lower bound for outputs that NumPy allocates in the arena."""
     target[:8], target[-8:] = source[:8], source[-8:]
 
 
-def copy_in_two_threads(source, target, hasher):
+def copy_in_two_threads(source, target):
     def copy_chunk(start):
         chunk = target[start : start + THREAD_CHUNK_SIZE]
         ctypes.memmove(get_address(chunk), get_address(source) + start, len(chunk))
         return chunk
 
+    hasher = xxhash.xxh3_128()
     threads = vars(sys).setdefault("copy_threads", ThreadPoolExecutor(2))
     for chunk in threads.map(copy_chunk, range(0, len(source), THREAD_CHUNK_SIZE)):
         hasher.update(chunk)
@@ -47,28 +53,19 @@ def copy_in_two_threads(source, target, hasher):
 
 @caravel.task
 def install_variant(copy_array):
-    originals = outputs.hash_segments, outputs._write_segments
-    hash_segments, write_segments = vars(sys).setdefault("output_functions", originals)
-    digests = []
+    copy_segments = vars(sys).setdefault("copy_segments", outputs._copy_segments)
 
-    def record_digest(segments):
-        digests.append(hash_segments(segments))
-        return digests[-1]
+    def copy_variant(segments, target):
+        copy_segments(segments[:-1], target[:-SIZE])
+        copy_array(segments[-1], target[-SIZE:])
 
-    def write_variant(segments, offset, write_chunk):
-        header = b"".join(segments[:-1])
-        write_chunk(header, offset)
-        target = write_chunk.args[0][offset + len(header) :][:SIZE]
-        copy_array(segments[-1], target, xxhash.xxh3_128(header))
-        return digests[-1]
-
-    process.hash_segments = record_digest
-    outputs._write_segments = write_variant if copy_array else write_segments
+    process.are_segments_stable = lambda segments: True
+    outputs._copy_segments = copy_variant if copy_array else copy_segments
     return np.zeros(SIZE // 8, np.int64)
 
 
 def main():
-    variants = [None, copy_without_hash, copy_in_two_threads, copy_ends_only]
+    variants = [None, copy_and_hash, copy_in_two_threads, copy_ends_only]
     hops_ms = {variant: [] for variant in variants}
     with caravel.LocalCluster(workers=1, slots=1) as cluster, cluster.connect() as client:
         for variant in variants * ROUND_COUNT:

@@ -2,13 +2,14 @@
 
 import os
 import signal
+import threading
 import time
 
 import numpy as np
 import pytest
 
 import caravel
-from caravel.executor.outputs import OutputWriter
+from caravel.executor.outputs import OutputWriter, are_segments_stable
 from caravel.protocol.limits import MIB
 from tests.support import wait_until
 
@@ -27,6 +28,12 @@ def create_array_with_slow_write(_, barrier_path, fault):
     array = np.ones(MIB // 2, "u1")
     write_output = OutputWriter.write_output
 
+    def modify_array():
+        is_writing.wait()
+        array[:] = 2
+
+    is_writing, thread = threading.Event(), threading.Thread(target=modify_array)
+
     def write_after_barrier(*arguments):
         OutputWriter.write_output = write_output
         while not barrier_path.exists():
@@ -34,11 +41,14 @@ def create_array_with_slow_write(_, barrier_path, fault):
         if fault == "crash":
             os.kill(os.getpid(), signal.SIGKILL)
         elif fault == "mutation":
-            array[:] = 2
+            is_writing.set()
+            thread.join()
         return write_output(*arguments)
 
     if not barrier_path.exists():
         OutputWriter.write_output = write_after_barrier
+        if fault == "mutation":
+            thread.start()
         print("first attempt", end="")
     return array
 
@@ -54,3 +64,12 @@ def test_readers_see_only_the_committed_bytes(client, tmp_path, fault):
     assert run.result(TIMEOUT_S) == [MIB // 2] * 4
     assert (run.list_tasks()[2].restore_count > 0) == (fault is not None)
     assert [log.text for log in run.get_logs()] == ["first attempt"]
+
+
+def test_only_private_memory_is_copied_without_a_second_hash(client, tmp_path):
+    @caravel.task
+    def check_arrays(path):
+        arrays = np.ones(8 * MIB, "u1"), np.memmap(path, "u1", "w+", shape=MIB)
+        return [are_segments_stable([b"header", array.data]) for array in arrays]
+
+    assert client.submit(check_arrays.bind(tmp_path / "shared")).result(TIMEOUT_S) == [True, False]

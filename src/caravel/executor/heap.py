@@ -26,8 +26,8 @@ _MAX_TOP_PAD_SIZE = 2 * GIB - HUGE_PAGE_SIZE  # `mallopt` takes an int.
 _CHECK_INTERVAL_S = 0.002
 # Faulting 60 MB in again takes about 1% of this interval.
 TRIM_INTERVAL_S = 3.0
-# Huge pages fault in at least 30 times as fast as they are released. Until an executor releases
-# them, the other executors must use fresh pages. See journal/fresh-pages.md.
+# Per second of the last task, so faulting the pages in again costs a few percent of it. Other
+# executors then reuse them instead of fresh pages. See journal/fresh-pages.md.
 _RELEASED_SIZE_PER_S = 256 * MIB
 _MIN_TRIM_SIZE = 512 * KIB
 # Total size by object size: one entry for malloc, and one for each size class of pymalloc.
@@ -77,7 +77,7 @@ class HeapMonitor:
         self._size_limit: int | None = None
         self._next_check_cpu_s = 0.0
         self._trimmed_size = 0
-        self._next_trim_time = self._release_time = 0.0
+        self._next_trim_time = self._task_start_time = 0.0
 
     def start_monitoring(self, statm_descriptor: int) -> None:
         """`statm_descriptor` refers to `/proc/self/statm`, opened after the last fork."""
@@ -91,10 +91,11 @@ class HeapMonitor:
         """
         if payload_size < LARGE_OUTPUT_SIZE:
             return
+        self._task_start_time = time.monotonic()
         size = max(self._retained_size, payload_size + self._retained_size // 4)
         size = min(size, _MAX_TOP_PAD_SIZE)
         if size > self._huge_range_size and (address := _malloc(size)):
-            self._huge_range_size, self._release_time = size, time.monotonic()
+            self._huge_range_size = size
             # Without the padding, `free` would unmap the range, and the advice with it.
             _mallopt(_M_TOP_PAD, size)
             madvise(address - address % mmap.PAGESIZE, size, mmap.MADV_HUGEPAGE)
@@ -127,14 +128,12 @@ class HeapMonitor:
 
     def _release_huge_pages(self, grown_size: int) -> None:
         """Release the free pages of the huge range. Unlike a trim, this keeps the advice."""
-        now = time.monotonic()
-        allowed_size = (now - self._release_time) * _RELEASED_SIZE_PER_S
+        allowed_size = (time.monotonic() - self._task_start_time) * _RELEASED_SIZE_PER_S
         size = self._huge_range_size
         if 2 * HUGE_PAGE_SIZE < grown_size <= allowed_size and (address := _malloc(size)):
             start = address + -address % HUGE_PAGE_SIZE
             madvise(start, (address + size - start) & -HUGE_PAGE_SIZE, mmap.MADV_DONTNEED)
             _free(address)
-            self._release_time = now
 
     def trim_heap(self) -> None:
         if self._huge_range_size:

@@ -13,7 +13,7 @@ from caravel.executor.failures import build_failure, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
-from caravel.executor.outputs import OutputWriter, hash_segments
+from caravel.executor.outputs import OutputWriter, are_segments_stable, hash_segments
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
 from caravel.protocol.errors import SharedGeneratorError
@@ -141,7 +141,7 @@ class Executor:
                 return TaskSucceeded(compute_digest(data), size, data, started_at, duration_s)
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
-            reply = TaskSucceeded(hash_segments(segments), size, None, started_at, duration_s)
+            reply = TaskSucceeded(b"", size, None, started_at, duration_s)
             self._store_output(segments, reply)
             return reply
         except BaseException as error:
@@ -153,12 +153,14 @@ class Executor:
             return TaskFailed(build_failure(kind, error, error_prefix))
 
     def _store_output(self, segments: list[bytes | memoryview], result: TaskSucceeded) -> None:
+        """Set `result.digest`, and write the output where the worker allocates it."""
+        is_stable = are_segments_stable(segments)  # Before the hash, because a thread may exit.
+        result.digest = hash_segments(segments)
         self._flush_streams()  # The worker may commit the output, with its log, during the write.
         self._channel.send_reply(AllocateOutput(result))
         response = self._channel.receive_request()
         assert isinstance(response, OutputAllocated)
-        if self._writer.write_output(segments, response.destination) != result.digest:
-            raise ValueError("another thread or process modified it after the function returned")
+        self._writer.write_output(segments, response.destination, result.digest, is_stable)
 
     def _read_literals(self, task: ExecuteTask) -> list[memoryview]:
         return list(map(self._reader.read_input, task.literals))
