@@ -45,7 +45,7 @@ class CompiledGraph:
 
 
 @contextlib.contextmanager
-def _pause_garbage_collection() -> Iterator[None]:
+def pause_garbage_collection() -> Iterator[None]:
     """A compilation's objects form no cycles, yet would trigger collections of the whole heap."""
     was_enabled = gc.isenabled()
     if was_enabled:
@@ -57,7 +57,7 @@ def _pause_garbage_collection() -> Iterator[None]:
             gc.enable()
 
 
-@_pause_garbage_collection()
+@pause_garbage_collection()
 def compile_outputs(
     outputs: Any, environment_variables: Mapping[str, str] | None = None
 ) -> CompiledGraph:
@@ -111,7 +111,7 @@ def compile_outputs(
     return CompiledGraph(plan, blobs.stored_blobs)
 
 
-@_pause_garbage_collection()
+@pause_garbage_collection()
 def compile_keyed_graph(
     graph: Mapping[Any, Any],
     keys: Any,

@@ -10,7 +10,7 @@ from typing import Any
 from dask._task_spec import Alias, DataNode, GraphNode, convert_legacy_graph
 from dask.utils import key_split
 
-from caravel.graph.compiler import CompiledGraph, compile_outputs
+from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
 from caravel.graph.dask_runtime import run_steps
 from caravel.graph.dask_steps import Register, StepBuilder
 from caravel.graph.keyed import return_value
@@ -20,6 +20,7 @@ from caravel.protocol.errors import GraphError, UnknownKeyError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 
 
+@pause_garbage_collection()
 def compile_dask_graph(
     dsk: Any, keys: Any, environment_variables: Mapping[str, str] | None = None, **options: Any
 ) -> CompiledGraph:
