@@ -123,9 +123,8 @@ MAX_DIRECTORY_PATH_SIZE = 400
 
 # From this size on, an output affects queue order and placement.
 LARGE_OUTPUT_SIZE = 512 * KIB
-# Up to this many tasks that become ready together stay on one worker, if each reads this much.
+# Up to this many readers of one large input stay on its worker.
 MAX_COLOCATED_TASK_COUNT = 16
-MIN_COLOCATED_INPUT_SIZE = 8 * MIB
 MAX_ATTACHMENT_COUNT = 8
 MAX_CLAIM_TICKET_COUNT = 1024
 # Per heartbeat interval, a worker polls this many shards in turn, besides those that need a
