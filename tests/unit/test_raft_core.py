@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from caravel.raft.core import RaftCore
+from caravel.raft.election import ELECTION_TIMEOUT_S, RECENT_TERM_AGE_S, ElectionTimer
 from caravel.raft.messages import (
     AppendReply,
     AppendRequest,
@@ -197,3 +198,15 @@ def test_keep_alive_overtakes_a_large_entry_and_confirms_the_leader():
     assert (reply.is_accepted, reply.index) == (True, 0)
     assert deliver_messages(leader, replace(reply, sender_index=1, sender_nonce=NONCES[1])) == []
     assert leader.replication.can_read(barrier)
+
+
+@pytest.mark.parametrize(
+    ("term_count", "now", "factor"),
+    [(2, 1.0, 1), (3, 1.0, 2), (50, 1.0, 4), (50, RECENT_TERM_AGE_S + 1, 1)],
+)
+def test_election_timeout_grows_with_the_number_of_recent_terms(term_count, now, factor):
+    timer = ElectionTimer(0, Random(0), 0.0)
+    for _ in range(term_count):
+        timer.record_term(0.0)
+    timer.restart(now)
+    assert factor <= (timer.deadline - now) / ELECTION_TIMEOUT_S < 2 * factor

@@ -5,7 +5,11 @@ from unittest.mock import Mock
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import CodeBlobs, CommandResult, Delegate, Register
 from caravel.store.leader.stalls import describe_stall
-from caravel.store.leader.worker_gateway import ACTIVE_SILENCE_TICK_COUNT, WorkerGateway
+from caravel.store.leader.worker_gateway import (
+    ACTIVE_SILENCE_TICK_COUNT,
+    MAX_PENDING_RELEASE_COUNT,
+    WorkerGateway,
+)
 
 
 def test_early_worker_learns_the_final_worker_count_once():
@@ -73,3 +77,32 @@ def test_run_reaches_only_workers_of_its_python_version():
     for _ in range(50):
         gateway.offers.offer_all_runs()
     assert Delegate not in map(type, incompatible_messages)
+
+
+def test_releases_wait_for_returning_workers_and_are_bounded_until_they_apply():
+    table = Mock(runs={}, worker_ids={f"host:{index}/a" for index in range(100)})
+    table.is_participant = table.is_owner = lambda worker_id: False
+    batcher = Mock()
+    gateway = WorkerGateway(Mock(table=table), batcher, list)
+    for index in range(2 * ACTIVE_SILENCE_TICK_COUNT):
+        gateway.accept_connection(connection := Mock())
+        connection.on_message(Register(f"host:{index}/a", "worker", 8, "3.11"))
+        gateway.handle_tick()
+    assert batcher.add_command.call_count == 0
+    for _ in range(ACTIVE_SILENCE_TICK_COUNT):
+        gateway.handle_tick()
+    assert batcher.add_command.call_count == MAX_PENDING_RELEASE_COUNT
+
+
+def test_release_offers_only_the_tickets_that_are_not_on_offer():
+    tickets = [(0.0, 0, 1)]
+    table = Mock(runs={"run": Mock()}, worker_ids=set(), list_unowned_tickets=lambda _: tickets)
+    gateway, connection = WorkerGateway(Mock(table=table), Mock(), list), Mock()
+    gateway.registry.get_compatible_ids = lambda plan: ["host:1/a"]
+    gateway.accept_connection(connection)
+    connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
+    tickets.append((0.0, 1, 2))
+    for worker_id in ("host:2/a", "host:3/a"):
+        gateway.handle_releases([worker_id])
+    offers = [call.args[0] for call in connection.send.call_args_list[1:]]
+    assert offers == [Delegate("run", [ticket]) for ticket in tickets]

@@ -1,6 +1,7 @@
 """Feeds committed entries to the state machine, and completes the reads that wait for them."""
 
 import asyncio
+import logging
 import time
 from collections import deque
 from typing import NamedTuple
@@ -12,6 +13,8 @@ from caravel.raft.log import get_entry_size
 from caravel.raft.messages import NO_NONCE
 from caravel.raft.replication import ReadBarrier
 from caravel.raft.state_machine import StateMachine
+
+logger = logging.getLogger(__name__)
 
 # A long backlog is applied in slices, between which the event loop handles heartbeats.
 APPLY_SLICE_S = 0.02
@@ -83,6 +86,7 @@ class Applier:
         if is_leader == self.is_leader:
             return
         self.is_leader = is_leader
+        logger.info("is_leader=%s in term=%d", is_leader, self._core.state.term)
         while self._reads:
             self._complete_read(is_confirmed=False)
         self._state_machine.handle_leadership(is_leader)

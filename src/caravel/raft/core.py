@@ -167,7 +167,7 @@ class RaftCore:
         if now - self._tick_time > STALL_THRESHOLD_S:
             # This process did not run, so the silence of its peers proves nothing.
             self._timer.restart(now)
-            self._quorum_deadline = now + QUORUM_TIMEOUT_S
+            self._restart_quorum_timer(now)
         self._now = self._tick_time = now
         if self.replication is not None:
             self._handle_leader_timer(self.replication)
@@ -185,10 +185,14 @@ class RaftCore:
         if replication.get_confirmed_sequence() < self._quorum_sequence:
             self._become_follower()
             return
-        self._quorum_sequence, self._quorum_deadline = next_sequence, self._now + QUORUM_TIMEOUT_S
+        self._quorum_sequence = next_sequence
+        self._restart_quorum_timer(self._now)
         if self.state.trust < Trust.VERIFIED:
             # Fetching blobs can take long, and a verified follower can serve meanwhile.
             self.transfer_leadership(None, self._now)
+
+    def _restart_quorum_timer(self, now: float) -> None:
+        self._quorum_deadline = now + QUORUM_TIMEOUT_S * self._timer.compute_timeout_factor(now)
 
     def handle_peer_connected(self, now: float) -> None:
         if self.leader_index is None and (self._campaign is None or self._campaign.is_pre_vote):
@@ -234,6 +238,7 @@ class RaftCore:
     def _enter_term(self, term: int, voted_for: int | None) -> None:
         self.state = replace(self.state, term=term, voted_for=voted_for)
         self._accepted_request, self._match_index = None, 0
+        self._timer.record_term(self._now)
 
     def _become_follower(self) -> None:
         if self.replication is not None:
@@ -365,4 +370,5 @@ class RaftCore:
         self.replication = Replication(
             self.state.term, self.voter, self.replica_count, self.log, self._limits
         )
-        self._quorum_sequence, self._quorum_deadline = 1, self._now + QUORUM_TIMEOUT_S
+        self._quorum_sequence = 1
+        self._restart_quorum_timer(self._now)

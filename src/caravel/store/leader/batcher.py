@@ -26,6 +26,7 @@ from caravel.store.leader.busy_polling import BusyPoller
 # leader applies one entry while the followers apply another.
 PIPELINED_COMMAND_COUNT = 128
 MAX_PIPELINE_DEPTH = 8
+OVERLOADED_ROUND_DURATION_S = 0.1
 MAX_BATCH_COMMAND_COUNT = 1024
 MAX_BATCH_SIZE = 4 * MIB
 # A round costs as much CPU as dozens of commands. A commit therefore waits for further commands,
@@ -84,6 +85,13 @@ class CommandBatcher:
                 self._schedule_round(self._compute_round_delay_s())
         if len(queue) == PIPELINED_COMMAND_COUNT:
             self.propose_batches()
+
+    def is_overloaded(self) -> bool:
+        proposed = self.proposed_batches
+        return bool(proposed) and (
+            len(proposed) == MAX_PIPELINE_DEPTH
+            or time.time() - proposed[0].proposed_at > OVERLOADED_ROUND_DURATION_S
+        )
 
     def _compute_backlog_interval_s(self, batch: Batch) -> float:
         run_ids = {

@@ -1,10 +1,10 @@
 """Offers the unowned tasks of each run to a random worker until they are claimed."""
 
+import dataclasses
 import random
 import time
-from typing import NamedTuple
 
-from caravel.protocol.identifiers import RunId
+from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.worker_messages import Delegate
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.table import RunTable
@@ -14,33 +14,51 @@ MAX_BACKOFF_S = 2.0
 MIN_JITTER_FACTOR = 0.75
 
 
-class _Repeat(NamedTuple):
-    due_at: float
+@dataclasses.dataclass(slots=True)
+class _Offer:
+    due_at: float  # Of its repeat.
     backoff_s: float
+    epochs: dict[int, int] = dataclasses.field(default_factory=dict)  # By task index.
+    recipient_ids: set[WorkerId] = dataclasses.field(default_factory=set)
 
 
 class TaskOffers:
     def __init__(self, table: RunTable, registry: WorkerRegistry) -> None:
         self._table = table
         self._registry = registry
-        self._repeats: dict[RunId, _Repeat] = {}
+        self._offers: dict[RunId, _Offer] = {}
 
     def offer_run(self, run_id: RunId, backoff_s: float = FIRST_BACKOFF_S) -> None:
         """Without a worker this does nothing: the first to register triggers `offer_all_runs`."""
-        self._repeats.pop(run_id, None)
-        run = self._table.runs.get(run_id)
-        worker_ids = self._registry.get_compatible_ids(run.record.plan) if run else []
-        if worker_ids and (tickets := self._table.list_unowned_tickets(run_id)):
-            self._registry.choose_session(worker_ids).connection.send(Delegate(run_id, tickets))
-            due_at = time.monotonic() + backoff_s * random.uniform(MIN_JITTER_FACTOR, 1)
-            self._repeats[run_id] = _Repeat(due_at, min(2 * backoff_s, MAX_BACKOFF_S))
+        self._offers.pop(run_id, None)
+        offer = _Offer(time.monotonic(), min(2 * backoff_s, MAX_BACKOFF_S))
+        if self._extend_offer(run_id, offer):
+            offer.due_at += backoff_s * random.uniform(MIN_JITTER_FACTOR, 1)
+            self._offers[run_id] = offer
 
     def offer_all_runs(self) -> None:
+        """Offer the unowned tasks that are not on offer to a connected worker."""
         for run_id in self._table.runs:
-            self.offer_run(run_id)
+            offer = self._offers.get(run_id)
+            if offer and offer.recipient_ids <= self._registry.sessions.keys():
+                self._extend_offer(run_id, offer)
+            else:
+                self.offer_run(run_id)
 
-    def repeat_due_offers(self) -> None:
-        now = time.monotonic()
-        for run_id, repeat in list(self._repeats.items()):
-            if repeat.due_at <= now:
-                self.offer_run(run_id, repeat.backoff_s)
+    def repeat_due_offers(self, delay_s: float) -> None:
+        due_before = time.monotonic() - delay_s
+        for run_id, offer in list(self._offers.items()):
+            if offer.due_at <= due_before:
+                self.offer_run(run_id, offer.backoff_s)
+
+    def _extend_offer(self, run_id: RunId, offer: _Offer) -> bool:
+        """Send the unowned tickets that `offer` lacks, and return whether there were any."""
+        run = self._table.runs.get(run_id)
+        worker_ids = self._registry.get_compatible_ids(run.record.plan) if run else []
+        tickets = self._table.list_unowned_tickets(run_id) if worker_ids else []
+        if tickets := [ticket for ticket in tickets if offer.epochs.get(ticket[1]) != ticket[2]]:
+            session = self._registry.choose_session(worker_ids)
+            session.connection.send(Delegate(run_id, tickets))
+            offer.recipient_ids.add(session.registration.worker_id)
+            offer.epochs.update(ticket[1:] for ticket in tickets)
+        return bool(tickets)

@@ -29,7 +29,13 @@ TICK_INTERVAL_S = 0.1
 ACTIVE_SILENCE_TICK_COUNT = 20
 IDLE_SILENCE_TICK_COUNT = 240
 # Each release scans the active runs, so a mass failure is spread over several ticks.
-MAX_RELEASES_PER_TICK = 16
+MAX_PENDING_RELEASE_COUNT = 16
+# After an election, workers get one silence timeout to find the leader, and longer while they are
+# still arriving.
+RETURN_INTERVAL_TICK_COUNT = 5
+MAX_RETURN_TICK_COUNT = 100
+# On an overloaded shard, the claim of an offer is probably among the queued commands.
+OVERLOAD_OFFER_DELAY_S = 4.0
 # Workers divide a fan-out by the worker count, so it is sent again beyond this relative error.
 WORKER_COUNT_TOLERANCE = 0.2
 
@@ -49,6 +55,7 @@ class WorkerGateway:
         self._shards = get_shards()
         self._releasing_ids: set[WorkerId] = set()
         self._tick_count = 0
+        self._last_return_tick = ACTIVE_SILENCE_TICK_COUNT
 
     def accept_connection(self, connection: Connection) -> None:
         def handle_first_message(message: WorkerToStore) -> None:
@@ -82,11 +89,11 @@ class WorkerGateway:
     def handle_tick(self) -> None:
         self._tick_count += 1
         self._close_silent_connections()
-        # After an election the workers get one silence timeout to find the new leader.
-        if self._tick_count > ACTIVE_SILENCE_TICK_COUNT:
+        if self._tick_count > self._last_return_tick:
             self.registry.previous_worker_count = 0
             self._release_absent_workers()
-        self.offers.repeat_due_offers()
+        offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
+        self.offers.repeat_due_offers(offer_delay_s)
         self._update_memberships()
 
     def _update_memberships(self) -> None:
@@ -119,9 +126,12 @@ class WorkerGateway:
         def handle_close() -> None:
             if self.registry.sessions.get(worker_id) is session:
                 self.registry.remove_session(worker_id)
-                if len(self._releasing_ids) < MAX_RELEASES_PER_TICK:
+                if len(self._releasing_ids) < MAX_PENDING_RELEASE_COUNT:
                     self._release_worker(worker_id)
 
+        if self._tick_count <= self._last_return_tick and worker_id in self._state.table.worker_ids:
+            tick = min(self._tick_count + RETURN_INTERVAL_TICK_COUNT, MAX_RETURN_TICK_COUNT)
+            self._last_return_tick = max(self._last_return_tick, tick)
         if worker_id in self.registry.sessions:
             self.registry.remove_session(worker_id).connection.close()
         self.registry.add_session(session)
@@ -171,10 +181,12 @@ class WorkerGateway:
         return self._state.table.is_owner(worker_id)
 
     def _release_absent_workers(self) -> None:
+        if (release_count := MAX_PENDING_RELEASE_COUNT - len(self._releasing_ids)) <= 0:
+            return
         table = self._state.table
         absent_ids = table.worker_ids.difference(self.registry.sessions, self._releasing_ids)
         participants_first = sorted(sorted(absent_ids), key=table.is_participant, reverse=True)
-        for worker_id in participants_first[:MAX_RELEASES_PER_TICK]:
+        for worker_id in participants_first[:release_count]:
             self._release_worker(worker_id)
 
     def _release_worker(self, worker_id: WorkerId) -> None:
