@@ -37,4 +37,5 @@ The replicas' own session was then tested by itself at peak, one run each on the
 | In the workers' session | 1.1 to 1.5 ms | 0.9 to 1.4 ms | 3.1 |
 | On 4 dedicated cores | 0.5 ms | 3.4 ms | 1.8 |
 
-Repeats of the first row ranged from 1.4 to 2.2, so dedicated cores showed no gain.
+Repeats of the first row ranged from 1.4 to 2.2, so dedicated cores showed no gain. With more replicas the
+sessions starved the workers, and [niceness replaced them](cpu-priorities.md).

@@ -86,7 +86,8 @@ calls, mostly to read and answer each worker's message, and about a third of its
 
 ## No-op throughput
 
-The target is 100,000 tasks/s. **It was missed: the best result is 49,008.**
+The target is 100,000 tasks/s. **These changes reached 49,008**;
+[batches of short tasks](short-task-batches.md) later met it.
 
 A profile showed about 20 tasks per round on 16 slots, although a thousand tasks were ready. A worker
 reserves a slot for the successor of its most urgent task, so at the end of each stage all its slots

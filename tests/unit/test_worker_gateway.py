@@ -59,7 +59,11 @@ def test_new_leader_assumes_the_previous_cluster_size_for_one_silence_timeout():
 
 def test_run_reaches_only_workers_of_its_python_version():
     record = Mock(plan=Mock(python_version="3.12"))
-    table = Mock(runs={"run": Mock(record=record)}, list_unowned_tickets=lambda _: [(0.0, 0, 1)], worker_ids=set())
+    table = Mock(
+        runs={"run": Mock(record=record)},
+        list_unowned_tickets=lambda _: [(0.0, 0, 1)],
+        worker_ids=set(),
+    )
     gateway = WorkerGateway(Mock(table=table), Mock(), list)
 
     def register_worker(worker_id, python_version):

@@ -1,0 +1,59 @@
+# Shard count and CPU priorities on one machine
+
+## Problem
+
+At peak, a commit on a run's critical path took 18 ms. Timestamps in the leader showed no long garbage
+collection, heartbeat or tick. The two leaders were saturated: 161 µs per task, 43% of it in the kernel.
+
+`benchmarks.mix --seed 11` for 14 s, or for 16 s with a leader killed (†), one run each. Times are means.
+
+| Layout | Round, ms | Submit / result, ms | Worker's wait per wake, ms | Store, µs per task | p50 / p99 |
+|---|---|---|---|---|---|
+| 2 shards, a session per replica | 9.9 | 47 / 59 | 1.0 | 270 | 1.22 / 1.96 |
+| 4 shards | 2.2 | 10 / 15 | 4.9 | 424 | 1.26 / 3.13 |
+| 4 shards, 8 ms rounds † | 3.7 | | | 371 | 2.02 / 7.74 |
+| The same in one session, workers at nice 7 † | 9.4 | 43 / 49 | 1.0 | 277 | 1.18 / 1.75 |
+
+More shards alone made it worse. With autogroup scheduling, Linux gives each session one share, so all
+1,000 workers together had the weight of one of 12 replicas. In the third row, workers were suspected nine
+times after 2 s of silence.
+
+## Decisions
+
+- **One session**, with workers and executors at a lower priority.
+- **One shard per 2,048 slots, up to 4.** Two shards in one session were not measured.
+- **Rounds follow the mean task duration.** They followed the shortest queued task, which gave each shard 200
+  rounds per second. The first two rows put a round at 2.9 ms of CPU over three replicas.
+
+`experiments/cpu-priorities/compare_priorities.py` ran 8 s of arrivals on one cluster, in this order:
+
+| Workers and executors | p50 / p99 | CPU, µs per task |
+|---|---|---|
+| Nice 7 | 1.06 / 1.32 | 1,734 |
+| Nice 7, `SCHED_BATCH` | 1.07 / 1.32 | 1,639 |
+| Nice 12 | 1.06 / 1.26 | 1,632 |
+| Nice 0, `SCHED_BATCH` | 1.05 / 1.33 | 1,546 |
+
+Below saturation they do not differ, and the falling cost may be warm-up. `SCHED_BATCH` stays because it cut
+a worker's preemptions from 0.32 to 0.01 per no-op task.
+
+## A wrong choice
+
+Nice 7 was chosen from runs of at most 22 s. A 150 s run with a long burst then had 16 elections. Unlike a
+session's, the workers' total weight grows with the number that are runnable: 30 per core leave a leader
+14% of it. Workers now have nice 17 and executors 19, which by the same arithmetic leaves 60%.
+
+## Capacity
+
+`benchmarks.mix --workers 64 --slots 256 --shards 4 --clients 12 --seed 3 --fault none`, one run each:
+
+| Priorities | Arrivals | Offered tasks/s | p50 / p99 | CPU, µs per task |
+|---|---|---|---|---|
+| Nice 7 | 14 s | 32,665 | 1.21 / 2.28 | 910 |
+| Nice 7 | 22 s | 34,977 | 1.32 / 2.42 | 877 |
+| Nice 7 | 30 s | 36,084 | 3.66 / 10.8 | 1,001 |
+| Nice 6 and 13, on a contended host | 30 s | 36,084 | no report within 90 s | |
+
+The limit is the machine: 36,000 tasks/s at 0.9 ms need all 32 cores. In the second row workers took 358 µs
+and the store 173 µs. System calls were 22% of busy time and page faults 9%. Past saturation, 10,393 fetches
+from live workers failed, and their recomputation added load.
