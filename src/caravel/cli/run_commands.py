@@ -5,6 +5,7 @@ import os
 import re
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Any
 
 import typer
@@ -28,6 +29,8 @@ from caravel.protocol.client_messages import RunInfo
 from caravel.protocol.errors import RunStateError
 
 FAILED_EXIT_CODE = 1
+# A deletion waits for a commit, so one at a time cannot keep up with a busy cluster.
+_CONCURRENT_DELETION_COUNT = 32
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
 WaitOption = Annotated[bool, typer.Option("--wait", help="Wait; exit with 1 if the run fails.")]
@@ -149,15 +152,18 @@ def delete_runs(
     principal = load_cluster_config(cluster_file).credentials.principal
     if user is None and principal.role == "user":
         user = principal.name
-    with open_client(cluster_file) as client:
+    # The client closes first, which ends the calls in flight after an error or Ctrl-C.
+    with (
+        ThreadPoolExecutor(_CONCURRENT_DELETION_COUNT) as pool,
+        open_client(cluster_file) as client,
+    ):
         if older_than is not None:
             run_ids = _find_finished_runs(client, time.time() - _parse_age(older_than), user)
         # Checking all runs first means that a wrong ID deletes nothing.
-        runs = [client.get_run(run_id) for run_id in run_ids or []]
+        runs = list(pool.map(client.get_run, run_ids or []))
         if older_than is None:
             _require_final_runs(runs)
-        for run in runs:
-            run.delete()
+        list(pool.map(Run.delete, runs))
     print_report({"deleted": [run.id for run in runs]}, f"Deleted runs: {len(runs)}", as_json)
 
 
