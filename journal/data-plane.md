@@ -71,8 +71,19 @@ until its first use, or a join larger than memory would evict its own inputs for
 - Fetching into a mapped spill file could block the loop on the disk. With buffered writes in threads
   (and round robin), the fetch phase of a 2 GB spilled join went from 5.5-6.0 s to 3.2-3.9 s.
 
-## Open
+## The wide join
 
-The 2,000 x 1 MB join takes 2.4-2.7 s against a goal of 0.83 s, and delays the loop by 5 to 20 ms at
-worst. Wakeups lead its profile. Untried: a thread that owns a connection for a whole batch, which
-would also move TLS off the loop, and fetching a join's inputs before the last one commits.
+The 2,000 x 1 MB join first took 2.4-2.7 s, and wakeups led its profile. Batched thread reads
+([full-payloads.md](full-payloads.md)) came next. Then, on a quiet VM, `data_plane.py few-holders`
+(1 GB from 3 holders, six runs in two alternations):
+
+| Change | ms |
+|---|---|
+| None | 393-443 |
+| The reader waits with `SO_RCVLOWAT`; the sender watches its socket only when it is full | 342-467 |
+| Also 8 MiB per thread call, and twice the fetch window (chosen) | 310-368 |
+
+Four fifths of the remaining CPU time are system calls, in one stream per holder. The whole run on
+4 x 8 takes 0.94 and 1.17 s (medians of three, range 0.87-2.50) against 1.24 and 1.13 s (1.09-1.37), so
+its gain is within the noise. On one worker with 32 slots, the layout of Ray on one node (0.61 s), it
+takes 0.37 s. Untried: several streams per holder, and fetching before the last input commits.

@@ -101,3 +101,6 @@ The mix misses its goal of 1.25 times the ideal p99, which is 1.93 in each row. 
 Memory is the growth of the whole machine's use: the arenas, limited to 62 GB, the executors' heaps
 and other jobs. While it grows, 50 to 70% of CPU time is in the kernel. Untried: base pages for this
 mix, a smaller cache, and keeping free arena pages for longer than 10 s.
+
+[fresh-pages.md](fresh-pages.md), [early-commit.md](early-commit.md) and
+[placement-by-bytes.md](placement-by-bytes.md) continue from here.

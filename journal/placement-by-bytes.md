@@ -1,0 +1,49 @@
+# Placement by bytes
+
+Two symptoms had one cause. Dask's compressed SVD moved 700 of its 800 MB, and the full-payload mix kept
+a third of its edge bytes on one worker. When a commit made many tasks ready, they left as tickets,
+which do not say where their inputs are. The exception needed a *large* last input and at most 16
+tasks. In the SVD a 160 kB factor is the last input of tasks that each read 8 MB.
+
+The store now describes all such tasks if the first reads 512 KiB or more, counting each input's size
+divided by its readers. The committer sends each holder its tasks in one message, when that saves
+1 MiB (it was 8). The SVD moves 17 MB. In a trace it took 0.22 to 0.26 s against 0.36 to 0.38 s.
+
+## The mix
+
+`experiments/full-payloads/placement_model.py`: the production scheduler on a simulated clock, 32 x 8,
+1.5 GB/s links, means of 16 seeds. Rows after the third each add to row 2 (†) or row 3.
+
+| Policy | Mean / slowest run, over ideal | Edge bytes on one worker | Moved, GB | Sum of peaks, GB |
+|---|---|---|---|---|
+| Before | 1.16 / 1.28 | 45% | 125 | 32 |
+| Describe up to 64 tasks, after any commit | 1.17 / 1.25 | 51% | 100 | 30 |
+| Also move for 1 MiB | 1.16 / 1.22 | 52% | 99 | 30 |
+| **Chosen**: any number of tasks | 1.16 / 1.25 | 53% | 97 | 30 |
+| Pull from the end of the queue † | 1.16 / 1.22 | 51% | 100 | 30 |
+| Pull tasks whose inputs the puller holds † | 1.16 / 1.24 | 51% | 100 | 30 |
+| Pull a third of the queue, not an eighth | 1.16 / 1.25 | 52% | 96 | 30 |
+| That, and cut ranges at gaps in the task indices | 1.17 / 1.26 | 53% | 93 | 30 |
+| Both, and price transfers ten times higher | 1.19 / 1.30 | 55% | 83 | 28 |
+| Prefetch large inputs of 1 queued task † | 1.16 / 1.24 | 51% | 101 | 33 |
+| Prefetch those of 3 † | 1.16 / 1.26 | 51% | 103 | 36 |
+
+Of all edge bytes, 21% are chains, which stay local. Joins are 18%, and three fifths of those stay.
+Outputs with 2 to 16 readers are 14%, and those with more are 47%. If readers of the last kind spread
+over the cluster, perfect placement of all the others gives 58%. Every point beyond that queues the
+readers of one output on one worker. So 60% is missed on average, and depends on the seed: real runs
+gave 43%, 54% and 77%. Because readers on a worker share a copy, 65 to 90% of edge bytes never moved.
+
+## Prefetch
+
+Queued tasks prefetch inputs below 512 KiB. For larger ones it lost again. Depth-first order puts each
+new successor ahead of the prefetched task, whose inputs then wait in memory. At 0.4 GB/s the mean
+over ideal was 1.37 without, 1.39 with, and 1.42 when two fetching tasks gave up their slots. The
+matrix product took 0.80, 0.77 and 0.78 s (means of 12, range 0.70 to 0.92).
+
+## The matrix product
+
+It takes 0.74 s against Dask distributed's 0.96 s, so twice Dask's speed means 0.48 s. `dgemm` alone
+uses 13.3 CPU seconds, or 0.42 s on each of 32 cores, and the client needs 0.04 to 0.06 s to build and
+submit the graph. That leaves nothing for generating the input, the sums and 1.3 GB of transfers.
+Breadth-first order changed nothing (0.79 to 0.90 s against 0.78 to 0.91 s).
