@@ -50,11 +50,12 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
 
     duration_s = measure_total_duration()
     compute_keep_count = Placer._compute_keep_count
-    monkeypatch.setattr(
-        Placer,
-        "_compute_keep_count",
-        lambda *arguments: max(compute_keep_count(*arguments), SLOTS_PER_WORKER),
-    )
+
+    def keep_small_range(placer, ticket_count, *counts):
+        keep_count = compute_keep_count(placer, ticket_count, *counts)
+        return ticket_count if keep_count and ticket_count <= SLOTS_PER_WORKER else keep_count
+
+    monkeypatch.setattr(Placer, "_compute_keep_count", keep_small_range)
     assert duration_s < measure_total_duration()
 
 

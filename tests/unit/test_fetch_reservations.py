@@ -31,7 +31,8 @@ def start_fetches(task_count, reader_count):
 
 
 @pytest.mark.parametrize(
-    ("reader_count", "elapsed_s", "expected_spare_count"), [(64, 12, 0), (64, 13, 1), (1, 13, 1)]
+    ("reader_count", "elapsed_s", "expected_spare_count"),
+    [(64, 12, 0), (64, 13, 1), (1, 12, 0), (1, 13, 1)],
 )
 def test_reservation_outlasts_a_relayed_transfer(reader_count, elapsed_s, expected_spare_count):
     scheduler, host = start_fetches(1, reader_count)

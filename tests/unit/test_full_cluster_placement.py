@@ -91,3 +91,16 @@ def test_next_task_is_not_surplus_behind_long_tasks():
     scheduler.dispatcher.mean_duration_s = 60.0
     scheduler.handle_peer_message(PEER_ID, Pull(1, math.inf))
     assert len(scheduler.dispatcher.queue.entries) == 1
+
+
+@pytest.mark.parametrize("is_shard_stalled", [False, True])
+def test_unclaimed_ticket_is_not_repeated_while_its_shard_is_stalled(is_shard_stalled):
+    scheduler, host, _ = create_scheduler([])
+    scheduler.handle_store_connect(0)
+    if is_shard_stalled:
+        scheduler.placer.claim_tickets(scheduler.track_run(RUN_ID), [(0.0, 30, 1)], None)
+    ownership = Ownership({RUN_ID: [(0.0, index, 1) for index in range(9)]}, [], {})
+    scheduler.handle_store_message(0, ownership)
+    host.get_time = lambda: 5.0
+    scheduler.handle_store_message(0, ownership)
+    assert bool(list_peer_messages(host, Delegate)) != is_shard_stalled

@@ -57,6 +57,12 @@ class CommandSender:
             self.owned_task_counts[shard_index] += granted_count - (type(command) is CommitTask)
             handler(argument, result)
 
+    def has_pending_command(self, shard_index: int, max_request_id: int) -> bool:
+        return any(
+            request_id <= max_request_id and entry[0] == shard_index
+            for request_id, entry in self.pending.items()
+        )
+
     def resend_commands(self, shard_index: int) -> None:
         for command_shard_index, command, _, _ in self.pending.values():
             if command_shard_index == shard_index:

@@ -197,7 +197,11 @@ class HeartbeatExchange:
     ) -> None:
         lost_keys = run.orphan_keys.intersection(orphans)
         now = self._host.get_time()
-        if lost_keys and now < run.orphaned_at + shard.delegation_timeout_s:
+        # While the shard has not answered an older command, the peers' claims are waiting too.
+        if lost_keys and (
+            now < run.orphaned_at + shard.delegation_timeout_s
+            or self._commands.has_pending_command(run.shard_index, run.orphaned_request_id)
+        ):
             return
         if lost_keys and len(run.orphan_keys) - len(lost_keys) < CLAIM_PROGRESS_COUNT:
             self._placer.place_delegation(
@@ -208,3 +212,4 @@ class HeartbeatExchange:
                 2 * shard.delegation_timeout_s, MAX_DELEGATION_TIMEOUT_S
             )
         run.orphan_keys, run.orphaned_at = set(orphans), now
+        run.orphaned_request_id = self._commands.generate_request_id()

@@ -29,6 +29,7 @@ class LocalRun:
     # (task_index, epoch) of the tasks that the last heartbeat showed as owned but not held here.
     orphan_keys: set[tuple[int, int]] = field(default_factory=set)
     orphaned_at: float = 0.0
+    orphaned_request_id: int = 0  # Lower IDs belong to commands sent before `orphaned_at`.
     # For each unreachable output: the generation that was reported, and the tasks that wait.
     blocked_tasks: dict[int, tuple[int, list["LocalTask"]]] = field(default_factory=dict)
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
