@@ -37,11 +37,14 @@ times after 2 s of silence.
 Below saturation they do not differ, and the falling cost may be warm-up. `SCHED_BATCH` stays because it cut
 a worker's preemptions from 0.32 to 0.01 per no-op task.
 
-## A wrong choice
+## The niceness is a trade-off
 
 Nice 7 was chosen from runs of at most 22 s. A 150 s run with a long burst then had 16 elections. Unlike a
 session's, the workers' total weight grows with the number that are runnable: 30 per core leave a leader
 14% of it. Workers now have nice 17 and executors 19, which by the same arithmetic leaves 60%.
+
+A later trace blamed such a collapse on the kernel's memory compaction, so starvation was never shown. The
+larger difference has a measured cost: 16 to 19% of the CPU was idle while 90 to 260 processes were runnable.
 
 ## Capacity
 
@@ -53,6 +56,8 @@ session's, the workers' total weight grows with the number that are runnable: 30
 | Nice 7 | 22 s | 34,977 | 1.32 / 2.42 | 877 |
 | Nice 7 | 30 s | 36,084 | 3.66 / 10.8 | 1,001 |
 | Nice 6 and 13, on a contended host | 30 s | 36,084 | no report within 90 s | |
+| Nice 17 and 19 | 22 s | 34,977 | 1.21 / 2.40 | 865 |
+| Nice 17 and 19 | 30 s | 33,513 | 2.12 / 5.32 | 931 |
 
 The limit is the machine: 36,000 tasks/s at 0.9 ms need all 32 cores. In the second row workers took 358 µs
 and the store 173 µs. System calls were 22% of busy time and page faults 9%. Past saturation, 10,393 fetches

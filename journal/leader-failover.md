@@ -47,7 +47,7 @@ changes of [cpu-priorities.md](cpu-priorities.md), so only the first table shows
 
 The acceptor used to admit 64 workers per loop iteration. Now one iteration reads the resent commands of
 all workers, and on a starved leader it could outlast the election timeout, for each successor in turn. A
-150 s run with 16 elections suggested this; the cause was not isolated. The leader now sends overdue Raft
+150 s run with 16 elections suggested this, but did not prove it. The leader now sends overdue Raft
 heartbeats between messages.
 
 Four more reactions to overload added load. They were removed by reasoning, without a measurement:
