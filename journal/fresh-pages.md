@@ -58,7 +58,13 @@ follows `python -m benchmarks.touch_memory`, with more than the run's peak.
 | With [placement by bytes](placement-by-bytes.md), warm | 1.23 / 2.18 | 26 | 48 |
 | Fused Dask with stealing, warm | 2.03 / 4.39 | 48 | 98 |
 
-So half of the 73 ms in [peers.md](peers.md) was the state of the host, not the code. A cold VM gets
+| 40 s, final code | Ideal | p50 / p99 | CPU ms per task | Peak GB |
+|---|---|---|---|---|
+| Seed 28, 21 runs, warm | 1.02 / 4.29 | 1.33 / 5.06 | 10 | 31 |
+| Seed 27, 18 runs, warm | 1.00 / 2.68 | 1.15 / 2.89 | 13 | 27 |
+| Seed 27, a few minutes later | 1.00 / 2.68 | 1.14 / 4.01 | 21 | 29 |
+
+So about half of the 73 ms in [peers.md](peers.md) was probably the state of the host. A cold VM gets
 about 3 GB/s from its host, and this seed needs 30 GB in its first 4 s, mostly for the inputs of 256
 running tasks that each read two outputs of about 45 MB. No setting of ours removes that wait.
 Untried: releasing free arena pages sooner than after 5 to 10 s.

@@ -8,6 +8,8 @@ tasks. In the SVD a 160 kB factor is the last input of tasks that each read 8 MB
 The store now describes all such tasks if the first reads 512 KiB or more, counting each input's size
 divided by its readers. The committer sends each holder its tasks in one message, when that saves
 1 MiB (it was 8). The SVD moves 17 MB. In a trace it took 0.22 to 0.26 s against 0.36 to 0.38 s.
+The benchmark gives 0.15 s (0.14-0.17) against Dask distributed's 0.41 and 0.36 s, in two alternations
+of seven runs. One earlier cluster, whose first run took 1.1 s, gave 0.29 s (0.28-0.30).
 
 ## The mix
 

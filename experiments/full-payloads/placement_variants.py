@@ -3,12 +3,14 @@
 from caravel.store.runs import deadlines
 from caravel.store.runs.run import ActiveRun
 from caravel.worker.scheduling import dispatcher as dispatcher_module
+from caravel.worker.scheduling import stealing
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.stealing import NOMINAL_BYTES_PER_S, WorkStealer
 from caravel.worker.scheduling.tasks import TaskState
 
 start_tasks = Dispatcher.start_tasks
+place_delegation = Placer.place_delegation
 
 
 def start_tasks_and_prefetch(dispatcher):
@@ -39,7 +41,39 @@ def select_first_task(stealer):
     return (0, queue.peek()) if size <= wait_s * NOMINAL_BYTES_PER_S else None
 
 
+def pop_last_tasks(stealer, task_count):
+    """Give away the last tasks of the selected run that are as cheap as the selected task."""
+    queue, tasks = stealer._queue, []
+    task_count = max(task_count, len(queue.entries) // stealing.QUEUE_SHARE_DIVISOR)
+    while len(tasks) < task_count and (selection := stealer._select_task()):
+        max_size = stealer._get_move_size(selection[1])
+        last_rank = max(
+            rank
+            for rank, task in enumerate(queue.list_first_tasks(len(queue.entries)))
+            if task.run is selection[1].run and stealer._get_move_size(task) <= max_size
+        )
+        tasks += queue.pop_tasks(last_rank, 1)
+    return tasks
+
+
+def keep_tickets_until_gap(placer, run, delegation, sender=None):
+    """Task indices are in postorder, so a gap separates the inputs of two joins."""
+    indices = [ticket[1] for ticket in delegation.tickets] + [float("inf")]
+
+    def compute_keep_count(*arguments):
+        count = Placer._compute_keep_count(placer, *arguments)
+        counts = range(count, min(count + 8, len(indices)))
+        return count and max(counts, key=lambda end: indices[end] - indices[end - 1], default=count)
+
+    placer._compute_keep_count = compute_keep_count
+    place_delegation(placer, run, delegation, sender)
+
+
 VARIANTS = {
+    "pull-last": (WorkStealer, "_pop_cheapest_tasks", pop_last_tasks),
+    "pull-third": (stealing, "QUEUE_SHARE_DIVISOR", 3),
+    "costly-transfers": (stealing, "NOMINAL_BYTES_PER_S", 1e8),
+    "cut-at-gaps": (Placer, "place_delegation", keep_tickets_until_gap),
     "prefetch": (Dispatcher, "start_tasks", start_tasks_and_prefetch),
     "no-reservation": (Dispatcher, "start_tasks", start_tasks_without_reservations),
     "steal-first": (WorkStealer, "_select_task", select_first_task),
