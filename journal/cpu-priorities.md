@@ -41,10 +41,23 @@ a worker's preemptions from 0.32 to 0.01 per no-op task.
 
 Nice 7 was chosen from runs of at most 22 s. A 150 s run with a long burst then had 16 elections. Unlike a
 session's, the workers' total weight grows with the number that are runnable: 30 per core leave a leader
-14% of it. Workers now have nice 17 and executors 19, which by the same arithmetic leaves 60%.
+14% of it. The next choice was nice 17 for workers and 19 for executors, which by the same arithmetic leaves 60%.
 
 A later trace blamed such a collapse on the kernel's memory compaction, so starvation was never shown. The
 larger difference has a measured cost: 16 to 19% of the CPU was idle while 90 to 260 processes were runnable.
+
+A direct comparison decided, on a burst of 17,970 tasks/s (`--duration 24 --seed 44 --fault none`, a VM with
+steady CPU, one run per row, in this order). Times are per run's critical path.
+
+| Worker, executor | p50 | p90 | p99 | Fetch, ms | Commit, ms | Datagram timeouts |
+|---|---|---|---|---|---|---|
+| 17, 19 | 1.27 | 1.70 | 2.41 | 156 | 173 | 2,875 |
+| 7, 7 | 1.26 | 1.65 | 2.23 | 43 | 191 | 7 |
+| 0, 0 | 1.30 | 1.74 | 2.35 | 28 | 222 | 0 |
+| 7, 12 (kept) | 1.20 | 1.60 | 2.28 | 37 | 138 | 0 |
+| 7, 7 with 3 shards | 1.28 | 1.73 | 2.33 | 24 | 205 | 0 |
+| 12, 7 | 1.24 | 1.64 | 2.35 | 90 | 176 | 579 |
+| 17, 19 | 1.23 | 1.62 | 2.37 | 129 | 144 | 1,123 |
 
 ## Capacity
 

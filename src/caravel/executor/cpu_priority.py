@@ -6,10 +6,10 @@ processes of a session one share of the CPU. See journal/cpu-priorities.md.
 
 import os
 
-# A replica has the weight of 45 workers, so it keeps most of a core when 1,000 are runnable.
-WORKER_NICENESS = 17
+# A replica has the weight of five workers. With lighter workers, fetches time out under load.
+WORKER_NICENESS = 7
 # On a saturated machine tasks should wait, not the worker that answers fetches for all of them.
-EXECUTOR_NICENESS = 19
+EXECUTOR_NICENESS = 12
 
 
 def lower_cpu_priority(niceness: int) -> None:
