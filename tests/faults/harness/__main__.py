@@ -67,6 +67,7 @@ def parse_arguments():
     peak.add_argument("--slots", type=int, default=8)
     peak.add_argument("--shards", type=int, default=2)
     peak.add_argument("--task-rate", type=float, default=15_000, help="tasks/s of the mix")
+    peak.add_argument("--stalls", action="store_true", help="only pause many nodes, repeatedly")
 
     for command in (load, campaign, peak):
         command.add_argument("--duration", type=float, default=60, help="seconds")
@@ -141,7 +142,9 @@ def run_peak_command(arguments):
     with FaultCluster(
         arguments.directory, **sizes, shards=arguments.shards, memory_limit=memory_limit
     ) as cluster:
-        report = run_peak_check(cluster, arguments.duration, mix_options, load_settings)
+        report = run_peak_check(
+            cluster, arguments.duration, mix_options, load_settings, arguments.stalls
+        )
     return print_report(report)
 
 

@@ -46,9 +46,8 @@ def run_campaign(cluster, settings, load_settings):
 def check_cluster(cluster):
     """Return the checker's report, with a violation for each node that has exited."""
     report = check_history([cluster.directory])
-    for name in cluster.specs:
-        if (exit_code := cluster.get_process(name).exit_code) is not None:
-            report.add_violation("exit", f"{name} exited with exit_code={exit_code}")
+    for name, exit_code in cluster.list_unexpected_exits():
+        report.add_violation("exit", f"{name} exited with exit_code={exit_code}")
     return report
 
 

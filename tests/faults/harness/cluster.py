@@ -26,6 +26,7 @@ from tests.support import wait_until
 _LOOPBACK_HOST = "127.0.0.1"
 _WORKER_HOST_COUNT = 2
 _RECOVERY_TIMEOUT_S = 180
+_REQUESTED_EXIT_CODES = (0, -signal.SIGKILL, -signal.SIGTERM)
 DEFAULT_MEMORY_LIMIT = 256 << 20
 
 
@@ -62,6 +63,7 @@ class FaultCluster:
         self.cluster_file = self.data_directory / CLUSTER_FILE_NAME
         self.replica_count = replicas
         self.hosts, self.specs = {}, {}  # By node name.
+        self._restarted_exits = []
         self._slots, self._memory_limit = slots, memory_limit
         self._worker_indices = itertools.count()
         self._node_locks = collections.defaultdict(threading.RLock)
@@ -128,8 +130,15 @@ class FaultCluster:
         """Start those of `names` that are not alive."""
         for name in names:
             with self._node_locks[name]:
-                if not self.get_process(name).is_alive:
+                if not (process := self.get_process(name)).is_alive:
+                    if process.exit_code not in _REQUESTED_EXIT_CODES:
+                        self._restarted_exits.append((name, process.exit_code))
                     self._start_node(self.specs[name], self.hosts[name])
+
+    def list_unexpected_exits(self):
+        """Return names and exit codes, also of nodes that a later fault has restarted."""
+        exits = [(name, self.get_process(name).exit_code) for name in self.specs]
+        return self._restarted_exits + [item for item in exits if item[1] is not None]
 
     def wait_until_ready(self, names):
         for name in names:

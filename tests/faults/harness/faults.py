@@ -11,6 +11,7 @@ from tests.faults.harness.network import CLIENT_HOST
 
 # Below and above the timeout of each failure detector.
 _DURATIONS_S = (0.05, 0.3, 0.3, 1.0, 1.0, 3.5, 6.0)
+_STALL_COUNT = 3
 
 
 class FaultGenerator(random.Random):
@@ -80,6 +81,24 @@ def kill_majority(cluster, generator):
 
 def kill_all_nodes(cluster, generator):
     _kill_nodes(cluster, generator, cluster.list_replicas() + cluster.list_workers())
+
+
+def stall_all_nodes(cluster, generator):
+    """Pause every node several times in a row, as a stalling machine does."""
+    for _ in range(_STALL_COUNT):
+        _stall_nodes(cluster, generator, list(cluster.specs))
+
+
+def stall_all_leaders(cluster, generator):
+    """Pause the leader of every shard, then their successors while those take over."""
+    for _ in range(_STALL_COUNT):
+        shard_count = len(cluster.load_config().shards)
+        _stall_nodes(cluster, generator, list(map(cluster.find_leader, range(shard_count))))
+
+
+def stall_half_of_nodes(cluster, generator):
+    for _ in range(_STALL_COUNT):
+        _stall_nodes(cluster, generator, _choose_half(list(cluster.specs), generator))
 
 
 def reboot_minority(cluster, generator):
@@ -192,6 +211,12 @@ def _kill_nodes(cluster, generator, names, modify_stopped_node=None):
 def _pause_nodes(cluster, generator, names):
     with keep_paused(cluster, names):
         generator.wait_during_fault()
+
+
+def _stall_nodes(cluster, generator, names):
+    with keep_paused(cluster, generator.sample(names, len(names))):
+        time.sleep(generator.uniform(0.5, 4.0))
+    time.sleep(generator.uniform(0.05, 1.0))
 
 
 def _partition_hosts(cluster, generator, sources, destinations, is_one_way=False):

@@ -16,6 +16,7 @@ from tests.support import wait_until
 
 _WORKER_FAULTS = (faults.kill_worker, faults.pause_worker, faults.kill_tenth_of_workers)
 _STORE_FAULTS = (faults.kill_leader, faults.pause_leader, faults.erase_disks)
+_STALL_FAULTS = (faults.stall_all_leaders, faults.stall_all_nodes, faults.stall_half_of_nodes)
 _FAULT_DURATION_S = 6.0  # Above the timeout of each failure detector.
 _FAULT_INTERVAL_S = 3.0
 # Faults start once this fraction of the slots is busy.
@@ -23,7 +24,7 @@ _MIN_BUSY_FRACTION = 0.25
 _MIX_START_TIMEOUT_S = 120
 
 
-def run_peak_check(cluster, duration_s, mix_options, load_settings):
+def run_peak_check(cluster, duration_s, mix_options, load_settings, has_stalls):
     """Return the checker's report. The output of `benchmarks.mix` is saved as `mix.txt`."""
     options = mix_options | {"cluster": cluster.cluster_file, "duration": duration_s}
     command = [sys.executable, "-m", "benchmarks.mix"]
@@ -37,7 +38,7 @@ def run_peak_check(cluster, duration_s, mix_options, load_settings):
         deadline = time.monotonic() + duration_s - _FAULT_DURATION_S
         futures = [
             pool.submit(_inject_faults, cluster, functions, deadline, load_settings.seed)
-            for functions in (_WORKER_FAULTS, _STORE_FAULTS)
+            for functions in ([_STALL_FAULTS] if has_stalls else [_WORKER_FAULTS, _STORE_FAULTS])
         ]
         mix_output, _ = mix_process.communicate()
         (cluster.directory / "mix.txt").write_text(mix_output)
