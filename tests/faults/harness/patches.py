@@ -1,6 +1,7 @@
 """Patches of node processes, for faults that must hit one exact step. Each returns a patch."""
 
 import asyncio
+import itertools
 import os
 import time
 from pathlib import Path
@@ -11,7 +12,10 @@ from caravel.raft import compaction, core
 from caravel.raft.directory import WalFile
 from caravel.store.blobs import collector
 from caravel.worker.data.download import Download
+from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.server import _ReaderConnection
+from caravel.worker.execution.executor_pool import ExecutorPool
+from caravel.worker.execution.task_runner import TaskRunner
 from caravel.worker.overlay import Overlay
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.placement import Placer
@@ -96,6 +100,30 @@ def signal_transfer_sender():
         return size
 
     return patch.object(_ReaderConnection, "_send_frame", send_half_and_signal)
+
+
+def signal_during_revocation():
+    return _patch_method(signal_during_revocation, TaskRunner, "handle_execution_revoked")
+
+
+def signal_after_early_commit():
+    return _patch_method(signal_after_early_commit, ObjectStore, "end_write")
+
+
+def interrupt_output_writes():
+    """Delay each write until after an early commit. Kill the executor after every fourth one."""
+    send_destination, commit_indices = ExecutorPool.send_destination, itertools.count()
+
+    def send_or_kill(pool, execution, destination):
+        if execution.executor and execution.reported_key and next(commit_indices) % 4 == 1:
+            execution.executor.kill()
+        else:
+            send_destination(pool, execution, destination)
+
+    def send_later(*arguments):
+        asyncio.get_running_loop().call_later(0.05, send_or_kill, *arguments)
+
+    return patch.object(ExecutorPool, "send_destination", send_later)
 
 
 def buffer_unsynced_wal_writes():
