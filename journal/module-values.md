@@ -28,8 +28,31 @@ Compiling 30 tasks of a module with 22 globals, median of 500, in three alternat
 machine: 0.21, 0.26 and 0.27 ms before; 0.32, 0.28 and 0.39 ms after. The first compilation, which
 scans the code, went from 1.4 to 3.9 ms to 4.7 to 11.5 ms. The cost grows with the shipped globals.
 
+## Objects that are not plain data
+
+`settings.CONFIG.threshold = 5` on a dataclass still gave a silently different result. So did a changed
+array, enum, class attribute or function.
+
+| Option | Outcome |
+|---|---|
+| Refuse every write that the scan finds | Not built: breaks working programs, and misses aliases |
+| Replace each global with its unpickled copy | Not built: breaks `is` comparisons with sentinels, and default arguments, also in programs that change nothing |
+| Ship the objects that tasks use; the executor compares their bytes with its own and merges differences in place | Chosen |
+
+An unchanged module is therefore never unpickled. A write that cannot be pickled is refused at submission.
+
+The tests compare twelve kinds of change with `run_sequential`. They showed that merging cannot tell
+`CONFIG = Config(9)` from a mutation, which matters to `def f(config=CONFIG)`, so such defaults travel
+too. Reading the design found three more hazards, each now a test: `from os import environ` would ship
+the client's secrets, a shipped random generator would give every executor the same numbers, and
+assigning an object would import a module that only the client can import.
+
+Compiling 30 tasks of the tests' module, which has a dozen such objects, took 0.15, 0.22 and 0.26 ms of
+CPU before and 0.83, 0.83 and 0.85 ms after (medians of 500, alternating). For a module of functions it
+took 0.23 to 0.31 ms before and 0.18 to 0.25 ms after.
+
 ## Remaining limits
 
 The scan matches bare names. It takes a cache that is written only through a local alias for a
-setting, and ships it within the size limit. It misses a write to an excluded name from an earlier
-notebook cell or a fixture. Changes to objects that are not plain data do not travel.
+setting, and ships it within the size limit. It misses a write to an excluded name from a fixture, a
+deleted name, and a method call that changes an unpicklable object.
