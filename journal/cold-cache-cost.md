@@ -71,3 +71,4 @@ The pinning rows ran beside unpinned load, which favors the unpinned cluster. Th
 - That a better compiled interpreter would help. It made the client 17% cheaper and the worker 1%.
 
 What remains is a fixed cost per wake and per message, so only fewer of those can halve it.
+Later work on memory is in [process-memory.md](process-memory.md).

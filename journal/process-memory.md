@@ -21,7 +21,7 @@ A fork that performs only some steps of an executor shows the cost of each:
 | The same after `os.fork()` | 1,512 |
 | Also the set-up: descriptors, signals, one environment variable (148), the executor's objects (104) | 2,040 |
 
-So two thirds came from code that runs once. Of 460 copied pages in a later sample, 182 equalled the
+So a task itself needs only a third of the pages. Of 460 copied pages in a later sample, 182 equalled the
 parent's and 192 differed in at most four words: a reference count or a cache entry.
 
 ## Kept
@@ -41,8 +41,8 @@ The figures at full size are in [code-versions.md](code-versions.md).
 
 Outputs up to 64 KiB are on the worker's heap until their run ends, and malloc returns only the top of
 the heap. So each worker kept the size of its own largest burst. With tasks of a tenth of the duration on
-24 workers, a worker's heap grew from 1.9 to 18 MiB in 20 s, and an executor's from 0.3 to 0.9. No arena
-page was resident, and the other mappings grew by 1 MiB. Nodes now trim their heaps every 10 s. Between
+24 workers, a worker's heap grew from 1.9 to 18 MiB in 20 s, and an executor's from 0.3 to 0.9. The
+other mappings grew by 1 MiB. Nodes now trim their heaps every 10 s. Between
 bursts, a worker had 10,317 KiB with an interval of 30 s and 7,859 with 5 s, for 1.3 more page faults per
 task. In a burst both had about 13,800, so trimming does not lower a peak that all workers share.
 
