@@ -4,6 +4,7 @@ Nodes share its imported modules copy-on-write, so a node costs one fork and a f
 """
 
 import contextlib
+import ctypes
 import gc
 import logging
 import os
@@ -160,7 +161,7 @@ def main() -> None:
     raise_open_file_limit()
     forker = _NodeForker(parent_socket, settings)
     # Replacing an inherited entry of this cache would write to, and so copy, the page of its name.
-    sys._clear_type_cache()
+    ctypes.pythonapi.PyType_ClearCache()
     initialize_shared_state()
     # A collection in a node would write to every inherited object and so copy its page.
     gc.freeze()

@@ -46,7 +46,8 @@ def warm_up_fork_server() -> None:
         values += [numpy.zeros(8), numpy.zeros(1024), numpy.float64(0)]
     tasks = [build_sample_task(value) for value in values]
     tasks += [msgspec.structs.replace(task, code=None, run_id="other") for task in tasks]
-    sys._clear_type_cache()  # Replacing an inherited entry would copy the page of its name.
+    # Replacing an inherited entry of the type cache would copy the page of its name.
+    ctypes.pythonapi.PyType_ClearCache()
     for _ in range(_REPETITION_COUNT):
         _run_setup_steps()
         _execute_tasks(tasks)

@@ -69,8 +69,11 @@ def scan_names(
     # In `a.b[key] = value`, the loads of `a` and `b` start at the same column as the store.
     chains: dict[object, list[str]] = collections.defaultdict(list)
     for instruction, next_instruction in itertools.pairwise(dis.get_instructions(code)):
-        operation, name, positions = instruction.opname, instruction.argval, instruction.positions
-        chain = chains[positions and (positions.lineno, positions.col_offset)]
+        operation, name = instruction.opname, instruction.argval
+        if "_LOAD_FAST" in operation and name[1] == "self" and "_ATTR" in next_instruction.opname:
+            # Since Python 3.13 one instruction can load two locals, at the position of the first.
+            chains[_get_start_position(next_instruction)].append("self")
+        chain = chains[_get_start_position(instruction)]
         if "self" in chain:
             continue
         if operation in ("STORE_GLOBAL", "STORE_ATTR"):
@@ -91,6 +94,11 @@ def scan_names(
             for names, nested_names in zip(usage, scan_names(constant, skipped_code), strict=True):
                 names.update(nested_names)
     return usage
+
+
+def _get_start_position(instruction: dis.Instruction) -> object:
+    positions = instruction.positions
+    return positions and (positions.lineno, positions.col_offset)
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

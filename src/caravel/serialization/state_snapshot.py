@@ -1,5 +1,6 @@
 """Detects changes to the objects that loaded code holds. See journal/task-state.md."""
 
+import builtins
 import collections
 import copyreg
 import functools
@@ -27,7 +28,7 @@ _SKIPPED_BASE_CLASSES = frozenset(
     | {("typing", name) for name in ("_Final", "TypeVar", "ParamSpec", "TypeAliasType")}
     | {("pathlib", "PurePath"), ("re", "Pattern"), ("decimal", "Decimal"), ("_struct", "Struct")}
     | {("logging", "Logger"), ("os", "_Environ"), ("_abc", "_abc_data")}
-    | {("_collections", "_tuplegetter"), ("collections", "_tuplegetter")}
+    | {("_collections", "_tuplegetter"), ("collections", "_tuplegetter"), ("builtins", "sentinel")}
 )
 # The native types whose whole mutable state is their references to other objects.
 _TRAVERSABLE_TYPES = _SCALAR_TYPES | {
@@ -35,6 +36,7 @@ _TRAVERSABLE_TYPES = _SCALAR_TYPES | {
     *(collections.OrderedDict, collections.defaultdict, collections.deque, functools.partial),
     *(types.CellType, types.MethodType, types.BuiltinFunctionType),
     *(types.SimpleNamespace, types.MappingProxyType),
+    getattr(builtins, "frozendict", dict),  # Added in Python 3.15.
 }
 _HEAP_TYPE_FLAG = 1 << 9
 _NATIVE_TYPE_FLAGS = 1 << 7 | 1 << 8  # Py_TPFLAGS_DISALLOW_INSTANTIATION and _IMMUTABLETYPE.
