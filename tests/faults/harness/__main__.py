@@ -67,7 +67,7 @@ def parse_arguments():
     peak.add_argument("--slots", type=int, default=8)
     peak.add_argument("--shards", type=int, default=2)
     peak.add_argument("--task-rate", type=float, default=15_000, help="tasks/s of the mix")
-    peak.add_argument("--stalls", action="store_true", help="only pause many nodes, repeatedly")
+    peak.add_argument("--stalls", action="store_true", help="stalls instead of replica faults")
 
     for command in (load, campaign, peak):
         command.add_argument("--duration", type=float, default=60, help="seconds")

@@ -38,7 +38,7 @@ def run_peak_check(cluster, duration_s, mix_options, load_settings, has_stalls):
         deadline = time.monotonic() + duration_s - _FAULT_DURATION_S
         futures = [
             pool.submit(_inject_faults, cluster, functions, deadline, load_settings.seed)
-            for functions in ([_STALL_FAULTS] if has_stalls else [_WORKER_FAULTS, _STORE_FAULTS])
+            for functions in (_WORKER_FAULTS, _STALL_FAULTS if has_stalls else _STORE_FAULTS)
         ]
         mix_output, _ = mix_process.communicate()
         (cluster.directory / "mix.txt").write_text(mix_output)
