@@ -1,6 +1,7 @@
 """Compare queue orders under one global queue, where each task idles its slot for `gap_s`.
 
 python central_model.py MIX.npz [NAME=VALUE,NAME=VALUE ...]
+Requires numba.
 """
 
 import heapq

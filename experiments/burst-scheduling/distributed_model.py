@@ -1,6 +1,7 @@
 """A compiled model of placement among 1,000 workers, fast enough for 10,000 runs per policy.
 
 python distributed_model.py MIX.npz [NAME=VALUE,NAME=VALUE ...]
+Requires numba.
 """
 
 import heapq

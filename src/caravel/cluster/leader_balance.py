@@ -2,20 +2,11 @@
 
 from collections import Counter
 
-from caravel.cluster.inspection import (
-    ReplicaReport,
-    find_leaders,
-    probe_cluster,
-    probe_replicas,
-)
+from caravel.cluster.inspection import ReplicaReport, find_leaders, probe_cluster, probe_replicas
 from caravel.cluster.polling import poll_until
 from caravel.cluster.shard_requests import call_shard
-from caravel.configuration.cluster_file import (
-    ClusterConfig,
-)
-from caravel.protocol.client_messages import (
-    TransferLeadership,
-)
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.client_messages import TransferLeadership
 from caravel.protocol.errors import ClusterUnavailableError
 
 _TRANSFER_TIMEOUT_S = 10.0

@@ -2,10 +2,7 @@
 
 from pathlib import Path
 
-from caravel.cluster.inspection import (
-    probe_cluster,
-    probe_replicas,
-)
+from caravel.cluster.inspection import probe_cluster, probe_replicas
 from caravel.cluster.shard_requests import call_every_shard, call_shard, refresh_shard_map
 from caravel.cluster.users import list_users
 from caravel.configuration.cluster_file import (
@@ -13,11 +10,7 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     save_cluster_config,
 )
-from caravel.protocol.client_messages import (
-    PingLeader,
-    PutUser,
-    SetShardAddresses,
-)
+from caravel.protocol.client_messages import PingLeader, PutUser, SetShardAddresses
 from caravel.protocol.errors import ConfigurationError
 from caravel.transport.credentials import require_node_role
 

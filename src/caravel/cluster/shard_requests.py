@@ -2,18 +2,9 @@
 
 from typing import Any
 
-from caravel.cluster.inspection import (
-    merge_shard_map,
-    run_coroutine,
-)
-from caravel.configuration.cluster_file import (
-    ClusterConfig,
-)
-from caravel.protocol.client_messages import (
-    GetReplicaStatus,
-    ReplicaStatus,
-    RequestBody,
-)
+from caravel.cluster.inspection import merge_shard_map, run_coroutine
+from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.client_messages import GetReplicaStatus, ReplicaStatus, RequestBody
 from caravel.protocol.errors import ClusterUnavailableError
 from caravel.store.connection import ShardConnection
 

@@ -6,15 +6,8 @@ from typing import Literal
 import msgspec
 
 from caravel.cluster.shard_requests import call_every_shard, call_shard, refresh_shard_map
-from caravel.configuration.cluster_file import (
-    ClusterConfig,
-    save_cluster_config,
-)
-from caravel.protocol.client_messages import (
-    ListUsers,
-    PutUser,
-    UserInfo,
-)
+from caravel.configuration.cluster_file import ClusterConfig, save_cluster_config
+from caravel.protocol.client_messages import ListUsers, PutUser, UserInfo
 from caravel.protocol.errors import ConfigurationError
 from caravel.transport.credentials import NODE_PRINCIPAL, issue_credentials
 

@@ -7,6 +7,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.classes import has_base_class
 from caravel.serialization.pickler import CodePickler, CodeReferences, Dependency
 
 _MIN_SHARED_COLLECTION_LENGTH = 128
@@ -85,7 +86,4 @@ class ArgumentPickler(CodePickler):
 
 @functools.lru_cache
 def _is_array_type(cls: type) -> bool:
-    return any(
-        (base.__module__.partition(".")[0], base.__name__) in _ARRAY_BASE_CLASSES
-        for base in cls.__mro__
-    )
+    return has_base_class(cls, _ARRAY_BASE_CLASSES)

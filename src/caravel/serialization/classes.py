@@ -31,6 +31,13 @@ def get_registered_token(cls: type) -> str | None:
     return _tokens_by_class.get(cls)
 
 
+def has_base_class(cls: type, class_names: frozenset[tuple[str, str]]) -> bool:
+    """Like `issubclass` for (package, class) names, so that no package has to be imported."""
+    return any(
+        (base.__module__.partition(".")[0], base.__name__) in class_names for base in cls.__mro__
+    )
+
+
 def resolve_class(token: str) -> type:
     cls = _active_classes.get(token, _classes_by_token.get(token))
     if cls is None:

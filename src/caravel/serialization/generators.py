@@ -13,6 +13,7 @@ from typing import Any
 
 from caravel.protocol.errors import SharedGeneratorError
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
+from caravel.serialization.classes import has_base_class
 
 _BASE_CLASSES = frozenset(
     {
@@ -46,9 +47,7 @@ def is_generator(value: object) -> bool:
 
 @functools.lru_cache
 def _is_generator_type(cls: type) -> bool:
-    return any(
-        (base.__module__.partition(".")[0], base.__name__) in _BASE_CLASSES for base in cls.__mro__
-    )
+    return has_base_class(cls, _BASE_CLASSES)
 
 
 def reduce_generator(generator: Any) -> tuple[Any, ...]:

@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterable
 from typing import Any
 
 from caravel.protocol.identifiers import compute_digest
+from caravel.serialization.classes import has_base_class
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_importable, is_process_singleton
 
 _SCALAR_TYPES = frozenset({types.NoneType, bool, int, float, complex, str, bytes})
@@ -140,7 +141,9 @@ class StateSnapshot:
             pending.append(vars(value))
         elif is_plain_array(value):
             self._arrays.append(value)
-        elif not is_process_singleton(value) and not any(map(_is_skipped_class, bases)):
+        elif not is_process_singleton(value) and not has_base_class(
+            type(value), _SKIPPED_BASE_CLASSES
+        ):
             if any(map(_is_native_class, set(bases) - _TRAVERSABLE_TYPES)):
                 return False
             if type(value).__dictoffset__:
@@ -162,10 +165,6 @@ def is_plain_array(value: Any) -> bool:
 def compute_array_fingerprint(array: Any) -> object:
     digest = compute_digest(array.ravel("A").view("u1").data) if array.nbytes else None
     return digest, array.shape, array.strides, array.dtype, array.flags.writeable
-
-
-def _is_skipped_class(cls: type) -> bool:
-    return (cls.__module__.partition(".")[0], cls.__name__) in _SKIPPED_BASE_CLASSES
 
 
 def _is_native_class(cls: type) -> bool:

@@ -13,7 +13,7 @@ from typing import Any
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
 
-# Spreads the handshakes of all workers, and spares a short-lived client its own.
+# Spreads the handshakes of all workers. A short-lived client exits before it connects.
 MIN_CONNECT_DELAY_S = 1.0
 MAX_CONNECT_DELAY_S = 5.0
 CONNECT_TIMEOUT_S = 5.0

@@ -6,23 +6,19 @@ import itertools
 import logging
 import signal
 from collections import deque
-from collections.abc import Iterator, Sequence
-from typing import Generic, Protocol, TypeVar
-
-import msgspec
+from collections.abc import Iterator
+from typing import Generic, TypeVar
 
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.fork_server import ForkServer, start_fork_server
 from caravel.protocol.executor_messages import (
     AllocateOutput,
-    DataSource,
     ExecuteBatch,
     ExecuteTask,
     ExecutorReply,
     ExecutorSettings,
     FileRange,
     FunctionCode,
-    FunctionKey,
     FunctionStarted,
     OutputAllocated,
     TaskSucceeded,
@@ -34,9 +30,10 @@ from caravel.protocol.limits import (
     MIN_TASK_LOAD_TIMEOUT_S,
     SLOT_MEMORY_PER_CACHED_FUNCTION,
 )
-from caravel.protocol.tasks import TaskFailure, TaskSpec
+from caravel.protocol.tasks import TaskFailure
 from caravel.transport.framing import FrameError
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
+from caravel.worker.execution.executions import Execution, ExecutionListener
 from caravel.worker.execution.executor_connection import ExecutorConnection, spawn_executor
 from caravel.worker.execution.task_timer import TaskTimer
 
@@ -48,45 +45,7 @@ _SPAWN_RETRY_DELAY_S = 0.5
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
 
-class Execution(msgspec.Struct):
-    """One attempt to run a task whose code and inputs are local."""
-
-    spec: TaskSpec
-    function: DataSource
-    environment: DataSource | None
-    inputs: Sequence[DataSource]  # The outputs of other tasks, then the literals.
-    executor: ExecutorConnection | None = None
-    timer: TaskTimer | None = None
-    abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
-    function_key: FunctionKey = (b"", None)
-
-    def __post_init__(self) -> None:
-        template = self.spec.template
-        self.function_key = template.function_blob_id, template.environment_blob_id
-
-
 ExecutionT = TypeVar("ExecutionT", bound=Execution)
-ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=True)
-
-
-class ExecutionListener(Protocol[ExecutionT_contra]):
-    """An execution ends in one success, failure or revocation, once no process uses its memory."""
-
-    def allocate_output(self, execution: ExecutionT_contra, result: TaskSucceeded) -> None:
-        """Answer, now or later, with `send_destination` or `abort_execution`."""
-
-    def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:
-        """The batch's executor continues with `last_execution`. The others' events follow."""
-
-    def handle_execution_revoked(self, execution: ExecutionT_contra) -> None: ...
-
-    def handle_execution_success(
-        self, execution: ExecutionT_contra, reply: TaskSucceeded, log_text: str
-    ) -> None: ...
-
-    def handle_execution_failure(
-        self, execution: ExecutionT_contra, failure: TaskFailure
-    ) -> None: ...
 
 
 class ExecutorPool(Generic[ExecutionT]):

@@ -29,7 +29,8 @@ from caravel.worker.data.plane import DataPlane
 from caravel.worker.execution.blob_cache import BlobCache
 from caravel.worker.execution.blob_retries import retry_blob_transfer
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
-from caravel.worker.execution.executor_pool import Execution, ExecutorPool
+from caravel.worker.execution.executions import Execution
+from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.scheduling.runner import RunnerListener
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]

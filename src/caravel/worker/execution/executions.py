@@ -1,0 +1,55 @@
+"""One execution of a task in an executor, and the events that it causes."""
+
+from collections.abc import Sequence
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from caravel.protocol.executor_messages import (
+    DataSource,
+    FunctionKey,
+    TaskSucceeded,
+)
+from caravel.protocol.tasks import TaskFailure, TaskSpec
+from caravel.worker.execution.executor_connection import ExecutorConnection
+from caravel.worker.execution.task_timer import TaskTimer
+
+
+class Execution(msgspec.Struct):
+    """One attempt to run a task whose code and inputs are local."""
+
+    spec: TaskSpec
+    function: DataSource
+    environment: DataSource | None
+    inputs: Sequence[DataSource]  # The outputs of other tasks, then the literals.
+    executor: ExecutorConnection | None = None
+    timer: TaskTimer | None = None
+    abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
+    function_key: FunctionKey = (b"", None)
+
+    def __post_init__(self) -> None:
+        template = self.spec.template
+        self.function_key = template.function_blob_id, template.environment_blob_id
+
+
+ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=True)
+
+
+class ExecutionListener(Protocol[ExecutionT_contra]):
+    """An execution ends in one success, failure or revocation, once no process uses its memory."""
+
+    def allocate_output(self, execution: ExecutionT_contra, result: TaskSucceeded) -> None:
+        """Answer, now or later, with `send_destination` or `abort_execution`."""
+
+    def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:
+        """The batch's executor continues with `last_execution`. The others' events follow."""
+
+    def handle_execution_revoked(self, execution: ExecutionT_contra) -> None: ...
+
+    def handle_execution_success(
+        self, execution: ExecutionT_contra, reply: TaskSucceeded, log_text: str
+    ) -> None: ...
+
+    def handle_execution_failure(
+        self, execution: ExecutionT_contra, failure: TaskFailure
+    ) -> None: ...
