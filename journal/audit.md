@@ -128,3 +128,35 @@ loop then changed. See task-state.md.
 
 The metrics endpoint served one connection at a time, so a slow client delayed `/health`. It now has a
 thread per connection. At 64 it closes the oldest, since refusing the newest would keep the fault.
+
+## Review of the changes after 43ccbf2
+
+A second reader went through the whole diff of `src/`, and ran the executor, serialization and
+code-shipping tests on Python 3.13 and 3.15. They had run only on 3.11.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| Other module values travel on Python 3.13 and later than on 3.11 | `LOAD_FAST_LOAD_FAST` hides the load of `self`, so `self.gain = gain` counted as a write to a global `gain`. A global that tasks write is not shipped. | The scan reads both operands. |
+| On 3.15, every run imports a module with a dataclass again | Its fields hold a `sentinel` and a `frozendict`, and an unknown native type counts as changed. | Both types are known. |
+| A `DeprecationWarning` at each start on 3.14 and later | `sys._clear_type_cache`. | `PyType_ClearCache`, of the stable ABI. |
+| After a leader change, `wait(timeout=...)` reported that no leader had answered | The new leader restarted the watch with its full duration. | A resent watch has only its remaining time. |
+
+`mapped_bytes.py` and the fork template needed no change.
+
+One node had exited under overload with leader changes. The cause is still unknown. Six trials of 45 s
+did not repeat it: 20 workers, 2 shards, 16 or 60 clients, outputs of 1 byte to 3 MB, cancellations,
+and leaders and workers paused for up to 3 s. In four trials workers were also killed or drained.
+All 1,601 results were right, and no node logged an exception. With 60 clients, 51 runs of the four
+trials took over 40 s. The last two trials waited for their 25, which all finished within 3 s of the
+end of the load. Most had hundreds of tasks, which fits `MAX_BURST_SLACK_S`.
+
+Three wrong guesses:
+
+- A TLS write after a socket error does not raise `RuntimeError` in uvloop, whose handle stays open
+  until `connection_lost`. `test_worker_loop_errors.py` now checks that.
+- For the same reason, `select_congestion_control` always finds a socket.
+- The fork server no longer has its own session, but a task's prompt cannot stop it with `SIGTTIN`:
+  the launcher's session has no terminal.
+
+`Execution` and its listener left `executor_pool.py`, and three copies of the search for a base class
+by name became `has_base_class`.

@@ -1,5 +1,6 @@
 import os
 import signal
+import threading
 
 import pytest
 
@@ -111,3 +112,14 @@ def test_unanswered_submission_reports_its_run_id_and_is_saved_once():
         run = client.submit(add.bind(1, 2), idempotency_key="key")
         assert run.result() == 3
         assert [info.id for info in client.list_runs()] == [run.id]
+
+
+def test_wait_across_a_leader_change_reports_the_status_at_its_timeout():
+    with caravel.LocalCluster(workers=0, slots=1) as cluster, cluster.connect() as client:
+        run = client.submit(add.bind(1, 2))
+        (leader,) = [node for node in cluster.list_nodes() if node.is_leader]
+        timer = threading.Timer(1.5, os.kill, (leader.pid, signal.SIGKILL))
+        timer.start()
+        with pytest.raises(caravel.RunTimeoutError, match=r"is pending \(no workers"):
+            run.wait(timeout=5)
+        timer.join()

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import itertools
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -19,6 +20,7 @@ from caravel.protocol.client_messages import (
     RetryRun,
     StoreToClient,
     SubmitRun,
+    WatchRun,
 )
 from caravel.store.leader_link import LeaderLink
 from caravel.transport.credentials import Credentials
@@ -31,7 +33,16 @@ _PING = Request(0, PingLeader())
 class _PendingCall:
     request: Request
     future: asyncio.Future[msgspec.Raw]
+    started_at: float
     was_sent: bool = False
+
+    def build_resent_request(self) -> Request:
+        """A new leader would otherwise restart a watch, and reply after the caller's timeout."""
+        body = self.request.body
+        if isinstance(body, WatchRun):
+            remaining_s = max(self.started_at + body.timeout_s - time.monotonic(), 0.0)
+            body = msgspec.structs.replace(body, timeout_s=remaining_s)
+        return Request(self.request.request_id, body)
 
 
 class ShardConnection:
@@ -69,13 +80,13 @@ class ShardConnection:
         """Return the leader's reply to `body`, decoded as `result_type`."""
         loop = asyncio.get_running_loop()
         request_id = next(self._request_ids)
-        call = _PendingCall(Request(request_id, body), loop.create_future())
+        call = _PendingCall(Request(request_id, body), loop.create_future(), time.monotonic())
         if self._is_closed:
             raise self._build_closed_error(call)
         self._calls[request_id] = call
         try:
             self._link.start()
-            self._send_call(call)
+            self._send_call(call, call.request)
             self._schedule_ping()
             async with asyncio.timeout(timeout_s):
                 value = await call.future
@@ -105,10 +116,10 @@ class ShardConnection:
             if not call.future.done():
                 call.future.set_exception(build_error(call))
 
-    def _send_call(self, call: _PendingCall) -> None:
+    def _send_call(self, call: _PendingCall, request: Request) -> None:
         if self.has_leader:
             call.was_sent = True
-            self._link.send(call.request)
+            self._link.send(request)
 
     def _handle_connect(self) -> None:
         # Requests wait for the ping's reply, so a shard without a leader never makes a submission
@@ -120,7 +131,7 @@ class ShardConnection:
         if not self._is_leader_confirmed:
             self._is_leader_confirmed = True
             for pending_call in self._calls.values():
-                self._send_call(pending_call)
+                self._send_call(pending_call, pending_call.build_resent_request())
         call = self._calls.get(reply.request_id)
         if call is None or call.future.done():
             return
