@@ -46,12 +46,57 @@ Four soaks of 7 minutes at about 40 runs/s on two shards separated them (`--work
 | One malloc arena (kept) | 85.5 | 89.4 | 92.9 | 95.3 | 97.1 |
 | Both | 89.9 | 93.7 | 94.8 | 95.5 | 96.2 |
 
-A replica now uses one arena. The cache stays, because it is bounded and saves a SQLite lookup for
-each worker of each finished run. No full hour was run after this change.
+A replica now uses one arena. That lowered the heap but did not flatten it.
 
-**That lowered the heap but has not been shown to flatten it.** In a 14-minute soak at the same rate
-(`5ca0007`, 35,582 runs), the means over two minutes were 60.3, 89.2, 97.6, 101.4, 104.5, 107.3 and
-109.6 MiB. The cache of run IDs was not yet full. A soak of several hours must show where it ends.
+`experiments/soak/sitecustomize.py` then split the heap into malloc's used and free bytes, SQLite's
+bytes and Python's blocks. Same load, mean heap in MiB over two minutes, one run each:
+
+| Variant | Minute 6 | 8 | 10 | 12 | 16 | 20 | 24 | 26 |
+|---|---|---|---|---|---|---|---|---|
+| `43ccbf2` | 105.3 | 109.4 | 111.4 | 113.7 | | | | |
+| 8 cached SQL statements instead of 128 | 99.9 | 104.0 | 106.5 | 109.0 | | | | |
+| Also `malloc_trim` every 30 s, and 4,096 cached run IDs | 95.9 | 98.1 | 99.0 | 101.1 | 103.7 | 103.9 | 104.0 | 103.0 |
+
+The statement cache was the first guess. It set SQLite's peak (23.8 against 5.6 MiB), not the slope.
+Malloc's used bytes stayed near 62 MiB, so nothing leaks there. The slope had two causes. Malloc's free
+bytes grew with each new peak and stayed resident. And two bounded tables were filling: the run IDs,
+and the ledger's 32,768 blob tombstones, at about 750 a minute for 10 runs/s.
+
+`experiments/soak/worker_growth.py` runs 60,000 tiny runs, each with new code. Both executors stayed at
+25.5 MiB. The worker reached 89 MiB at run 25,000, when its code cache was full, and ended at 92.
+
+## Three soaks on separate machines
+
+Three store machines, three worker machines (15 workers) and a client, with TLS, at 30 runs/s on three
+shards. The nodes ran from a wheel under the account `caravel`; the replicas and nine workers ran under
+systemd 252 with the units of `deploy/`. Each soak began with a rolling restart and a new shard. The other
+six workers were drained or terminated throughout. In the first soak a replica moved to a new address with
+an empty disk. In the others, one shard was restarted every 10 minutes, with one disk emptied.
+
+| | `a6301f7`, 62 min | `74eb738`, 62 min | `35ecfd9`, 25 min |
+|---|---|---|---|
+| Runs | 110,822 | 110,282 | 44,078 |
+| Executions, none repeated | 2,205,023 | 2,182,681 | 871,766 |
+| Violations | 0 | **1,160** | 0 |
+| Interval of the means below | 10 min | 10 min | 280 s |
+| Replica heap, MiB | 97, 113, 115, 115, 113, 120 | 97, 113, 135, 148, 137, 102 | 90, 95, 95, 95, 96 |
+| Worker heap, MiB | 58, 61, 62, 62, 61, 62 | 45, 48, 49, 50, 51, 51 | 45, 45, 46, 47, 48 |
+
+**TLS buffers.** The first soak's workers had 60 MiB, against 24 without TLS. Reference cycles were the
+guess, but a full collection found none. OpenSSL's output buffer never shrinks, so each connection kept its
+largest write. Frames now enter it in slices of 64 KiB. By itself, on one shard, that cut a worker from 40.5
+to 36.8 MiB and a replica from 92.2 to 91.0. Eight uploads of 60 MB took 1.66-2.14 s against 1.36-1.74.
+Workers still gain 6 MiB in their first 45 minutes. The other TLS buffers are the likely cause, not a
+proven one; without TLS they gain 0.5 MiB.
+
+**The second soak failed.** `caravel delete` made two serial round trips per run, about 40 runs/s here. It
+fell behind the load, and nine calls exceeded the harness's 180 s; in the first soak the slowest took 179 s.
+The killed commands left no record of what they had deleted, so the checker reported 1,151 lost runs. With
+their cutoff times added to a copy of the records, only the nine timeouts remain. The command now has 32
+deletions in flight and reaches 350 runs/s.
+
+The failure also explained the rest of the replicas' heap: undeleted runs fill the 64 MiB blob cache. One
+machine's replicas stopped at 157 MiB. They fell to 103 after the client got the fix, in minute 45.
 
 ## Truncated JSON
 
