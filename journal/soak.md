@@ -73,7 +73,7 @@ systemd 252 with the units of `deploy/`. Each soak began with a rolling restart 
 six workers were drained or terminated throughout. In the first soak a replica moved to a new address with
 an empty disk. In the others, one shard was restarted every 10 minutes, with one disk emptied.
 
-| | `a6301f7`, 62 min | `74eb738`, 62 min | `35ecfd9`, 25 min |
+| | `a6301f7`, 62 min | `74eb738`, 62 min | `bb5028f` with the deletion fix, 25 min |
 |---|---|---|---|
 | Runs | 110,822 | 110,282 | 44,078 |
 | Executions, none repeated | 2,205,023 | 2,182,681 | 871,766 |
