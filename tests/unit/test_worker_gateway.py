@@ -48,6 +48,7 @@ def test_new_leader_assumes_the_previous_cluster_size_for_one_silence_timeout():
     table = Mock(runs={}, worker_ids=worker_ids)
     table.is_participant = table.is_owner = lambda worker_id: False
     gateway, connection = WorkerGateway(Mock(table=table), Mock(), list), Mock()
+    assert gateway.registry.estimate_slot_count() == 50
     gateway.accept_connection(connection)
     connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
     assert gateway.registry.estimate_slot_count() == 400

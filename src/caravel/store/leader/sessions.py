@@ -70,7 +70,8 @@ class WorkerRegistry:
         return max(len(self.available_ids[python_version]), self.previous_worker_count)
 
     def estimate_slot_count(self) -> int:
-        session_count = max(len(self.sessions), 1)
+        if not (session_count := len(self.sessions)):
+            return self.previous_worker_count  # A resent submission can precede every worker.
         return self.slot_count * max(self.previous_worker_count, session_count) // session_count
 
     def add_session(self, session: WorkerSession) -> None:
