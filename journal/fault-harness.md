@@ -90,3 +90,11 @@ from a targeted test. These ran on one loaded machine.
 | 8 | 2 shards, frequent maintenance, partitions | 60 | 507 | 0 | 15 s |
 
 During the 52 s run, store faults and partitions followed each other without a gap.
+
+## A count stood in for a timeout
+
+`test_run_survives_a_pause_of_a_holder` failed once in a whole-suite run. A run failed at its fourth
+mismatched restore of an output, on the assumption that those are 2 s apart. That holds for one reader, and
+several readers spend the count together. The same scenario on 48 clusters at once failed 10 times, 5 to 7 s
+into a pause of 8 s. A run now fails only if 12 s have also passed since the first mismatch, and all 48
+completed. The test is unchanged. The timeout travels in the command, so older logs replay as they did.

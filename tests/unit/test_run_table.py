@@ -116,6 +116,19 @@ def test_restore_counts_only_with_the_committed_digest(digest):
         assert "checkpoint=True" in run.record.failure.failure.message
 
 
+def test_simultaneous_mismatches_fail_a_run_only_after_the_timeout():
+    run = DiamondRun()
+    run.commit_task("w1", ROOT)
+    timeout_s = limits.RESTORE_MISMATCH_TIMEOUT_S
+    output = TaskOutput(b"other", 10_000, None, 0.0, 0.0)
+    for index, elapsed_s in enumerate([0] * 10 + [timeout_s - 1, timeout_s]):
+        assert not run.record.status.is_final
+        run.context.now = 100.0 + elapsed_s
+        run.apply_command(RestoreOutputs, f"reader-{index}", [(ROOT, 0)])
+        run.apply_command(CommitTask, f"reader-{index}", ROOT, output, True, 8, timeout_s)
+    assert run.record.status is RunStatus.FAILED
+
+
 def test_wrong_suspicion_does_not_fail_a_nondeterministic_run():
     run = DiamondRun()
     run.commit_task("w1", ROOT)

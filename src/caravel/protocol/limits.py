@@ -95,6 +95,8 @@ MAX_ISOLATED_LOSS_COUNT = 4
 # The holder of an output may only be slow, so a run fails after this many restores of the output
 # have ended in a digest mismatch. Its readers try the holder again in between.
 MAX_MISMATCHED_RESTORE_COUNT = 4
+# Several readers reach that count at once, so this time must also pass after the first mismatch.
+RESTORE_MISMATCH_TIMEOUT_S = 12
 
 # --- Durable blobs ---
 

@@ -30,6 +30,8 @@ class CommitTask(TaskCommand):
     output: TaskOutput
     is_restore: bool
     spec_count: int  # How many of the ready successors the worker can start at once.
+    # Part of the command, so that a replay fails a run at the same entry in every release.
+    mismatch_timeout_s: int = 0
 
 
 class ClaimTasks(TaskCommand):

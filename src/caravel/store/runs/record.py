@@ -51,6 +51,7 @@ class FaultCounts(Record):
     # The workers that were lost while the task ran alone, and had not returned at the last loss.
     absent_worker_ids: tuple[WorkerId, ...] = ()
     failed_restore_count: int = 0  # While an uncommitted task waited for the output.
+    first_failed_restore_at: float = 0.0
 
 
 class RunRecord(Record):

@@ -39,7 +39,8 @@ def commit_later_output(
                 "recomputing it gave different bytes; make the function deterministic or set "
                 "checkpoint=True, then submit the graph again"
             )
-            _fail_task(run, task_index, TaskFailure("digest_mismatch", "DigestMismatch", message))
+            failure = TaskFailure("digest_mismatch", "DigestMismatch", message)
+            _fail_task(run, task_index, failure, command.mismatch_timeout_s)
     assignments = run.record.assignments
     # Tickets, not specs: the sender may already have delegated these successors.
     tickets = [
@@ -173,7 +174,7 @@ def _end_restore(run: ActiveRun, output: OutputReference) -> None:
     run.finish_if_done()
 
 
-def _fail_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
+def _fail_task(run: ActiveRun, task_index: int, failure: TaskFailure, timeout_s: int = 0) -> None:
     if (failed_output := run.record.outputs[task_index]) is None:
         run.fail_task(task_index, failure)
         return
@@ -183,7 +184,11 @@ def _fail_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
         if any(run.record.outputs[index] is None for index in _list_waiting_tasks(run, output)):
             faults = run.get_fault_counts(output.task_index)
             faults.failed_restore_count += 1
-            if faults.failed_restore_count >= max_count:
+            if faults.failed_restore_count == 1:
+                faults.first_failed_restore_at = run.context.now
+            # Another leader's clock may be behind that of the first failure.
+            elapsed_s = abs(run.context.now - faults.first_failed_restore_at)
+            if faults.failed_restore_count >= max_count and elapsed_s >= timeout_s:
                 run.fail_task(task_index, failure)
                 return
     # The run may finish without these restores. A reader that needs one of the outputs, and still

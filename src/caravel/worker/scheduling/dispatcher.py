@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.limits import LARGE_OUTPUT_SIZE
+from caravel.protocol.limits import LARGE_OUTPUT_SIZE, RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender, ResultHandler
@@ -217,6 +217,7 @@ class Dispatcher:
             output,
             spec.expected_digest is not None,
             max(self.count_spare_slots(), 1),
+            RESTORE_MISMATCH_TIMEOUT_S,
         )
         self._commands.send_command(command, self._handle_report_result, task)
         is_short = self.short_tasks.record_output(spec, output)
