@@ -25,7 +25,45 @@ cores: a round trip takes 2 to 5 ms even when idle, and on a leader's machine th
 guest's agent use more than a core. Steal time was mostly under 10%, and reached 37% on single machines.
 Processors differ between machines by up to a factor of 2.
 
-## Results
+## Results after the scheduling changes, without the traces
+
+Commit `7ea92b4`, 40 s of arrivals, one figure per seed. The sizes ran at the same time on disjoint
+machines. Every run was correct, and the collected logs have no exception.
+
+**By mistake, the machines did not have the WfCommons traces.** `generate_arrivals` then silently uses
+a generated shape for those runs, about 9% of all. The seeds and run counts are those of the next
+section, but the mix is easier. This was noticed too late to repeat the measurement.
+
+| Workers | 250 | 1,000 | 4,000 |
+|---|---|---|---|
+| Worker, store and client machines | 7, 3, 1 | 25, 4, 1 | 100, 16, 2 |
+| p50 slowdown | 1.11, 1.11, 1.13 | 1.09, 1.09, 1.06 | 1.16, 1.19 |
+| p99 slowdown | 1.85, 2.07, 1.80 | 1.47, 1.39, 1.31 | 1.66, 1.73 |
+| Ideal p99 | 1.55, 1.63, 1.53 | 1.10, 1.11, 1.04 | 1.04, 1.00 |
+| CPU per task, Caravel's processes, ms | 2.13, 2.10, 2.14 | 2.14, 2.10, 1.93 | 2.24, 2.24 |
+| Of that (seed 2): worker, executor, store, client | 1.31, 0.40, 0.36, 0.03 | 1.36, 0.41, 0.31, 0.03 | 1.45, 0.40, 0.36, 0.03 |
+| CPU per task, whole machines, ms | 3.80, 3.73, 3.79 | 3.75, 3.67, 3.44 | 4.04, 4.04 |
+| Highest steal time of a machine (medians: 1 to 2%) | 28% | 12% | 25% |
+| Warm-up run of 12 s: p50, p99 | 1.17, 2.30 | 1.06, 1.65 | 1.12, 1.44 |
+| Seed 2 with 1 ms added each way: p50, p99 | 1.16, 2.00 | 1.09, 1.45 | not run |
+| `43ccbf2` on the same machines, seed 2: p50, p99, CPU ms | 1.15, 2.20, 2.13 | 1.08, 1.49, 2.08 | not run |
+| p99 of the next section's runs, trace runs excluded | 2.29, 2.88, 2.58 | 1.61, 1.70, 1.48 | 1.72, 1.68 |
+
+**On this mix the slowdown goal is met at 1,000 workers and missed at 4,000.** A mean critical path has
+0.3 to 0.4 s of commits and queueing at 1,000, and 0.9 to 1.0 s at 4,000. The cause was not isolated; store
+machines had 8 cores at 1,000 and 6 at the other sizes. In the next section, trace runs add 0.1 to 0.3 to
+p99 at these two sizes, so the full mix probably misses at 1,000 too.
+
+**CPU per task is within 20%:** the highest run is 16% above the lowest.
+
+**Little of the difference from the next section is shown to come from the scheduling changes.** `43ccbf2`
+precedes them, and its one run per size is close to the new commit's, with the same CPU at 250 and 1,000.
+
+The [broadcast on capped links](separate-machines.md) was repeated five times on 100 machines, now with Reno
+(the machines' default is BBR). One reader took 1.39 s (1.02-2.07) and 64 took 3.78 s (2.96-3.93). The ratio
+of 2.7 meets the goal of 4, but is worse than the earlier 2.1. Reno's own effect was not measured.
+
+## Results with the traces
 
 Commit `fcc9e5d`, 40 s of arrivals, one figure per seed. Every run was correct.
 
@@ -114,3 +152,5 @@ transfers.
 - `py-spy --native` stops the process for each sample. On a loaded leader that caused an election.
 - Clocks differ by up to tens of milliseconds, so time moves between the `commit` and `queue` phases of
   a critical path. Their sum and the slowdown, which one client's clock measures, are unaffected.
+- Copy `../shared/data/wfinstances` to the client machines, and check that `slowdown_by_shape` of the
+  warm-up run lists `montage` and `seismology`.
