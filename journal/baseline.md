@@ -20,7 +20,20 @@ Tuning on such short runs was misleading. The one run of 10,097 arrivals (`5ca00
 fetches, commits and recovery. The likely cause is that the slots' idle gaps leave less spare capacity to
 drain a long burst, and that the deadline order lets the whole backlog become overdue. Neither was tested.
 
-## What limits the system now
+## After the work on bursts
+
+The same command, alternating with `0a4ca5d` on new seeds. [burst-scheduling.md](burst-scheduling.md) tests
+the two guesses above.
+
+| Seed | Ideal p99 | `baseline` | CPU ms per task | `0a4ca5d` | CPU ms per task |
+|---|---|---|---|---|---|
+| 61 | 1.16 | 1.49 / 3.09 | 1.79 | 1.12 / 1.76 | 1.47 |
+| 62 | 1.29 | 1.30 / 2.35 | 1.64 | 1.10 / 1.78 | 1.38 |
+| 63 | 1.18 | 1.48 / 3.19 | 1.77 | 1.16 / 1.78 | 1.49 |
+
+The baseline's first run waited 31 s for the host's CPUs, and the others at most 6 s.
+
+## What limited `5ca0007`
 
 1. **Cold wakes.** A task wakes workers 3 to 4 times, at 210 to 350 µs each, because each of 1,000
    processes has its own copy of everything that Python touches. The profile is flat: 55% interpreter,
