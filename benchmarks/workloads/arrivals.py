@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import logging
 import math
 import random
 from collections.abc import Callable
@@ -39,6 +40,11 @@ def generate_arrivals(
     generator = random.Random(seed)
     user_weights = list(itertools.accumulate(1 / rank for rank in range(1, USER_COUNT + 1)))
     trace_paths = sorted(shapes.TRACE_DIRECTORY.glob("*.json"))
+    if not trace_paths:
+        logging.warning(
+            "trace_directory=%s has no traces; the mix has generated shapes only and a lower p99",
+            shapes.TRACE_DIRECTORY,
+        )
     arrivals, time_s = [], 0.0
     while (time_s := time_s + generator.expovariate(task_rate / MEAN_RUN_SIZE)) < duration_s:
         task_count = round(interpolate_logarithmically(RUN_SIZE_RANGE, generator.random()))
