@@ -81,6 +81,13 @@ ready. The mix now prints the log of a node that has exited.
 
 Not covered: large payloads on separate machines, object storage, and clock skew.
 
+### Repeat after the 12 s mismatch timeout (7e096d6, run on 700f9b5)
+
+Peak load (12 faults, 3,760 runs, longest 18 s; 1,032 correct runs of the mix, slowdown 1.79 / 4.53), 2,000
+`system` seeds from 220,000, and the upgrade with payloads below 512 KiB (210 runs) had no violation. An
+upgrade with larger payloads reported 15, each traced to the two releases' digests of one 1.8 MB value.
+The count and time of mismatches are never reset, so a later pause for the same output gets no new 12 s.
+
 ## Earlier check: three changes to fault tests
 
 **The small-run test's time measure (d5b536a): more exact than before, but not deterministic. Replaced.**
