@@ -15,9 +15,8 @@ _TRANSFER_TIMEOUT_S = 10.0
 def balance_leaders(config: ClusterConfig) -> None:
     """Spread the leaders of the shards that have one over the hosts."""
     config, reports = probe_cluster(config)
-    targets = [
-        leader for leader in choose_leaders(reports) if leader.name not in find_leaders(reports)
-    ]
+    current_names = find_leaders(reports)
+    targets = [leader for leader in choose_leaders(reports) if leader.name not in current_names]
     for target in targets:
         call_shard(config, target.shard_index, TransferLeadership(target.replica_index))
     names = {target.name for target in targets}

@@ -25,7 +25,6 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
         record.ready_indices[task_index] = failed_record.ready_indices[task_index]
         record.pending_output_count -= task_index in run.output_indices
         record.template_commit_counts[template_indices[task_index]] += 1
-        run.subtract_committed_tasks(1)
         # A negative counter never reaches zero, so the task never becomes ready.
         record.pending_input_counts[task_index] = -1
         for successor in run.get_successors(task_index):
@@ -33,3 +32,4 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
         for input_index in run.get_inputs(task_index):
             record.pending_reader_counts[input_index] -= 1
             ancestor_indices.add(input_index)
+    run.subtract_committed_tasks(sum(record.template_commit_counts))

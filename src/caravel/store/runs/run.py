@@ -74,11 +74,12 @@ class ActiveRun:
         faults = record.fault_counts.get(task_index)
         offsets = self._argument_offsets
         is_durable = template.is_checkpoint or task_index in self.output_indices
+        deadline, _, epoch = self.ownership.get_ticket(task_index)
         return TaskSpec(
             self.run_id,
             task_index,
-            record.epochs[task_index],
-            record.assignments[task_index].deadline + self.ownership.size_slack_s,
+            epoch,
+            deadline,
             template,
             plan.arguments[offsets[task_index] : offsets[task_index + 1]],
             literal_blob_ids,

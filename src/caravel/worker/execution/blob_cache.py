@@ -49,15 +49,13 @@ class BlobCache:
 
     def get_template_code(self, template: TaskTemplate) -> tuple[bytes, bytes | None] | None:
         """Return the function and the environment, or None unless both are on the heap."""
-        code, environment_id = self._code, template.environment_blob_id
-        try:
-            code.move_to_end(template.function_blob_id)
-            if environment_id is None:
-                return code[template.function_blob_id], None
-            code.move_to_end(environment_id)
-        except KeyError:
+        function = self.get_code(template.function_blob_id)
+        if function is None:
             return None
-        return code[template.function_blob_id], code[environment_id]
+        if template.environment_blob_id is None:
+            return function, None
+        environment = self.get_code(template.environment_blob_id)
+        return None if environment is None else (function, environment)
 
     def has_blobs(self, spec: TaskSpec) -> bool:
         environment_id = spec.template.environment_blob_id
