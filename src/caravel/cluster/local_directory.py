@@ -1,7 +1,11 @@
 """The configuration and store ports of a cluster that runs on loopback."""
 
 import contextlib
+import errno
 import os
+import secrets
+import socket
+from collections.abc import Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -35,6 +39,9 @@ LOOPBACK_HOST = "127.0.0.1"
 # With 0.4 s tasks, this many slots keep a leader two-thirds busy (journal/store-group-commit.md).
 _SLOTS_PER_SHARD = 2048
 _MAX_DEFAULT_SHARD_COUNT = 4
+# Below Linux's default ephemeral range, so the kernel does not reassign a stopped cluster's ports.
+_STORE_PORTS = range(20_000, 27_000)
+_MAX_PORT_ATTEMPT_COUNT = 1000
 
 
 def prepare_local_cluster(
@@ -121,15 +128,27 @@ def _reserve_addresses(
 
 
 def _reserve_address(preferred_address: str, reservations: contextlib.ExitStack) -> str:
-    """Bind a port without listening.
+    """Reserve `preferred_address`, or a random port of its host if its port is 0 or in use."""
+    host, port = split_address(preferred_address)
+    for _ in range(_MAX_PORT_ATTEMPT_COUNT):
+        address = join_address(host, port or secrets.choice(_STORE_PORTS))
+        try:
+            reservations.enter_context(_lock_address(address))
+            return address
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            port = 0
+    raise ConfigurationError(f"host={host} has no free port in {_STORE_PORTS}")
 
-    With SO_REUSEADDR a replica can listen on it too, and while the replica is down the kernel
-    assigns it to no other socket.
+
+@contextlib.contextmanager
+def _lock_address(address: str) -> Iterator[None]:
+    """Bind `address` without listening. SO_REUSEADDR lets a replica listen on it too.
+
+    It would also let another cluster bind it, which the abstract Unix socket prevents.
     """
-    host, _ = split_address(preferred_address)
-    try:
-        reservation = bind_socket(preferred_address)
-    except OSError:
-        reservation = bind_socket(join_address(host, 0))
-    reservations.enter_context(reservation)
-    return join_address(host, reservation.getsockname()[1])
+    with socket.socket(socket.AF_UNIX) as lock_socket:
+        lock_socket.bind(f"\0caravel-store-{address}")
+        with bind_socket(address):
+            yield
