@@ -17,7 +17,13 @@ from benchmarks.engines import add_engine_arguments, load_engine
 from benchmarks.engines.caravel_engine import FAULT_NAMES
 from benchmarks.harness.ideal import simulate_ideal_latencies
 from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
-from benchmarks.harness.mix_report import FLOOD_USER, summarize_faults, summarize_outcomes
+from benchmarks.harness.mix_report import (
+    FLOOD_USER,
+    compute_sustained_rate,
+    summarize_added_delays,
+    summarize_faults,
+    summarize_outcomes,
+)
 from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
 from benchmarks.workloads.arrivals import generate_arrivals
 from benchmarks.workloads.code_versions import assign_code_versions
@@ -36,6 +42,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
     parser.add_argument("--timeout", type=float, default=120, help="seconds after the arrivals")
     parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
+    parser.add_argument(
+        "--reference", type=Path, help="--outcomes of these arrivals without faults"
+    )
     parser.add_argument(
         "--code-versions",
         type=int,
@@ -107,6 +116,11 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
         options.outcomes.write_text(json.dumps([vars(outcome) for outcome in outcomes]))
     task_count = sum(outcome.task_count for outcome in outcomes)
     report["offered_tasks_per_s"] = round(task_count / options.duration)
+    if rate := compute_sustained_rate(outcomes, start_time, start_time + options.duration):
+        report["sustained_tasks_per_s"] = rate
+    if options.reference:
+        reference = json.loads(options.reference.read_text())
+        report["delay_over_reference_s"] = summarize_added_delays(outcomes, reference)
     if fault_times:
         report |= summarize_faults(outcomes, ideal_latencies_s, start_time, fault_times)
     report |= summarize_outcomes(outcomes, ideal_latencies_s, slot_count)

@@ -94,6 +94,7 @@ class Client(EngineClient):
             "phases_s": find_critical_path(run.get_info(), tasks).phase_durations_s,
             "edge_size": sum(source.size for source, _ in edges),
             "local_edge_size": sum(a.size for a, b in edges if a.worker == b.worker),
+            "commits_per_second": Counter(int(task.committed_at) for task in tasks),
             "is_touched": any(task.loss_count or task.restore_count for task in tasks),
             "takeovers": [
                 (

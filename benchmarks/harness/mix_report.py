@@ -11,6 +11,7 @@ FLOOD_USER = "flooder"
 SMALL_RUN_SIZE = 100
 # A run that is active in this period after a fault counts as exposed to it.
 EXPOSURE_S = 1.0
+RAMP_UP_S = 10
 
 
 def summarize_outcomes(
@@ -55,6 +56,26 @@ def average_phases(outcomes: list[RunOutcome]) -> dict[str, int]:
         phases_s = outcome.details["phases_s"]
         totals_s.update(phases_s, client=outcome.latency_s - sum(phases_s.values()))
     return {phase: round(1e3 * total_s / len(outcomes)) for phase, total_s in totals_s.items()}
+
+
+def compute_sustained_rate(outcomes: list[RunOutcome], start_time: float, end_time: float) -> int:
+    """Return the first commits per second, from the end of the ramp-up until `end_time`."""
+    seconds = range(int(start_time) + RAMP_UP_S, int(end_time))
+    counts = sum(
+        (item.details.get("commits_per_second", Counter()) for item in outcomes), Counter()
+    )
+    return round(sum(counts[second] for second in seconds) / max(len(seconds), 1))
+
+
+def summarize_added_delays(
+    outcomes: list[RunOutcome], reference: list[dict[str, Any]]
+) -> dict[str, dict[str, float]]:
+    """Compare each run with itself in `reference`. The other runs show the noise."""
+    delays_s: dict[str, list[float]] = {"runs_that_lost_work": [], "other_runs": []}
+    for outcome, reference_outcome in zip(outcomes, reference, strict=True):
+        group = "runs_that_lost_work" if outcome.details.get("is_touched") else "other_runs"
+        delays_s[group].append(outcome.latency_s - reference_outcome["latency_s"])
+    return {group: summarize_samples(samples) for group, samples in delays_s.items()}
 
 
 def summarize_faults(
