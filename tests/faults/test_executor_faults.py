@@ -1,4 +1,4 @@
-"""Faults inside a batch of short tasks, and between an output's commit and its write."""
+"""Faults inside a batch of short tasks, and between an output's allocation and its write."""
 
 import collections
 import random
@@ -52,10 +52,12 @@ def test_batched_tasks_keep_their_own_results_failures_and_logs(start_scenario, 
 
 
 @pytest.mark.parametrize("signal_name", SIGNAL_NAMES)
-def test_output_that_is_lost_between_commit_and_write_is_restored(start_scenario, signal_name):
-    failpoint = patches.signal_after_early_commit
+def test_executor_crash_during_a_write_loses_no_committed_output(start_scenario, signal_name):
+    failpoint = patches.signal_before_output_write
     scenario = start_scenario(patches=[failpoint, patches.interrupt_output_writes])
     outputs = build_array_tasks(12, random.Random(0))
     result, tasks, _ = run_with_failpoint(scenario, failpoint, signal_name, outputs)
     assert result == caravel.run_sequential(outputs)
-    assert any(task.restore_count for task in tasks)
+    assert any(task.attempts > 1 for task in tasks)
+    if signal_name == "SIGCONT":
+        assert not any(task.restore_count for task in tasks)

@@ -1,9 +1,7 @@
 """Writes a large output into the range that the worker allocated for it."""
 
-import ctypes
 import mmap
-import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import xxhash
 
@@ -14,10 +12,9 @@ from caravel.protocol.limits import KIB
 
 Segments = Sequence[bytes | memoryview]
 
+# A chunk is hashed while it is in the CPU's cache, so the hash adds almost nothing to the copy.
+_CHUNK_SIZE = 256 * KIB
 _FAULT_AROUND_SIZE = 64 * KIB
-
-_sbrk = ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_ssize_t)(("sbrk", ctypes.CDLL(None)))
-_INITIAL_HEAP_END = _sbrk(0)
 
 
 class OutputWriter:
@@ -25,50 +22,44 @@ class OutputWriter:
         self._arena_descriptor = arena_descriptor
         self._arena_mapping: AlignedMapping | None = None
 
-    def write_output(
-        self, segments: Segments, destination: FileRange, digest: bytes, is_stable: bool
-    ) -> None:
-        """Write the concatenation of `segments`. Unless `is_stable`, check it against `digest`."""
-        offset = destination.offset
+    def write_output(self, segments: Segments, destination: FileRange) -> bytes:
+        """Write the concatenation of `segments`, and return the digest of the written bytes.
+
+        The copy is hashed, because another thread or process may modify `segments` meanwhile.
+        """
+        offset, size = destination.offset, destination.size
         if destination.path is not None:
-            with open(destination.path, "r+b", buffering=0) as file:
-                for segment in segments:
-                    write_fully(file.fileno(), segment, offset)
-                    offset += len(segment)
-        else:
-            if self._arena_mapping is None:
-                self._arena_mapping = AlignedMapping(self._arena_descriptor, mmap.MAP_SHARED)
-            self._arena_mapping.populate_range(offset, destination.size)
-            target = self._arena_mapping.view[offset : offset + destination.size]
-            _copy_segments(segments, target)
-            segments = [target]
-        if not is_stable and hash_segments(segments) != digest:
-            raise ValueError("another thread or process modified it after the function returned")
+            return _write_file(segments, destination.path, offset)
+        if self._arena_mapping is None:
+            self._arena_mapping = AlignedMapping(self._arena_descriptor, mmap.MAP_SHARED)
+        self._arena_mapping.populate_range(offset, size)
+        return _write_extent(segments, self._arena_mapping.view[offset : offset + size])
 
 
-def hash_segments(segments: Segments) -> bytes:
-    hasher = xxhash.xxh3_128()
+def _iterate_chunks(segments: Segments) -> Iterator[memoryview]:
     for segment in segments:
-        hasher.update(segment)
+        view = memoryview(segment)
+        for start in range(0, len(view), _CHUNK_SIZE):
+            yield view[start : start + _CHUNK_SIZE]
+
+
+def _write_extent(segments: Segments, extent: memoryview) -> bytes:
+    # A read fault maps 16 base pages and a write fault only one, so the range is read first.
+    extent[::_FAULT_AROUND_SIZE].tobytes()
+    hasher, offset = xxhash.xxh3_128(), 0
+    for chunk in _iterate_chunks(segments):
+        target = extent[offset : offset + len(chunk)]
+        target[:] = chunk
+        hasher.update(target)
+        offset += len(chunk)
     return hasher.digest()
 
 
-def are_segments_stable(segments: Segments) -> bool:
-    """Return whether no other thread or process can modify `segments`."""
-    views = [segment for segment in segments if isinstance(segment, memoryview)]
-    return not views or (all(map(_is_in_heap, views)) and len(os.listdir("/proc/self/task")) == 1)
-
-
-def _is_in_heap(view: memoryview) -> bool:
-    if view.readonly or not view:  # ctypes gives no address for these.
-        return False
-    end_address = ctypes.addressof(ctypes.c_char.from_buffer(view)) + len(view)
-    return bool(_INITIAL_HEAP_END < end_address <= _sbrk(0))
-
-
-def _copy_segments(segments: Segments, target: memoryview) -> None:
-    # A read fault maps 16 base pages and a write fault only one, so the range is read first.
-    target[::_FAULT_AROUND_SIZE].tobytes()
-    for segment in segments:
-        target[: len(segment)] = segment
-        target = target[len(segment) :]
+def _write_file(segments: Segments, path: str, offset: int) -> bytes:
+    hasher = xxhash.xxh3_128()
+    with open(path, "r+b", buffering=0) as file:
+        for chunk in map(bytes, _iterate_chunks(segments)):
+            write_fully(file.fileno(), chunk, offset)
+            hasher.update(chunk)
+            offset += len(chunk)
+    return hasher.digest()

@@ -13,7 +13,7 @@ from caravel.executor.failures import build_failure, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
-from caravel.executor.outputs import OutputWriter, are_segments_stable, hash_segments
+from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
 from caravel.protocol.errors import SharedGeneratorError
@@ -141,9 +141,8 @@ class Executor:
                 return TaskSucceeded(compute_digest(data), size, data, started_at, duration_s)
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
-            reply = TaskSucceeded(b"", size, None, started_at, duration_s)
-            self._store_output(segments, reply)
-            return reply
+            digest = self._writer.write_output(segments, self._allocate_output(size))
+            return TaskSucceeded(digest, size, None, started_at, duration_s)
         except BaseException as error:
             if os.getpid() != self.pid:
                 exit_forked_child(error)
@@ -152,15 +151,11 @@ class Executor:
             kind: FailureKind = "exception" if is_retryable else "serialization"
             return TaskFailed(build_failure(kind, error, error_prefix))
 
-    def _store_output(self, segments: list[bytes | memoryview], result: TaskSucceeded) -> None:
-        """Set `result.digest`, and write the output where the worker allocates it."""
-        is_stable = are_segments_stable(segments)  # Before the hash, because a thread may exit.
-        result.digest = hash_segments(segments)
-        self._flush_streams()  # The worker may commit the output, with its log, during the write.
-        self._channel.send_reply(AllocateOutput(result))
+    def _allocate_output(self, size: int) -> FileRange:
+        self._channel.send_reply(AllocateOutput(size))
         response = self._channel.receive_request()
         assert isinstance(response, OutputAllocated)
-        self._writer.write_output(segments, response.destination, result.digest, is_stable)
+        return response.destination
 
     def _read_literals(self, task: ExecuteTask) -> list[memoryview]:
         return list(map(self._reader.read_input, task.literals))

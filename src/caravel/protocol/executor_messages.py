@@ -78,7 +78,7 @@ class TaskSucceeded(Message):
 
 
 class AllocateOutput(Message):
-    result: TaskSucceeded  # Sent again when the output is written.
+    size: int
 
 
 class TaskFailed(Message):

@@ -12,7 +12,6 @@ from caravel.raft import compaction, core
 from caravel.raft.directory import WalFile
 from caravel.store.blobs import collector
 from caravel.worker.data.download import Download
-from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.server import _ReaderConnection
 from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.task_runner import TaskRunner
@@ -106,16 +105,21 @@ def signal_during_revocation():
     return _patch_method(signal_during_revocation, TaskRunner, "handle_execution_revoked")
 
 
-def signal_after_early_commit():
-    return _patch_method(signal_after_early_commit, ObjectStore, "end_write")
+def signal_before_output_write():
+    return _patch_method(signal_before_output_write, TaskRunner, "allocate_output")
 
 
 def interrupt_output_writes():
-    """Delay each write until after an early commit. Kill the executor after every fourth one."""
-    send_destination, commit_indices = ExecutorPool.send_destination, itertools.count()
+    """Delay each write. Kill the executor in the first attempt of every fourth `compute_array`."""
+    send_destination, write_indices = ExecutorPool.send_destination, itertools.count()
+    attempted_keys = set()
 
     def send_or_kill(pool, execution, destination):
-        if execution.executor and execution.reported_key and next(commit_indices) % 4 == 1:
+        spec = execution.spec
+        key = spec.run_id, spec.task_index
+        is_candidate = spec.template.name == "compute_array" and key not in attempted_keys
+        attempted_keys.add(key)
+        if execution.executor and is_candidate and next(write_indices) % 4 == 1:
             execution.executor.kill()
         else:
             send_destination(pool, execution, destination)

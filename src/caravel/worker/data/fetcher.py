@@ -155,9 +155,6 @@ class Fetcher:
                 and self._datagrams.request_object(key, holder, reference.size)
             ):
                 self._datagram_waiters[key] = [(waiter, reference)]
-            elif write := self._store.pending_writes.get(key):
-                on_end = functools.partial(self._handle_write_end, key, waiter, reference)
-                write.add_done_callback(on_end)
             else:
                 self._join_fetch(key, waiter, reference)
         return waiter is None
@@ -182,18 +179,6 @@ class Fetcher:
             self._fetches.popitem()[1].is_cancelled = True
         for task in self._tasks:
             task.cancel()
-
-    def _handle_write_end(
-        self,
-        key: ObjectKey,
-        waiter: _Waiter,
-        reference: OutputReference,
-        write: asyncio.Future[None],
-    ) -> None:
-        if not write.cancelled():  # Otherwise the run was released.
-            if not self._store.mark_awaited(key):
-                waiter.missing.append(reference)
-            waiter.finish_input()
 
     def _handle_datagram_result(self, key: ObjectKey, data: bytes) -> None:
         self._counters.received_bytes += len(data)

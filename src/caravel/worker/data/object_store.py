@@ -49,8 +49,6 @@ class ObjectStore:
         self.arena = Arena(memory_limit)
         self.arena_descriptor = self.arena.descriptor
         self.spill = SpillDirectory(spill_directory, counters)
-        # Outputs that may be committed already, and that an executor is still writing.
-        self.pending_writes: dict[ObjectKey, asyncio.Future[None]] = {}
         self._counters = counters
         self._runs: dict[RunId, _RunObjects] = {}
         self._evictable = ObjectQueue()
@@ -92,16 +90,6 @@ class ObjectStore:
     def add_buffer(self, key: ObjectKey, buffer: Buffer, is_primary: bool = True) -> None:
         """Store the filled `buffer`, taking over the caller's reference."""
         self._add_object(StoredObject(key, buffer, is_primary))
-
-    def begin_write(self, key: ObjectKey) -> None:
-        self.pending_writes.setdefault(key, asyncio.get_running_loop().create_future())
-
-    def end_write(self, key: ObjectKey, buffer: Buffer | None) -> None:
-        """Store `buffer`, which is None if the write failed, and wake the readers of `key`."""
-        if buffer is not None:
-            self.add_buffer(key, buffer)
-        if write := self.pending_writes.pop(key, None):
-            write.set_result(None)
 
     def add_bytes(self, key: ObjectKey, data: bytes, is_primary: bool = True) -> bool:
         """Store small `data` on the heap. If memory is full, return False: use `add_data`."""
@@ -232,9 +220,7 @@ class ObjectStore:
         return all(await asyncio.gather(*map(self._verify_files, shares)))
 
     def discard_object(self, key: ObjectKey) -> None:
-        if write := self.pending_writes.get(key):
-            write.add_done_callback(lambda _: self.discard_object(key))
-        elif stored := self.get_object(key):
+        if stored := self.get_object(key):
             self._remove_object(stored)
 
     def mark_consumed(self, run_id: RunId, task_indices: Iterable[int]) -> None:
@@ -249,8 +235,6 @@ class ObjectStore:
 
     def release_run(self, run_id: RunId) -> None:
         """Remove the run's objects. The memory of a pinned one is freed when it is unpinned."""
-        for key in [key for key in self.pending_writes if key[0] == run_id]:
-            self.pending_writes.pop(key).cancel()
         if run := self._runs.pop(run_id, None):
             for stored in run.by_key.values():
                 self._mark_removed(stored)

@@ -129,8 +129,6 @@ class _ReaderConnection(asyncio.Protocol):
 
     async def _answer_request(self, request: FetchRequest) -> None:
         server = self._server
-        if write := server.store.pending_writes.get(request.key):
-            await self._wait_with_keepalives(write)
         download = server.get_download(request.key)
         if download is not None and not download.written_size:
             await asyncio.wait([download.get_progress_future()], timeout=request.max_wait_s)

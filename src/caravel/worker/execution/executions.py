@@ -38,7 +38,7 @@ ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=
 class ExecutionListener(Protocol[ExecutionT_contra]):
     """An execution ends in one success, failure or revocation, once no process uses its memory."""
 
-    def allocate_output(self, execution: ExecutionT_contra, result: TaskSucceeded) -> None:
+    def allocate_output(self, execution: ExecutionT_contra, size: int) -> None:
         """Answer, now or later, with `send_destination` or `abort_execution`."""
 
     def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:

@@ -226,7 +226,7 @@ class ExecutorPool(Generic[ExecutionT]):
             # The function has returned, and a wait for memory is not its fault.
             if execution.timer is not None:
                 execution.timer.cancel()
-            self._listener.allocate_output(execution, reply.result)
+            self._listener.allocate_output(execution, reply.size)
             return
         self._detach_execution(executor)
         log_text = executor.log.take_text()

@@ -24,7 +24,7 @@ from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
 from caravel.worker.data.buffers import Buffer
-from caravel.worker.data.objects import ObjectKey, StoredObject, build_blob_key
+from caravel.worker.data.objects import StoredObject, build_blob_key
 from caravel.worker.data.plane import DataPlane
 from caravel.worker.execution.blob_cache import BlobCache
 from caravel.worker.execution.blob_retries import retry_blob_transfer
@@ -41,7 +41,6 @@ class _PinnedExecution(Execution):
 
     pinned_objects: Sequence[StoredObject] = ()
     output_buffer: Buffer | None = None
-    reported_key: ObjectKey | None = None  # Of an output that is reported before it is written.
 
 
 class TaskRunner:
@@ -176,19 +175,11 @@ class TaskRunner:
     def get_memory_size(self) -> int:
         return self._store.memory_size
 
-    def allocate_output(self, execution: _PinnedExecution, result: TaskSucceeded) -> None:
-        spec, executor = execution.spec, execution.executor
-        buffer = self._store.try_allocate(result.size)
-        if buffer is None:
-            self._start_coroutine(spec, self._allocate_spill_file(execution, result.size))
-            return
-        self._assign_output_buffer(execution, buffer)
-        # A write to resident pages needs no memory or disk space, so it overlaps the commit.
-        if executor and _allows_early_commit(spec) and not self._store.has_fresh_pages(buffer):
-            execution.reported_key = spec.run_id, spec.task_index, result.digest
-            self._store.begin_write(execution.reported_key)
-            output = self._build_output(spec, result, executor.log.take_text())
-            self.events.handle_task_success(spec, output)
+    def allocate_output(self, execution: _PinnedExecution, size: int) -> None:
+        if buffer := self._store.try_allocate(size):
+            self._assign_output_buffer(execution, buffer)
+        else:
+            self._start_coroutine(execution.spec, self._allocate_spill_file(execution, size))
 
     def handle_execution_success(
         self, execution: _PinnedExecution, reply: TaskSucceeded, log_text: str
@@ -196,9 +187,6 @@ class TaskRunner:
         if execution.pinned_objects:
             self._store.unpin_objects(execution.pinned_objects)
         spec, data = execution.spec, reply.data
-        if execution.reported_key is not None:
-            self._store.end_write(execution.reported_key, execution.output_buffer)
-            return
         output = self._build_output(spec, reply, log_text)
         if reply.size <= spec.max_inline_size and spec.expected_digest is None:
             output.inline_data = data
@@ -219,9 +207,7 @@ class TaskRunner:
         self._store.unpin_objects(execution.pinned_objects)
         if execution.output_buffer is not None:
             execution.output_buffer.release()
-        if execution.reported_key is not None:
-            self._store.end_write(execution.reported_key, None)  # A reader restores the output.
-        elif failure.kind != "cancelled":
+        if failure.kind != "cancelled":
             self.events.handle_task_failure(execution.spec, failure)
 
     def _build_output(self, spec: TaskSpec, result: TaskSucceeded, log_text: str) -> TaskOutput:
@@ -387,11 +373,6 @@ class TaskRunner:
             if output.receipts is None:
                 self._store.mark_awaited(key)  # The next attempt needs it.
             self._store.unpin_objects(pinned_objects)
-
-
-def _allows_early_commit(spec: TaskSpec) -> bool:
-    """A crash in the write of a restore must be reported, or the restore could repeat forever."""
-    return spec.expected_digest is None and not spec.is_durable and not spec.is_isolated
 
 
 def _needs_upload(spec: TaskSpec) -> bool:
