@@ -14,7 +14,7 @@ from caravel.protocol.identifiers import (
 )
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import OutputReference, TaskSpec
-from caravel.serialization.calls import DIRECT_FORMAT
+from caravel.serialization.arguments.decoder import DIRECT_FORMAT
 from caravel.serialization.values import serialize_value
 from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener

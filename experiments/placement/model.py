@@ -19,7 +19,7 @@ from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.worker_messages import Delegate, Heartbeat
-from caravel.serialization.calls import load_arguments
+from caravel.serialization.arguments.decoder import load_arguments
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader
 from caravel.store.runs.table import RunTable

@@ -10,7 +10,7 @@ import pytest
 
 import caravel
 from caravel.graph.compiler import compile_outputs
-from caravel.serialization import argument_snapshots
+from caravel.serialization.arguments import snapshots as argument_snapshots
 
 return_value = caravel.task(lambda value: value)
 

@@ -17,7 +17,7 @@ from caravel.graph.keyed import convert_keyed_graph
 from caravel.graph.metadata import build_partial_result, build_result, get_task_keys
 from caravel.protocol import limits
 from caravel.protocol.plan import unpack_indices
-from caravel.serialization.calls import describe_arguments
+from caravel.serialization.arguments.decoder import describe_arguments
 
 Window = collections.namedtuple("Window", "row column")
 add = caravel.task(operator.add)

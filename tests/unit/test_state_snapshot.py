@@ -10,7 +10,7 @@ import types
 import numpy as np
 import pytest
 
-from caravel.serialization.state_snapshot import StateSnapshot
+from caravel.serialization.task_state.snapshot import StateSnapshot
 
 
 @dataclasses.dataclass(slots=True)

@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from caravel.executor.environment import Environment
 from caravel.executor.mappings import AlignedMapping, create_memfd
 from caravel.executor.variables import variable_tracker
 from caravel.file_system import write_fully
@@ -19,9 +20,9 @@ from caravel.protocol.limits import (
     MAX_COMPARED_MODULE_ARRAY_SIZE,
     MAX_COPIED_INPUT_SIZE,
 )
-from caravel.serialization.environment import Environment, EnvironmentSpec, decode_environment
-from caravel.serialization.private_function import PrivateFunction
-from caravel.serialization.state_snapshot import StateSnapshot
+from caravel.serialization.modules.environment_spec import EnvironmentSpec, decode_environment
+from caravel.serialization.task_state.private_function import PrivateFunction
+from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.values import deserialize_function, deserialize_value
 
 # A module is a reference cycle, so only a collection frees it. Several evictions share one.

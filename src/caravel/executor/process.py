@@ -31,7 +31,7 @@ from caravel.protocol.executor_messages import (
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.tasks import FailureKind
-from caravel.serialization.calls import describe_arguments, load_arguments
+from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.values import deserialize_value, serialize_output
 
 

@@ -9,7 +9,7 @@ import os
 import sys
 from types import FrameType
 
-from caravel.serialization.environment import Environment, assign_variables
+from caravel.executor.environment import Environment, assign_variables
 
 _Variables = dict[str, str | None]
 

@@ -13,6 +13,7 @@ import sys
 import msgspec
 
 from caravel.executor import process_setup
+from caravel.executor.environment import Environment
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
@@ -23,9 +24,8 @@ from caravel.protocol.executor_messages import (
     encode_task,
 )
 from caravel.protocol.limits import KIB
-from caravel.serialization.calls import DIRECT_FORMAT
-from caravel.serialization.environment import (
-    Environment,
+from caravel.serialization.arguments.decoder import DIRECT_FORMAT
+from caravel.serialization.modules.environment_spec import (
     EnvironmentSpec,
     ShippedModule,
     serialize_environment,

@@ -31,11 +31,11 @@ from caravel.protocol import limits
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
-from caravel.serialization.environment import EnvironmentSpec, serialize_environment
-from caravel.serialization.local_modules import collect_local_modules
-from caravel.serialization.module_values import ModuleValueCollector
+from caravel.serialization.modules.environment_spec import EnvironmentSpec, serialize_environment
+from caravel.serialization.modules.local_modules import collect_local_modules
+from caravel.serialization.modules.module_values import ModuleValueCollector
+from caravel.serialization.modules.source_scan import are_modules_stateless
 from caravel.serialization.pickler import CodeReferences, serialize_classes
-from caravel.serialization.source_scan import are_modules_stateless
 
 
 @dataclasses.dataclass(frozen=True, slots=True)

@@ -11,7 +11,7 @@ from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from caravel.graph.dask_runtime import Step, check_store_arguments, store_chunk
 from caravel.graph.keyed import return_value
 from caravel.protocol.errors import GraphError
-from caravel.serialization.argument_pickler import SharedValue
+from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.canonical import NUMBER_TYPES
 
 # Values of other types are usually the same objects in all tasks of a layer.

@@ -8,10 +8,10 @@ from typing import Any
 
 from caravel.graph.nodes import Task
 from caravel.graph.traversal import OrderedGraph, serialize_to_bytes
-from caravel.serialization.environment import ShippedModule
 from caravel.serialization.generators import call_and_check_generators
+from caravel.serialization.modules.environment_spec import ShippedModule
+from caravel.serialization.modules.source_scan import list_seeded_generators
 from caravel.serialization.pickler import CodeReferences
-from caravel.serialization.source_scan import list_seeded_generators
 
 
 class FunctionTable:

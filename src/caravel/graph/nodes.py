@@ -13,7 +13,7 @@ from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOpti
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.structs import convert_to_exact_str
-from caravel.serialization.argument_snapshots import DEFERRED_TYPES, snapshot_argument
+from caravel.serialization.arguments.snapshots import DEFERRED_TYPES, snapshot_argument
 from caravel.serialization.pickler import Dependency
 
 P = ParamSpec("P")

@@ -11,11 +11,11 @@ from caravel.graph.functions import FunctionTable
 from caravel.graph.metadata import map_leaves
 from caravel.graph.nodes import Node, Task
 from caravel.graph.traversal import OrderedGraph, serialize_to_bytes
-from caravel.serialization.calls import describe_arguments, load_arguments
+from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.generators import generator_tracker
-from caravel.serialization.local_modules import collect_local_modules
+from caravel.serialization.modules.local_modules import collect_local_modules
 from caravel.serialization.pickler import CodeReferences
-from caravel.serialization.private_function import PrivateFunction
+from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.values import deserialize_value
 
 R = TypeVar("R")

@@ -6,7 +6,7 @@ from typing import Any
 from caravel.graph.nodes import Node
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
-from caravel.serialization.argument_encoder import ArgumentEncoder
+from caravel.serialization.arguments.encoder import ArgumentEncoder
 from caravel.serialization.pickler import CodeReferences
 from caravel.serialization.values import serialize_value
 

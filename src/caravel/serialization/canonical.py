@@ -20,6 +20,7 @@ from caravel.serialization.set_order import SetSorter
 
 MIN_OUT_OF_BAND_SIZE = 4 * KIB
 NUMBER_TYPES = frozenset({type(None), bool, int, float})
+SCALAR_TYPES = NUMBER_TYPES | {complex, str, bytes}
 
 _UNCHANGED_TYPES = NUMBER_TYPES | {list, dict, type}
 _SMALL_IMMUTABLE_TYPES = frozenset(

@@ -13,8 +13,8 @@ from collections.abc import Hashable, Iterable
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.environment import ShippedModule
-from caravel.serialization.import_scan import DYNAMIC_IMPORT, list_imported_names
+from caravel.serialization.modules.environment_spec import ShippedModule
+from caravel.serialization.modules.import_scan import DYNAMIC_IMPORT, list_imported_names
 from caravel.serialization.pickler import CodeReferences
 
 _UNSHIPPED_PACKAGE_NAMES = frozenset({"", "__main__", "caravel"})

@@ -1,15 +1,15 @@
-"""Encodes the arguments of a run's tasks in the format that `calls` describes."""
+"""Encodes the arguments of a run's tasks in the format that `decoder` describes."""
 
 import pickle
 from collections.abc import Collection, Sequence
 from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE, MAX_TOTAL_INLINE_ARGUMENT_SIZE
-from caravel.serialization.argument_pickler import ArgumentPickler
-from caravel.serialization.argument_snapshots import ArgumentSnapshot
-from caravel.serialization.calls import DIRECT_FORMAT, INDIRECT_FORMAT, Location
+from caravel.serialization.arguments.decoder import DIRECT_FORMAT, INDIRECT_FORMAT, Location
+from caravel.serialization.arguments.literals import BlobRange, LiteralTable
+from caravel.serialization.arguments.pickler import ArgumentPickler
+from caravel.serialization.arguments.snapshots import ArgumentSnapshot
 from caravel.serialization.canonical import NUMBER_TYPES
-from caravel.serialization.literals import BlobRange, LiteralTable
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences, Dependency
 from caravel.serialization.values import serialize_value
 

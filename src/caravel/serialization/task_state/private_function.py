@@ -6,7 +6,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE
 from caravel.serialization.reducers import cached_function_hook, is_importable
-from caravel.serialization.state_snapshot import StateSnapshot
+from caravel.serialization.task_state.snapshot import StateSnapshot
 
 
 class PrivateFunction:

@@ -9,14 +9,14 @@ from typing import Any
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import KIB, MAX_INLINE_LITERAL_SIZE, MIB
-from caravel.serialization.argument_pickler import ArgumentPickler
-from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.arguments.pickler import ArgumentPickler
+from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences, Dependency
-from caravel.serialization.state_snapshot import compute_array_fingerprint, is_plain_array
+from caravel.serialization.task_state.snapshot import compute_array_fingerprint, is_plain_array
 from caravel.serialization.values import serialize_value
 
 # These are serialized at submission: immutable values, and code.
-DEFERRED_TYPES = NUMBER_TYPES | {str, bytes, complex, range, types.FunctionType}
+DEFERRED_TYPES = SCALAR_TYPES | {range, types.FunctionType}
 
 # A comparison costs one unit per byte of a pickle, or per this many bytes of an array.
 _ARRAY_SIZE_PER_COST = 64

@@ -13,11 +13,11 @@ from collections.abc import Collection, Iterable
 from typing import Any
 
 from caravel.protocol.identifiers import compute_digest
+from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.classes import has_base_class
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_importable, is_process_singleton
 
-_SCALAR_TYPES = frozenset({types.NoneType, bool, int, float, complex, str, bytes})
-_SKIPPED_TYPES = _SCALAR_TYPES | {
+_SKIPPED_TYPES = SCALAR_TYPES | {
     *(range, types.EllipsisType, types.CodeType, types.ModuleType, types.GenericAlias),
     *(types.UnionType, types.GetSetDescriptorType, types.MemberDescriptorType),
     *(types.MethodDescriptorType, types.WrapperDescriptorType),
@@ -32,7 +32,7 @@ _SKIPPED_BASE_CLASSES = frozenset(
     | {("_collections", "_tuplegetter"), ("collections", "_tuplegetter"), ("builtins", "sentinel")}
 )
 # The native types whose whole mutable state is their references to other objects.
-_TRAVERSABLE_TYPES = _SCALAR_TYPES | {
+_TRAVERSABLE_TYPES = SCALAR_TYPES | {
     *(object, tuple, list, dict, set, frozenset, slice, property, staticmethod, classmethod),
     *(collections.OrderedDict, collections.defaultdict, collections.deque, functools.partial),
     *(types.CellType, types.MethodType, types.BuiltinFunctionType),

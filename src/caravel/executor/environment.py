@@ -1,4 +1,4 @@
-"""A run's modules, classes and environment variables, and how an executor switches between them."""
+"""Switches an executor between the modules, classes and environment variables of runs."""
 
 import importlib.machinery
 import importlib.util
@@ -10,39 +10,11 @@ import types
 import zlib
 from collections.abc import Mapping
 
-import msgspec
-
-from caravel.protocol.errors import IncompatibleVersionError
-from caravel.protocol.structs import Record
 from caravel.serialization.classes import activate_classes, load_classes
 from caravel.serialization.generators import generator_tracker
-from caravel.serialization.value_merge import ModuleObjects, assign_globals, assign_objects
+from caravel.serialization.modules.environment_spec import EnvironmentSpec
+from caravel.serialization.modules.value_merge import assign_globals, assign_objects
 from caravel.serialization.values import deserialize_value
-
-# The format version, then the bytecode version.
-_HEADER = b"\x01" + importlib.util.MAGIC_NUMBER
-
-
-class ShippedModule(Record):
-    """Paths are the client's, so data files beside a module open on a shared file system."""
-
-    file_path: str | None  # None for a namespace package.
-    search_paths: list[str] | None  # None unless this is a package.
-    bytecode: bytes
-    compressed_source: bytes
-
-
-class EnvironmentSpec(Record):
-    modules: dict[str, ShippedModule]
-    class_definitions: bytes
-    variables: dict[str, str]
-    # By module name, the serialized dict of the client's plain globals.
-    module_values: dict[str, bytes] = msgspec.field(default_factory=dict)
-    module_objects: ModuleObjects | None = None
-    is_stateless: bool = False  # If so, executors need not check the modules for changes.
-
-
-_decode_spec = msgspec.msgpack.Decoder(EnvironmentSpec).decode
 
 
 class Environment:
@@ -177,16 +149,3 @@ def assign_variables(variables: Mapping[str, str | None]) -> None:
             os.environ[name] = value
     if "TZ" in variables:
         time.tzset()  # The C library caches the time zone.
-
-
-def serialize_environment(spec: EnvironmentSpec) -> bytes:
-    return _HEADER + msgspec.msgpack.encode(spec)
-
-
-def decode_environment(data: bytes) -> EnvironmentSpec:
-    if not data.startswith(_HEADER):
-        raise IncompatibleVersionError(
-            f"environment_header={data[: len(_HEADER)].hex()} differs from {_HEADER.hex()}; "
-            f"use the workers' versions of Caravel and Python ({sys.version.split()[0]})"
-        )
-    return _decode_spec(data[len(_HEADER) :])

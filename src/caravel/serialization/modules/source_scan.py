@@ -9,8 +9,8 @@ import types
 import zlib
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.environment import ShippedModule
 from caravel.serialization.generators import is_generator
+from caravel.serialization.modules.environment_spec import ShippedModule
 from caravel.serialization.pickler import CodeReferences
 
 _CONSTRUCTOR_NAMES = frozenset({"default_rng", "Generator", "RandomState", "Random"})

@@ -12,18 +12,20 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_MODULE_VALUE_ITEM_COUNT, MAX_MODULE_VALUE_SIZE
-from caravel.serialization.client_writes import ClientWrites, get_attributes
-from caravel.serialization.environment import ShippedModule
-from caravel.serialization.name_scan import classify_module_names
+from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.modules.client_writes import ClientWrites, get_attributes
+from caravel.serialization.modules.environment_spec import ShippedModule
+from caravel.serialization.modules.name_scan import classify_module_names
+from caravel.serialization.modules.value_merge import (
+    DEFAULTS_ATTRIBUTE_NAMES,
+    AttributePath,
+    ModuleObjects,
+)
 from caravel.serialization.pickler import CodeReferences
-from caravel.serialization.value_merge import DEFAULTS_ATTRIBUTE_NAMES, AttributePath, ModuleObjects
 from caravel.serialization.values import serialize_value
 
 _CONTAINER_TYPES = frozenset({tuple, list, set, frozenset, dict})
-_PLAIN_TYPES = _CONTAINER_TYPES.union(
-    {types.NoneType, bool, int, float, complex, str, bytes, range},
-    {pathlib.PosixPath, pathlib.PurePosixPath},
-)
+_PLAIN_TYPES = _CONTAINER_TYPES | SCALAR_TYPES | {range, pathlib.PosixPath, pathlib.PurePosixPath}
 _CODE_TYPES = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType)
 # Copies of a generator would all yield the same numbers, and a copy of a mapping has no file.
 _PER_PROCESS_MODULE_PREFIXES = ("random.", "numpy.random.", "mmap.", "os.")

@@ -8,12 +8,12 @@ import types
 from typing import Any
 
 from caravel.protocol.structs import Record
+from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.values import deserialize_value, serialize_value
 
 DEFAULTS_ATTRIBUTE_NAMES = ("__defaults__", "__kwdefaults__")
 
 _ABSENT = object()
-_SCALAR_TYPES = frozenset({types.NoneType, bool, int, float, complex, str, bytes})
 _PICKLING_METHOD_NAMES = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
 
 
@@ -72,7 +72,7 @@ class _ValueMerger:
 
     def merge_value(self, current: Any, value: Any, may_mutate: bool = True) -> Any:
         """Return `current` if it equals `value` or could be changed to, and otherwise `value`."""
-        if type(value) in _SCALAR_TYPES:
+        if type(value) in SCALAR_TYPES:
             return value
         if id(value) in self._results:
             return self._results[id(value)][0]

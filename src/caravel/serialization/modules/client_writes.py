@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.local_modules import is_local_path
-from caravel.serialization.name_scan import ModuleNames, NameUsage, scan_names
+from caravel.serialization.modules.local_modules import is_local_path
+from caravel.serialization.modules.name_scan import ModuleNames, NameUsage, scan_names
 
 
 class ClientWrites:

@@ -1,4 +1,4 @@
-"""Loads a task's function and arguments. `argument_encoder` writes the format.
+"""Loads a task's arguments. `encoder` writes the format.
 
 Arguments are the pickle of `(DIRECT_FORMAT, expressions, keyword_names)`, in which the keyword
 arguments come last, or of `(INDIRECT_FORMAT, location, ())`, which locates such a pickle.

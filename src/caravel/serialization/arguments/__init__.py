@@ -1,0 +1,1 @@
+"""The arguments of tasks: captured at `bind`, encoded once per run, and decoded by executors."""

@@ -1,0 +1,1 @@
+"""Keeps a task's changes to loaded code from reaching other tasks and runs."""
