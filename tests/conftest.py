@@ -1,6 +1,15 @@
+import hypothesis
 import pytest
 
 import caravel
+
+# Neither chance nor the machine's load decides a test. `--hypothesis-profile random` explores.
+hypothesis.settings.register_profile(
+    "random", deadline=None, database=None, suppress_health_check=list(hypothesis.HealthCheck)
+)
+hypothesis.settings.register_profile(
+    "default", hypothesis.settings.get_profile("random"), derandomize=True
+)
 
 
 @pytest.fixture(scope="session")

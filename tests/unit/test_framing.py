@@ -17,7 +17,6 @@ def encode_frame(messages):
     return encoder.take_frame()
 
 
-@settings(deadline=None, database=None)
 @given(st.lists(st.lists(st.binary(), max_size=5), max_size=8), st.lists(st.integers(0, 200)))
 def test_messages_survive_any_split_of_the_stream(frames, split_offsets):
     stream = b"".join(map(encode_frame, frames))
@@ -28,7 +27,7 @@ def test_messages_survive_any_split_of_the_stream(frames, split_offsets):
     assert decoded == [message for frame in frames for message in frame]
 
 
-@settings(deadline=None, database=None, max_examples=1000)
+@settings(max_examples=1000)
 @given(st.dictionaries(st.integers(0, 200), st.integers(0, 255), max_size=4), st.binary())
 def test_corrupt_frame_gives_typed_messages_or_frame_error(mutations, suffix):
     frame = encode_frame([Request(1, ListRuns(5, "ada")), Request(2, WatchRun("00", 1.0, True))])

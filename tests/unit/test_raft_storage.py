@@ -17,7 +17,7 @@ from caravel.raft.storage import RaftStorage, initialize_wal
 from caravel.raft.wal import WriteAheadLog
 from tests.simulation.environment import CrashError, CrashPoint, FakeDisk, FakeFile, FakeMarker
 
-fuzz = settings(max_examples=300, deadline=None, derandomize=True)
+fuzz = settings(max_examples=300)
 record_lists = st.lists(st.tuples(st.binary(max_size=80), st.booleans()), max_size=10)
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
-from hypothesis import HealthCheck, given, settings
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from caravel.protocol.errors import IncompatibleVersionError
@@ -54,9 +54,7 @@ recipes = st.recursive(
     ),
     max_leaves=6,
 )
-property_settings = settings(
-    max_examples=200, deadline=None, database=None, suppress_health_check=list(HealthCheck)
-)
+property_settings = settings(max_examples=200)
 
 
 class Vertex:
