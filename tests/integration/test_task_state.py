@@ -1,11 +1,13 @@
 """A task's changes to captured data reach no other task, and those to modules no other run."""
 
+import decimal
 import functools
 import importlib
 import random
 import sys
 import textwrap
 import uuid
+import warnings
 
 import numpy as np
 import pytest
@@ -247,3 +249,71 @@ def test_module_generator_is_refused_only_with_a_fixed_seed(compute_outputs, imp
         assert_draw_is_refused(compute_outputs, nodes)
     else:
         assert len(set(compute_outputs(nodes))) == 2
+
+
+def draw_global_numbers():
+    return [random.random(), random.gauss(0, 1), np.random.rand(), np.random.randn()]
+
+
+@pytest.mark.parametrize(
+    "set_seed",
+    [
+        lambda: random.seed(0) or random.gauss(0, 1),
+        lambda: np.random.seed(0) or np.random.randn(),
+        lambda: np.random.set_state(np.random.RandomState(0).get_state()),
+        functools.partial(random.seed, 0),
+        functools.partial(np.random.seed, 0),
+        lambda: np.random.set_bit_generator(np.random.PCG64(0)),
+    ],
+)
+def test_seed_of_a_global_generator_ends_with_its_task(client, set_seed):
+    seeded_results, numbers = set(), []
+    for _ in range(2):
+        seeded_results.add(client.submit(caravel.task(set_seed).bind()).result(60))
+        numbers += client.submit(caravel.task(draw_global_numbers).bind()).result(60)
+    assert (len(seeded_results), len(set(numbers))) == (1, 8)
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_seed_of_a_module_applies_to_its_import_only(client, import_source, is_lazy):
+    module = import_source("""
+        import numpy
+        numpy.random.seed(0)
+        CONSTANT = numpy.random.rand()
+        def draw_numbers(): return CONSTANT, numpy.random.rand()
+    """)
+    name = module.__name__
+    function = (lambda: __import__(name).draw_numbers()) if is_lazy else module.draw_numbers
+    node = caravel.task(function).bind()
+    # Each version imports the module again, as another executor would.
+    runs = [client.submit(node, environment_variables={"VERSION": version}) for version in "12"]
+    constants, numbers = zip(*(run.result(60) for run in runs), strict=True)
+    assert set(constants) == {module.CONSTANT}
+    assert len(set(numbers)) == 2
+
+
+def read_interpreter_settings():
+    return decimal.getcontext().prec, np.geterr()["divide"], warnings.filters[0][0]
+
+
+def change_interpreter_settings():
+    decimal.getcontext().prec = 3
+    np.seterr(divide="raise")
+    warnings.simplefilter("error")
+
+
+def test_interpreter_settings_belong_to_their_task_or_module(client, import_source):
+    with decimal.localcontext(), np.errstate(), warnings.catch_warnings():
+        module = import_source("""
+            import decimal, numpy, warnings
+            decimal.getcontext().prec = 50
+            numpy.seterr(divide="ignore")
+            warnings.simplefilter("once")
+            def call_function(function, *inputs): return function()
+        """)
+    defaults = client.submit(caravel.task(read_interpreter_settings).bind()).result(60)
+    cases = (module.call_function, (50, "ignore", "once")), (lambda call, *_: call(), defaults)
+    for function, expected in cases * 2:
+        bind = caravel.task(function).bind
+        node = bind(read_interpreter_settings, bind(change_interpreter_settings))
+        assert client.submit(node).result(60) == expected

@@ -9,7 +9,11 @@ import time
 import types
 import zlib
 from collections.abc import Mapping
+from contextvars import copy_context
+from typing import Any
 
+from caravel.executor.global_generators import swap_generator_states
+from caravel.executor.interpreter_settings import InterpreterSettings, filter_tracker
 from caravel.serialization.classes import activate_classes, load_classes
 from caravel.serialization.generators import generator_tracker
 from caravel.serialization.modules.environment_spec import EnvironmentSpec
@@ -23,6 +27,7 @@ class Environment:
     def __init__(self, spec: EnvironmentSpec) -> None:
         self.module_variables: dict[str, str | None] = {}  # Set during imports of its modules.
         self.modules: list[types.ModuleType] = []  # Those whose import has started.
+        self.settings: InterpreterSettings | None = None  # As its modules' imports left them.
         self._spec = spec
         self._package_names = {name.partition(".")[0] for name in spec.modules}
         self._requested_names: set[str] = set()
@@ -32,6 +37,10 @@ class Environment:
         self._classes: dict[str, type] | None = None
         self._class_generators: list[object] = []
         self._unassigned_objects = spec.module_objects
+        self._should_swap_generators = not spec.is_stateless and any(
+            b"seed" in module.bytecode for module in spec.modules.values()
+        )
+        self._generator_states: list[Any] | None = None
 
     def activate(self) -> None:
         if self._spec.variables:
@@ -128,11 +137,25 @@ class Environment:
         """Select the default module type."""
 
     def exec_module(self, module: types.ModuleType) -> None:
+        """A module's seed applies to later imports, and not to a task that imports it."""
+        if not self._should_swap_generators:
+            return self._initialize_module(module)
+        self._should_swap_generators = False  # For nested imports.
+        task_states = swap_generator_states(self._generator_states)
+        try:
+            self._initialize_module(module)
+        finally:
+            self._should_swap_generators = True
+            self._generator_states = swap_generator_states(task_states)
+
+    def _initialize_module(self, module: types.ModuleType) -> None:
         self.modules.append(module)
         if bytecode := self._spec.modules[module.__name__].bytecode:
             exec(marshal.loads(bytecode), module.__dict__)
         if values := self._spec.module_values.get(module.__name__):
             assign_globals(module.__dict__, deserialize_value(values))
+        if not self._spec.is_stateless and (filter_tracker.was_called or copy_context()):
+            self.settings = InterpreterSettings()
 
     def get_source(self, name: str) -> str | None:
         """Supply the lines of tracebacks."""

@@ -122,6 +122,8 @@ class FunctionCache:
         entry = self._entries[environment_id]
         instance = entry.instances.pop(run_id, None) or self._acquire_instance(entry)
         entry.instances[run_id] = instance
+        if instance.environment is not None and instance.environment.settings is not None:
+            instance.environment.settings.apply_settings()
         if instance is not self._active_instance:
             # A failed activation may be partial, so the next task must activate its own.
             self._active_instance = None

@@ -1,18 +1,22 @@
 """The executor's main loop: receive a task, call its function, reply."""
 
 import contextlib
+import contextvars
 import os
 import socket
 import sys
 import time
+from typing import NoReturn
 
 from caravel.executor.batches import advance_batch
 from caravel.executor.channel import WorkerChannel
 from caravel.executor.child_processes import exit_forked_child
 from caravel.executor.failures import build_failure, set_arguments_text
 from caravel.executor.functions import FunctionCache
+from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
+from caravel.executor.interpreter_settings import filter_tracker
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
@@ -46,6 +50,7 @@ class Executor:
         self.pid = os.getpid()
         self.batch_descriptor = -1  # Set after the fork.
         self.heap = HeapMonitor(settings.memory_share)
+        self._context = contextvars.Context()
         self._channel = WorkerChannel(connection)
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
@@ -53,6 +58,13 @@ class Executor:
         self._standard_streams = sys.stdout, sys.stderr
         self._process_state = process_state
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
+
+    def serve_forever(self) -> NoReturn:
+        self._context.run(self._serve_tasks)
+
+    def _serve_tasks(self) -> NoReturn:
+        while True:
+            self.serve_task()
 
     def serve_task(self) -> None:
         if self.heap.is_trim_pending and not self._channel.wait_for_request(TRIM_INTERVAL_S):
@@ -71,7 +83,12 @@ class Executor:
 
     def run_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Execute `task`, and prepare the process for the next one."""
-        reply = self.execute_task(task)
+        if self._context:  # An earlier task has set a context variable.
+            reply = contextvars.Context().run(self.execute_task, task)
+        else:
+            reply = self.execute_task(task)
+        if filter_tracker.was_called:
+            filter_tracker.restore_filters()
         if not self._process_state.restore_state():
             reply.should_retire = True
         if type(reply) is TaskFailed:
@@ -127,6 +144,8 @@ class Executor:
                 values.append(value)
             literals = self._read_literals(task) if task.literals else []
             args, kwargs = load_arguments(task.arguments, values, literals)
+            if seed_tracker.was_called:  # By an earlier task, or by an import above.
+                seed_tracker.reseed_generators()
             error_prefix = ""
             if task.should_report_start:
                 self._channel.send_reply(FunctionStarted())

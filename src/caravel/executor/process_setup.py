@@ -1,7 +1,6 @@
 """Configures the standard streams and the libraries that tasks use."""
 
 import io
-import os
 import sys
 from typing import cast
 
@@ -10,7 +9,6 @@ from caravel.protocol.limits import MIB
 _GDAL_CACHE_FRACTION = 0.25
 # GDAL reads a larger number as bytes instead of megabytes.
 _MAX_GDAL_CACHE_MEGABYTES = 99_999
-_MT19937_WORD_COUNT = 624
 
 
 def configure_standard_streams() -> None:
@@ -23,11 +21,3 @@ def configure_standard_streams() -> None:
 
 def compute_gdal_cache_megabytes(memory_share: int) -> int:
     return min(max(1, int(memory_share * _GDAL_CACHE_FRACTION) // MIB), _MAX_GDAL_CACHE_MEGABYTES)
-
-
-def reseed_numpy() -> None:
-    # Unlike `random`, NumPy does not reseed its global generator in a fork. Its `seed()` would
-    # touch, and so copy, 0.3 MiB of shared pages.
-    if numpy_random := sys.modules.get("numpy.random"):
-        key = memoryview(os.urandom(4 * _MT19937_WORD_COUNT)).cast("I")
-        numpy_random.set_state(("MT19937", key, _MT19937_WORD_COUNT))

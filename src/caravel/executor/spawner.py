@@ -19,7 +19,9 @@ from caravel.executor import fork_handlers
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.cpu_priority import EXECUTOR_NICENESS, lower_cpu_priority
 from caravel.executor.fork_server import PRELOAD_VARIABLE
+from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import occupy_free_blocks, release_free_pages
+from caravel.executor.interpreter_settings import filter_tracker
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.template import ExecutorTemplate
 from caravel.executor.variables import variable_tracker
@@ -153,6 +155,8 @@ def main() -> None:
     configure_standard_streams()
     configure_multiprocessing()
     variable_tracker.track_assignments()
+    seed_tracker.track_seeds()
+    filter_tracker.track_filters()
     warm_up_fork_server()
     _fillers = occupy_free_blocks()
     # A collection writes to every tracked object, which would copy the shared pages.

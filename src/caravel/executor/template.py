@@ -11,6 +11,7 @@ from typing import NoReturn
 import msgspec
 
 from caravel.executor import process_setup
+from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import configure_allocator
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
@@ -67,7 +68,7 @@ class ExecutorTemplate:
         os.close(arena_descriptor)
         os.close(log_descriptor)
         self._process_state.restore_state()
-        process_setup.reseed_numpy()
+        seed_tracker.reseed_numpy()
         # The worker learns of a crash from the end of the stream, so no fork may keep it open.
         os.register_at_fork(after_in_child=connection.close)
         # Nor may a fork that returns from its task continue the batch.
@@ -76,5 +77,4 @@ class ExecutorTemplate:
         executor.execute_task(self._sample_task)
         variable_tracker.end_task()
         executor.heap.start_monitoring(os.open("/proc/self/statm", os.O_RDONLY))
-        while True:
-            executor.serve_task()
+        executor.serve_forever()

@@ -12,8 +12,8 @@ import sys
 
 import msgspec
 
-from caravel.executor import process_setup
 from caravel.executor.environment import Environment
+from caravel.executor.global_generators import seed_tracker
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
@@ -57,7 +57,7 @@ def _run_setup_steps() -> None:
     """Run those steps of an executor's start that have no lasting effect here."""
     ctypes.pythonapi.PyOS_BeforeFork()
     ctypes.pythonapi.PyOS_AfterFork_Child()
-    process_setup.reseed_numpy()
+    seed_tracker.reseed_numpy()
 
 
 def build_sample_task(value: object) -> ExecuteTask:

@@ -1,0 +1,55 @@
+"""Keeps a seed of `random` or `numpy.random` from reaching later tasks.
+
+Otherwise tasks that set no seed would draw the same numbers in every executor.
+"""
+
+import os
+import random
+import sys
+from typing import Any
+
+from caravel.executor.call_tracking import CallTracker
+
+_MT19937_WORD_COUNT = 624
+_SEEDING_FUNCTION_NAMES = {
+    "random": ("seed", "setstate"),
+    "numpy.random": ("seed", "set_state", "set_bit_generator"),
+    "numpy.random.mtrand": ("seed", "set_state", "set_bit_generator"),
+}
+
+
+class SeedTracker(CallTracker):
+    def track_seeds(self) -> None:
+        for module_name, names in _SEEDING_FUNCTION_NAMES.items():
+            self.track_functions(module_name, names)
+        # A script's `from random import seed` is pickled as an attribute of the generator.
+        vars(random.random.__self__).update(seed=random.seed, setstate=random.setstate)  # type: ignore[attr-defined]
+
+    def reseed_generators(self) -> None:
+        random.seed(int.from_bytes(os.urandom(32)))
+        self.reseed_numpy()
+
+    def reseed_numpy(self) -> None:
+        """Call this after a fork, in which only `random` reseeds itself."""
+        if numpy_random := sys.modules.get("numpy.random"):
+            # NumPy's `seed()` would touch, and so copy, 0.3 MiB of shared pages.
+            key = memoryview(os.urandom(4 * _MT19937_WORD_COUNT)).cast("I")
+            try:
+                numpy_random.set_state(("MT19937", key, _MT19937_WORD_COUNT))
+            except ValueError:  # A task has installed another type of bit generator.
+                numpy_random.set_bit_generator(numpy_random.MT19937())
+        self.was_called = False
+
+
+seed_tracker = SeedTracker()
+
+
+def swap_generator_states(states: list[Any] | None) -> list[Any]:
+    """Return the states of the global generators, and then assign `states` unless it is None."""
+    accessors: list[Any] = [(random.getstate, random.setstate)]
+    if numpy_random := sys.modules.get("numpy.random"):
+        accessors.append((numpy_random.get_state, numpy_random.set_state))
+    previous_states = [get_state() for get_state, _ in accessors]
+    for (_, set_state), state in zip(accessors, states or (), strict=False):
+        set_state(state)
+    return previous_states
