@@ -1,4 +1,4 @@
-"""When a link moves to a standby connection."""
+"""When a link moves to a standby connection, and how it reaches a slow leader."""
 
 import contextlib
 
@@ -6,8 +6,9 @@ import pytest
 import uvloop
 
 from caravel.protocol.client_messages import Redirect
-from caravel.store import standby
+from caravel.store import leader_link, standby
 from caravel.store.leader_link import LeaderLink
+from caravel.transport.connection import open_connection
 from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener
 from tests.support import wait_until_async
@@ -86,5 +87,26 @@ def test_promotion_by_a_deposed_leader_does_not_close_the_answering_connection()
             await wait_until_async(lambda: len(replies) == 2)
             assert replies == ["old:hello", "old:ping"]
             assert len(leader.connections) == 1
+
+    uvloop.run(run_scenario())
+
+
+def test_connect_timeout_grows_across_redirects_to_a_slow_leader(monkeypatch):
+    async def run_scenario():
+        async with connect_link() as (_, follower, leader, replies):
+
+            async def open_slow_connection(address, *arguments, timeout_s):
+                if address == leader.listener.address and timeout_s < 1.1:
+                    raise TimeoutError
+                return await open_connection(address, *arguments, timeout_s=timeout_s)
+
+            def redirect_connection(connection):
+                connection.send(Redirect(leader.listener.address))
+
+            monkeypatch.setattr(leader_link, "open_connection", open_slow_connection)
+            follower.listener.add_channel("echo", str, redirect_connection)
+            redirect_connection(follower.connections[0])
+            await wait_until_async(lambda: len(replies) == 2)
+            assert replies == ["old:hello", "new:hello"]
 
     uvloop.run(run_scenario())

@@ -63,6 +63,9 @@ class LeaderLink:
         self._silence_timer: asyncio.TimerHandle | None = None
         self._silent_since: float | None = None
         self._attempt_count = 0  # Since a leader last answered.
+        # It survives redirects. Otherwise, a leader with a longer accept queue than the minimum
+        # would only ever answer handshakes that their callers have abandoned.
+        self._connect_timeout_s = MIN_CONNECT_TIMEOUT_S
         self._rejecting_addresses: set[str] = set()
         self._is_closed = False
 
@@ -140,7 +143,7 @@ class LeaderLink:
             return
         self._silent_since = None
         if self._attempt_count:
-            self._attempt_count = 0
+            self._attempt_count, self._connect_timeout_s = 0, MIN_CONNECT_TIMEOUT_S
             self._update_standbys(is_urgent=False)
         self._on_message(message)
 
@@ -161,7 +164,6 @@ class LeaderLink:
             return
         if not self._attempt_count and any(item.is_connected for item in self._standbys.values()):
             await asyncio.sleep(PROMOTION_TIMEOUT_S)
-        timeout_s = MIN_CONNECT_TIMEOUT_S
         while True:
             await self._wait_for_backoff()
             try:
@@ -172,11 +174,12 @@ class LeaderLink:
                     self._message_type,
                     lambda message: None,
                     lambda: None,
-                    timeout_s=timeout_s,
+                    timeout_s=self._connect_timeout_s,
                 )
             except (OSError, CaravelError) as error:
                 if isinstance(error, TimeoutError):
-                    timeout_s = min(timeout_s * 1.3, MAX_CONNECT_TIMEOUT_S)
+                    timeout_s = 1.3 * self._connect_timeout_s
+                    self._connect_timeout_s = min(timeout_s, MAX_CONNECT_TIMEOUT_S)
                 elif isinstance(error, CaravelError):
                     self._record_rejection(error)
                 self._address = self._get_next_address()
