@@ -53,6 +53,7 @@ class WorkerGateway:
         self._batcher = batcher
         self._get_shards = get_shards
         self._shards = get_shards()
+        self._worker_counts: dict[str, int] = {}  # By Python version, at the last tick.
         self._releasing_ids: set[WorkerId] = set()
         self._tick_count = 0
         self._last_return_tick = ACTIVE_SILENCE_TICK_COUNT
@@ -99,10 +100,13 @@ class WorkerGateway:
     def _update_memberships(self) -> None:
         previous_shards, self._shards = self._shards, self._get_shards()
         has_new_shards = self._shards != previous_shards
-        worker_counts = {
+        previous_counts = self._worker_counts
+        worker_counts = self._worker_counts = {
             version: self.registry.estimate_worker_count(version)
             for version in self.registry.python_versions
         }
+        if worker_counts == previous_counts and not has_new_shards:
+            return
         for session in self.registry.sessions.values():
             worker_count = worker_counts[session.registration.python_version]
             max_error = WORKER_COUNT_TOLERANCE * worker_count
