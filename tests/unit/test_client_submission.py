@@ -21,7 +21,7 @@ class ScriptedRouter:
         self.upload_count = 0
         self.submissions = []
 
-    async def choose_healthy_shard(self, deadline):
+    async def choose_healthy_shard(self, task_count, deadline):
         self.choice_count += 1
         return self.choice_count
 

@@ -24,6 +24,7 @@ from caravel.store.commands import (
 )
 from caravel.store.history.run_history import RunHistory
 from caravel.store.runs.record import RunHeader, create_record, encode_record
+from caravel.store.runs.table import RunTable
 from caravel.store.state import ShardState
 from tests.store_support import build_plan
 
@@ -182,3 +183,13 @@ def test_snapshot_excludes_batches_applied_while_it_is_encoded(state, seed):
         assert await asyncio.gather(*captures) == expected_snapshots
 
     asyncio.run(compare_snapshots())
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_outstanding_task_count_is_the_sum_over_the_runs(state, seed):
+    for log_index, payload in enumerate(generate_log(random.Random(seed)), start=1):
+        state.apply_batch(log_index, decode_batch(payload), True)
+        expected_count = sum(run.remaining_task_count for run in state.table.runs.values())
+        restored_table = RunTable(state.table.context, state.table.create_snapshot())
+        assert state.table.count_outstanding_tasks() == expected_count
+        assert restored_table.count_outstanding_tasks() == expected_count

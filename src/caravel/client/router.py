@@ -24,8 +24,12 @@ from caravel.store.connection import ShardConnection
 REQUEST_TIMEOUT_S = 30.0
 SHARD_MAP_MAX_AGE_S = 5.0
 SHARD_MAP_TIMEOUT_S = 2.0
-# A shard that answered this recently receives a run without a ping first.
+# With a single random shard, large runs collide and saturate its leader (journal/scale-out.md).
+SHARD_SAMPLE_SIZE = 2
+# A ping's reply is reused for this long.
 HEALTH_MAX_AGE_S = 0.25
+# After the first reply to a ping, the other pings get the same time again, plus this.
+PING_MARGIN_S = 0.01
 # After this long without an answer to a ping, the next shard is pinged as well.
 PING_HEDGE_DELAY_S = 0.2
 # Longer than an election, so that a change of leader does not restart an upload.
@@ -44,6 +48,8 @@ class ShardRouter:
         self.is_closed = False
         self._connections = [ShardConnection(shard, self.credentials) for shard in self.shards]
         self._answered_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)
+        # Per shard: the outstanding tasks at its last ping, plus those routed to it since.
+        self._task_counts: dict[int, int] = {}
         self._suspected_until: dict[int, float] = collections.defaultdict(lambda: -math.inf)
         self._refreshed_at = -math.inf
         self._refresh_task: asyncio.Task[None] | None = None
@@ -62,9 +68,7 @@ class ShardRouter:
         self, shard_index: int, body: RequestBody, result_type: Any, timeout_s: float
     ) -> Any:
         self.bind_event_loop()
-        result = await self._connections[shard_index].call(body, result_type, timeout_s)
-        self._answered_at[shard_index] = time.monotonic()
-        return result
+        return await self._connections[shard_index].call(body, result_type, timeout_s)
 
     async def call_all_shards(
         self, body: RequestBody, result_type: Any, timeout_s: float, *, allow_partial: bool = False
@@ -117,25 +121,30 @@ class ShardRouter:
             self.shards[status.shard_index] = addresses
             self._connections[status.shard_index].addresses = addresses
 
-    async def choose_healthy_shard(self, deadline: Deadline) -> int:
-        """Return the index of a random shard whose leader answers."""
+    async def choose_healthy_shard(self, task_count: int, deadline: Deadline) -> int:
+        """Route `task_count` tasks to the least loaded of a few random shards that answer."""
         now = time.monotonic()
         if now - self._refreshed_at > SHARD_MAP_MAX_AGE_S:
             self._refreshed_at = now
             self._refresh_task = asyncio.create_task(self._refresh_in_background())
         candidates = random.sample(range(len(self.shards)), len(self.shards))
         candidates.sort(key=lambda index: self._suspected_until[index] > now)
-        first_index = candidates[0]
-        if self.has_leader(first_index) and now - self._answered_at[first_index] < HEALTH_MAX_AGE_S:
-            return first_index
-        return await self._ping_until_answered(candidates, deadline)
+        sample = candidates[:SHARD_SAMPLE_SIZE]
+        if not all(
+            self.has_leader(index) and now - self._answered_at[index] < HEALTH_MAX_AGE_S
+            for index in sample
+        ):
+            sample = await self._ping_until_answered(candidates, deadline)
+        shard_index = min(sample, key=self._task_counts.__getitem__)
+        self._task_counts[shard_index] += task_count
+        return shard_index
 
     async def wait_until_unavailable(self, shard_index: int) -> None:
         """Return when the shard has had no leader for `LEADER_LOSS_TIMEOUT_S`."""
         with contextlib.suppress(CaravelError):
             while True:
                 await asyncio.sleep(HEALTH_MAX_AGE_S)
-                await self.call(shard_index, PingLeader(), None, LEADER_LOSS_TIMEOUT_S)
+                await self._ping_leader(shard_index, LEADER_LOSS_TIMEOUT_S)
 
     def close(self) -> None:
         self.is_closed = True
@@ -149,22 +158,34 @@ class ShardRouter:
         with contextlib.suppress(CaravelError):
             await self.refresh_shard_map(SHARD_MAP_TIMEOUT_S, allow_partial=True)
 
-    async def _ping_until_answered(self, candidates: list[int], deadline: Deadline) -> int:
-        pings: dict[asyncio.Task[None], int] = {}
+    async def _ping_leader(self, shard_index: int, timeout_s: float) -> int:
+        """Record the shard's load, and return `shard_index`."""
+        self._task_counts[shard_index] = await self.call(shard_index, PingLeader(), int, timeout_s)
+        self._answered_at[shard_index] = time.monotonic()
+        return shard_index
+
+    async def _ping_until_answered(self, candidates: list[int], deadline: Deadline) -> list[int]:
+        """Return the first of `candidates` to answer, and those that answer soon after it."""
+        pings: list[asyncio.Task[int]] = []
         try:
-            for shard_index in candidates:
-                request = self.call(shard_index, PingLeader(), None, deadline.remaining_s)
-                pings[asyncio.create_task(request)] = shard_index
-                delay_s = None if shard_index == candidates[-1] else PING_HEDGE_DELAY_S
+            for ping_count in range(min(SHARD_SAMPLE_SIZE, len(candidates)), len(candidates) + 1):
+                sent_at, new_indices = time.monotonic(), candidates[len(pings) : ping_count]
+                pings += [
+                    asyncio.create_task(self._ping_leader(index, deadline.remaining_s))
+                    for index in new_indices
+                ]
+                delay_s = None if ping_count == len(candidates) else PING_HEDGE_DELAY_S
                 finished_pings, _ = await asyncio.wait(
                     pings, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED
                 )
                 if finished_pings:
                     break
-                self._suspected_until[shard_index] = time.monotonic() + SUSPICION_DURATION_S
-            ping = finished_pings.pop()
-            ping.result()
-            return pings[ping]
+                for index in new_indices:
+                    self._suspected_until[index] = time.monotonic() + SUSPICION_DURATION_S
+            reply_time_s = min(time.monotonic() - sent_at, PING_HEDGE_DELAY_S)
+            await asyncio.wait(pings, timeout=reply_time_s + PING_MARGIN_S)
+            indices = [ping.result() for ping in pings if ping.done() and not ping.exception()]
+            return indices or [finished_pings.pop().result()]  # Raises the first error.
         finally:
             for ping in pings:
                 ping.cancel()

@@ -76,7 +76,7 @@ async def _prepare_shard(
         if fixed_index is not None:
             return fixed_index, await _upload_blobs(router, graph, fixed_index, deadline)
         while True:
-            shard_index = await router.choose_healthy_shard(deadline)
+            shard_index = await router.choose_healthy_shard(graph.plan.task_count, deadline)
             receipts = await _upload_while_available(router, graph, shard_index, deadline)
             if receipts is not None and router.has_leader(shard_index):
                 return shard_index, receipts

@@ -19,7 +19,7 @@ def publish_shard(config: ClusterConfig, shard_index: int) -> None:
     """Announce the running shard `shard_index`, so that clients and workers start to use it."""
     config.validate_replica(shard_index, 0)
     config = refresh_shard_map(config)
-    call_shard(config, shard_index, PingLeader())
+    call_shard(config, shard_index, PingLeader(), int)
     for user in list_users(config):
         call_shard(config, shard_index, PutUser(user))
     call_every_shard(config, SetShardAddresses(shard_index, config.shards[shard_index]))

@@ -203,7 +203,7 @@ class GetReplicaStatus(Message):
 
 
 class PingLeader(Message):
-    """Returns None. Only the leader answers."""
+    """Returns the number of the shard's outstanding tasks. Only the leader answers."""
 
 
 class TransferLeadership(Message):

@@ -62,7 +62,7 @@ class ClientGateway:
 
     def handle_request(self, connection: Connection, request: messages.Request) -> None:
         if isinstance(request.body, messages.PingLeader):
-            send_reply(connection, request.request_id, None)
+            send_reply(connection, request.request_id, self._state.table.count_outstanding_tasks())
             return
         # Only watches end with their connection: a repeated submission waits for the first one.
         is_watch = isinstance(request.body, messages.WatchRun)

@@ -45,6 +45,10 @@ class RunTable:
         # Every worker that may be a recorded owner. The leader releases those that are not live.
         self.worker_ids = set(snapshot.worker_ids)
         self.committed_task_count = snapshot.committed_task_count
+        # The value of `committed_task_count` if every task of the current runs commits.
+        self._expected_task_count = self.committed_task_count + sum(
+            run.remaining_task_count for run in self.runs.values()
+        )
 
     def create_snapshot(self, include_runs: bool = True) -> RunTableSnapshot:
         records = [encode_record(run.record) for run in self.runs.values() if include_runs]
@@ -62,6 +66,7 @@ class RunTable:
         self.runs[header.run_id] = run
         if failed_record is not None:
             reuse_durable_outputs(run, failed_record)
+        self._expected_task_count += run.remaining_task_count
         self.context.new_blob_ids.extend(list_blob_ids(run.record))
         run.start_roots()
         self._remove_if_finished(run)
@@ -109,13 +114,14 @@ class RunTable:
     def _remove_if_finished(self, run: ActiveRun) -> None:
         if run.record.finished_at is not None:
             del self.runs[run.run_id]
+            self._expected_task_count -= run.remaining_task_count
             self.context.finished_records.append(run.record)
 
     def count_outstanding_tasks(self, user: str | None = None) -> int:
+        if user is None:
+            return self._expected_task_count - self.committed_task_count
         return sum(
-            run.remaining_task_count
-            for run in self.runs.values()
-            if user is None or run.record.header.user == user
+            run.remaining_task_count for run in self.runs.values() if run.record.header.user == user
         )
 
     def is_participant(self, worker_id: WorkerId) -> bool:
