@@ -12,7 +12,7 @@ import multiprocessing
 import random
 import statistics
 import sys
-from collections import Counter
+from collections import Counter, deque
 
 from placement_variants import VARIANTS
 
@@ -20,6 +20,7 @@ from benchmarks.harness.ideal import simulate_ideal_latencies
 from benchmarks.workloads.arrivals import generate_arrivals
 from caravel.graph.compiler import compile_keyed_graph
 from caravel.graph.metadata import get_task_keys
+from caravel.protocol.limits import MAX_ACTIVE_PREFETCH_SIZE
 from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.worker_messages import Delegate, Heartbeat
 from caravel.store.runs.context import ApplyContext
@@ -31,13 +32,26 @@ from caravel.worker.scheduling.scheduler import Scheduler
 MESSAGE_DELAY_S = 0.001
 NEIGHBOR_COUNT = 16
 CACHE_SIZE = 128 << 20
-EDGE_KINDS = "broadcast", "shared", "join", "chain"
 
 
-def classify_edge(spec, reference):
-    if reference.reader_count > 1:
-        return "broadcast" if reference.reader_count > 64 else "shared"
-    return "join" if sum(item.reader_count == 1 for item in spec.inputs[:3]) > 1 else "chain"
+def compute_attainable_local_size(workflow, worker_count, slot_count):
+    """Bound the edge bytes on one worker, unless a worker queues more than its share of a stage.
+
+    The readers of one output, and the inputs of one task, can run at once in all these shapes.
+    """
+
+    def get_share(task_count):
+        return min(task_count, max(slot_count, task_count / worker_count))
+
+    reader_counts = Counter(itertools.chain(*workflow.shape))
+    total_size = 0
+    for inputs in workflow.shape:
+        by_size = sorted((workflow.sizes[index] for index in inputs), reverse=True)
+        total_size += min(
+            sum(by_size[: round(get_share(len(inputs)))]),
+            sum(workflow.sizes[i] * get_share(reader_counts[i]) / reader_counts[i] for i in inputs),
+        )
+    return total_size
 
 
 class Worker:
@@ -49,6 +63,7 @@ class Worker:
         self.call_later = cluster.call_later
         self.arrival_times, self.primary_sizes = {}, {}
         self.copy_sizes, self.pin_counts, self.cache = {}, Counter(), {}
+        self.prefetch_queue = deque()
         self.link_free_time = self.primary_size = self.peak_size = 0
 
     def record_peak_size(self):
@@ -95,11 +110,33 @@ class Worker:
             self.call_later(delay_s, self.scheduler.dispatcher.handle_inputs_fetched, spec, [])
         return not delay_s
 
+    def prefetch_outputs(self, run_id, references, source_hint):
+        is_active = bool(self.prefetch_queue)
+        self.prefetch_queue.extend((run_id, [reference]) for reference in references)
+        if not is_active:
+            self.start_prefetches()
+
+    def cancel_prefetches(self, run_id, references):
+        for reference in references:
+            key = run_id, reference.task_index
+            if (run_id, [reference]) in self.prefetch_queue:
+                self.prefetch_queue.remove((run_id, [reference]))
+            elif key in self.copy_sizes and not self.pin_counts[key]:
+                self.cache[key] = reference.size
+
+    def start_prefetches(self):
+        window_s = MAX_ACTIVE_PREFETCH_SIZE / self.cluster.link_rate
+        while self.prefetch_queue:
+            if (excess_s := self.link_free_time - self.get_time() - window_s) > 1e-6:
+                self.call_later(excess_s, self.start_prefetches)
+                return
+            self.start_downloads(*self.prefetch_queue.popleft())
+
     def execute_task(self, spec):
         duration_s, size = self.cluster.tasks[spec.run_id][spec.task_index]
         for reference in spec.inputs:
             self.pin_counts[spec.run_id, reference.task_index] += 1
-            for kind in "all", classify_edge(spec, reference):
+            for kind in "all", self.cluster.shape_names[spec.run_id]:
                 self.cluster.sizes[kind] += reference.size
                 if reference.holder == self.worker_id:
                     self.cluster.local_sizes[kind] += reference.size
@@ -137,6 +174,9 @@ class Worker:
 
     def release_run(self, run_id):
         self.mark_consumed(run_id, [key[1] for key in self.primary_sizes if key[0] == run_id])
+        for key in [key for key in self.copy_sizes if key[0] == run_id]:
+            self.cache[key] = 0
+            self.evict_copy(key)
 
     def is_memory_scarce(self):
         return False
@@ -153,6 +193,7 @@ class Cluster:
         self.table = RunTable(self.context)
         self.events, self.sequence = [], itertools.count()
         self.tasks, self.sizes, self.local_sizes = {}, Counter(), Counter()
+        self.shape_names, self.peak_sizes = {}, Counter()
         self.slot_count = worker_count * slot_count
         worker_ids = [f"worker-{index}" for index in range(worker_count)]
         self.workers = {name: Worker(self, name, slot_count) for name in worker_ids}
@@ -164,10 +205,21 @@ class Cluster:
             worker.scheduler.placer.worker_count = worker_count
             worker.scheduler.handle_store_connect(0)
             self.call_later(self.generator.random(), worker.handle_tick)
+        self.sample_memory()
 
     def call_later(self, delay_s, callback, *arguments):
         event = self.context.now + delay_s, next(self.sequence), callback, arguments
         heapq.heappush(self.events, event)
+
+    def sample_memory(self):
+        """Record the peak, over the whole cluster, of the objects that cannot be evicted."""
+        primary_size = sum(worker.primary_size for worker in self.workers.values())
+        copy_size = sum(
+            sum(worker.copy_sizes.values()) - sum(worker.cache.values())
+            for worker in self.workers.values()
+        )
+        self.peak_sizes |= Counter(primary=primary_size, needed=primary_size + copy_size)
+        self.call_later(0.2, self.sample_memory)
 
     def send_to_worker(self, worker_id, message):
         handler = self.workers[worker_id].scheduler.handle_store_message
@@ -197,8 +249,12 @@ def simulate_mix(options, seed):
     arrivals = generate_arrivals(seed, options.rate, options.duration, 1.0)
     workflows = [arrival.build_workflow() for arrival in arrivals]
     cluster = Cluster(options.workers, options.slots, options.link_rate, seed)
+    attainable_sizes = Counter()
     for index, (arrival, workflow) in enumerate(zip(arrivals, workflows, strict=True)):
         run_id = f"{index:028x}"
+        cluster.shape_names[run_id] = arrival.shape_name
+        size = compute_attainable_local_size(workflow, options.workers, options.slots)
+        attainable_sizes.update({"all": size, arrival.shape_name: size})
         cluster.call_later(arrival.time_s, cluster.submit_run, run_id, arrival.user, workflow)
     records = cluster.context.finished_records
     while len(records) < len(arrivals):
@@ -211,20 +267,37 @@ def simulate_mix(options, seed):
         bound_s = max(workflows[index].compute_critical_path_s(), work_s)
         slowdowns.append((records[index].finished_at - arrivals[index].time_s) / bound_s)
         ideal_slowdowns.append(ideal_s / bound_s)
-    if len(options.seeds) == 1:
-        for arrival, slowdown, ideal in zip(arrivals, slowdowns, ideal_slowdowns, strict=True):
-            print(f"{arrival.shape_name}: {slowdown=:.2f} {ideal=:.2f}")
     sizes = cluster.sizes
-    return {
+    shape_totals = Counter()
+    for arrival, slowdown, ideal in zip(arrivals, slowdowns, ideal_slowdowns, strict=True):
+        name = arrival.shape_name
+        shape_totals.update({(name, "slowdown"): slowdown, (name, "ideal"): ideal})
+        shape_totals[name, "size"] = sizes[name]
+        shape_totals[name, "local"] = cluster.local_sizes[name]
+        shape_totals[name, "attainable"] = attainable_sizes[name]
+    return shape_totals, {
         "mean/ideal": statistics.mean(slowdowns) / statistics.mean(ideal_slowdowns),
         "max/ideal": max(slowdowns) / max(ideal_slowdowns),
         "same_worker": cluster.local_sizes["all"] / sizes["all"],
         "not_transferred": 1 - sizes["transferred"] / sizes["all"],
-        **{f"{kind}_edges": sizes[kind] / sizes["all"] for kind in EDGE_KINDS},
-        **{f"{kind}_local": cluster.local_sizes[kind] / sizes["all"] for kind in EDGE_KINDS},
+        "attainable": attainable_sizes["all"] / sizes["all"],
         "transferred_gb": sizes["transferred"] / 1e9,
+        **{f"peak_{name}_gb": size / 1e9 for name, size in cluster.peak_sizes.items()},
         "sum_of_peaks_gb": sum(item.peak_size for item in cluster.workers.values()) / 1e9,
     }
+
+
+def print_shape_table(totals):
+    names = sorted({name for name, _ in totals})
+    total_size = sum(totals[name, "size"] for name in names)
+    for name in names:
+        size = totals[name, "size"]
+        print(
+            f"{name}: {size / total_size:.0%} of edge bytes,",
+            f"{totals[name, 'local'] / size:.0%} on one worker,",
+            f"{totals[name, 'attainable'] / size:.0%} attainable,",
+            f"slowdown/ideal {totals[name, 'slowdown'] / totals[name, 'ideal']:.2f}",
+        )
 
 
 def main():
@@ -236,11 +309,15 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 17))
     parser.add_argument("--link-rate", type=float, default=1.5e9, help="bytes per second")
     parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=[])
+    parser.add_argument("--by-shape", action="store_true")
     options = parser.parse_args()
     for name in options.variants:
         setattr(*VARIANTS[name])
     with multiprocessing.get_context("fork").Pool(8) as pool:
-        reports = pool.map(functools.partial(simulate_mix, options), options.seeds, 1)
+        results = pool.map(functools.partial(simulate_mix, options), options.seeds, 1)
+    reports = [report for _, report in results]
+    if options.by_shape:
+        print_shape_table(sum((totals for totals, _ in results), Counter()))
     means = {key: round(statistics.mean(item[key] for item in reports), 3) for key in reports[0]}
     print(*sys.argv[1:], means, [round(item["max/ideal"], 2) for item in reports])
 

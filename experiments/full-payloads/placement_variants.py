@@ -1,9 +1,9 @@
 """Placement policies that lost. Each entry of `VARIANTS` is the arguments of one `setattr`."""
 
-from caravel.store.runs import deadlines
+from caravel.store.runs import deadlines, large_joins
 from caravel.store.runs.run import ActiveRun
 from caravel.worker.scheduling import dispatcher as dispatcher_module
-from caravel.worker.scheduling import stealing
+from caravel.worker.scheduling import placement, stealing
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.stealing import NOMINAL_BYTES_PER_S, WorkStealer
@@ -11,14 +11,6 @@ from caravel.worker.scheduling.tasks import TaskState
 
 start_tasks = Dispatcher.start_tasks
 place_delegation = Placer.place_delegation
-
-
-def start_tasks_and_prefetch(dispatcher):
-    """Fetch the inputs of the next queued tasks while every slot is busy."""
-    start_tasks(dispatcher)
-    for task in dispatcher.queue.list_first_tasks(dispatcher.slots.count // 4):
-        if not task.has_fetch and not dispatcher._fetch_inputs(task):
-            task.move_size = sum(output.size for output in task.spec.inputs)
 
 
 def start_tasks_without_reservations(dispatcher):
@@ -70,11 +62,19 @@ def keep_tickets_until_gap(placer, run, delegation, sender=None):
 
 
 VARIANTS = {
+    "no-pulls": (WorkStealer, "_select_task", lambda *arguments: None),
+    "no-surplus-pulls": (WorkStealer, "_list_surplus", lambda *arguments: []),
+    "no-subgraph-pulls": (stealing, "list_last_subgraphs", lambda *arguments: []),
+    "index-order": (placement, "compute_order_index", lambda task, _: task.spec.task_index),
+    "cheap-transfers": (stealing, "NOMINAL_BYTES_PER_S", 1e9),
     "pull-last": (WorkStealer, "_pop_cheapest_tasks", pop_last_tasks),
     "pull-third": (stealing, "QUEUE_SHARE_DIVISOR", 3),
     "costly-transfers": (stealing, "NOMINAL_BYTES_PER_S", 1e8),
     "cut-at-gaps": (Placer, "place_delegation", keep_tickets_until_gap),
-    "prefetch": (Dispatcher, "start_tasks", start_tasks_and_prefetch),
+    "no-queue-prefetch": (Dispatcher, "_prefetch_inputs", lambda *arguments: None),
+    "no-join-prefetch": (large_joins, "LARGE_JOIN_SIZE", float("inf")),
+    "joins-from-32-mib": (large_joins, "LARGE_JOIN_SIZE", 32 << 20),
+    "joins-from-256-mib": (large_joins, "LARGE_JOIN_SIZE", 256 << 20),
     "no-reservation": (Dispatcher, "start_tasks", start_tasks_without_reservations),
     "steal-first": (WorkStealer, "_select_task", select_first_task),
     "scatter-siblings": (ActiveRun, "_should_colocate", lambda *arguments: False),

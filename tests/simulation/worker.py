@@ -60,6 +60,13 @@ class FakeRunner:
         )
         return False
 
+    def prefetch_outputs(self, run_id, references, source_hint):
+        for output in references:
+            self.copy_output(run_id, output, source_hint)
+
+    def cancel_prefetches(self, run_id, references):
+        self._system.counters["cancelled prefetches"] += 1
+
     def _finish_fetch(self, spec, inputs, source_hint):
         missing = [
             output for output in inputs if not self.copy_output(spec.run_id, output, source_hint)

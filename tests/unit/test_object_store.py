@@ -34,12 +34,9 @@ def test_allocator_agrees_with_a_bitmap(operations):
             offset, size = extents.pop(operation % len(extents))
             allocator.free(offset, size)
             bitmap[offset : offset + size] = bytes(size)
-    free = [
-        index
-        for offset, size in allocator.list_free_extents(50, 200)
-        for index in range(offset, offset + size)
-    ]
-    assert free == [index for index in range(50, 200) if not bitmap[index]]
+    for size in (1, 16):
+        for start in range(capacity):
+            assert allocator.is_free(start, size) == (bitmap[start : start + size] == bytes(size))
 
 
 @run_in_event_loop

@@ -40,7 +40,7 @@ def test_pulls_take_the_smallest_inputs_first():
 
 
 def test_large_input_moves_only_after_a_longer_wait():
-    scheduler, host = create_scheduler([0, 2 * 10**9])
+    scheduler, host = create_scheduler([0, 600 * 10**6])
     assert pull_task_indices(scheduler, host) == []
     host.get_time.return_value = 3.0
     host.call_later.call_args.args[1]()

@@ -11,6 +11,7 @@ HUGE_PAGE_SIZE = 2 * MIB
 
 _MAP_FIXED = 0x10
 _MAP_NORESERVE = 0x4000
+_MADV_POPULATE_READ = 22
 _MADV_COLLAPSE = 25
 _MFD_CLOEXEC = 1
 
@@ -71,7 +72,8 @@ class AlignedMapping:
         if page_offsets := self.list_missing_huge_pages(offset, size):
             start, stop = page_offsets[0], page_offsets[-1] + HUGE_PAGE_SIZE
             # The kernel collapses only a range that has a page.
-            self.view[start:stop:HUGE_PAGE_SIZE].tobytes()
+            for page_offset in page_offsets:
+                madvise(self.address + page_offset, mmap.PAGESIZE, _MADV_POPULATE_READ)
             # On failure (no huge page is free, or Linux is before 6.1), writes fault in base pages.
             madvise(self.address + start, stop - start, _MADV_COLLAPSE)
 

@@ -127,6 +127,9 @@ MAX_DIRECTORY_PATH_SIZE = 400
 LARGE_OUTPUT_SIZE = 512 * KIB
 # Up to this many readers of one large input stay on its worker.
 MAX_COLOCATED_TASK_COUNT = 16
+# Once the committed inputs of a waiting task have this size, one worker starts to fetch them.
+LARGE_JOIN_SIZE = 128 * MIB
+MAX_LARGE_JOIN_READER_COUNT = 4  # An input with more readers is not a part of that size.
 MAX_ATTACHMENT_COUNT = 8
 MAX_CLAIM_TICKET_COUNT = 1024
 # Per heartbeat interval, a worker polls this many shards in turn, besides those that need a
@@ -178,6 +181,9 @@ MAX_SMALL_FETCH_COUNT = 256
 MAX_BULK_FETCH_COUNT = 64
 MAX_SMALL_FETCH_COUNT_PER_HOLDER = 32
 MAX_BULK_FETCH_COUNT_PER_HOLDER = 16
+MAX_ACTIVE_PREFETCH_COUNT = 48
+MAX_ACTIVE_PREFETCH_SIZE = 64 * MIB
+MAX_QUEUED_PREFETCH_COUNT = 8192
 MAX_IDLE_DATA_CONNECTION_COUNT = 64
 # An object up to this size is fetched in one UDP datagram.
 MAX_DATAGRAM_OBJECT_SIZE = 65_000

@@ -60,6 +60,7 @@ class TaskSpec(Record):
     is_isolated: bool = False  # See `ISOLATION_LOSS_COUNT`.
     max_inline_size: int = MAX_INLINE_OUTPUT_SIZE  # An output up to this size is in its commit.
     is_in_narrow_stage: bool = False  # Its run has few ready tasks, so its delay delays the run.
+    prefetching_worker: WorkerId | None = None  # The recipient of its `JoinInputsCommitted`.
 
 
 class TaskOutput(Record):

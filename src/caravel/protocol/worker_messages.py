@@ -110,6 +110,13 @@ class OutputsConsumed(Message):
     task_indices: list[int]
 
 
+class JoinInputsCommitted(Message):
+    """A task that is not ready yet reads `outputs`, and the recipient has most of its input."""
+
+    run_id: RunId
+    outputs: list[OutputReference]
+
+
 class Ownership(Message):
     owned_tickets: dict[RunId, list[Ticket]]
     finished_run_ids: list[RunId]
@@ -142,6 +149,7 @@ StoreToWorker = (
     | CodeBlobs
     | OutputsMoved
     | OutputsConsumed
+    | JoinInputsCommitted
     | Ownership
     | Membership
     | DrainRequest

@@ -15,6 +15,7 @@ from caravel.store.runs.deadlines import (
     compute_task_deadline,
 )
 from caravel.store.runs.inline_sizes import compute_inline_sizes
+from caravel.store.runs.large_joins import LargeJoins
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, RunRecord
 
@@ -27,6 +28,7 @@ class ActiveRun:
         self.context = context
         self.run_id = record.header.run_id
         self.ownership = TaskOwnership(record)
+        self.large_joins = LargeJoins(self.run_id, context)
         plan = record.plan
         self.output_indices = frozenset(unpack_indices(plan.output_indices))
         self._inline_sizes = compute_inline_sizes(record)
@@ -90,6 +92,7 @@ class ActiveRun:
             faults is not None and faults.loss_count >= limits.ISOLATION_LOSS_COUNT,
             self._inline_sizes[is_durable],
             len(record.assignments) <= MAX_NARROW_STAGE_TASK_COUNT,
+            self.large_joins.recipients.get(task_index),
         )
 
     def start_roots(self) -> None:
@@ -141,7 +144,7 @@ class ActiveRun:
 
         holder = None if is_inline else worker_id
         successors = self.get_successors(task_index)
-        record.outputs[task_index] = OutputReference(
+        reference = record.outputs[task_index] = OutputReference(
             task_index,
             output.digest,
             output.size,
@@ -173,6 +176,8 @@ class ActiveRun:
             if not pending_counts[successor]:
                 self._mark_ready(successor, worker_id, output.size)
                 ready_indices.append(successor)
+        if output.size > limits.MAX_HEAP_OBJECT_SIZE and context.sends_results:
+            self._announce_input(reference, successors)
         record.pending_output_count -= is_run_output
         if is_run_output or record.failure is not None:
             self.finish_if_done()
@@ -180,6 +185,14 @@ class ActiveRun:
         if len(ready_indices) > spec_count and self._should_colocate(ready_indices):
             spec_count = len(ready_indices)  # A ticket does not tell what moving its task costs.
         return self._build_result(command.request_id, ready_indices, spec_count)
+
+    def _announce_input(self, output: OutputReference, successors: Sequence[int]) -> None:
+        if len(successors) <= limits.MAX_LARGE_JOIN_READER_COUNT:
+            for successor in successors:
+                if self.record.pending_input_counts[successor]:
+                    self.large_joins.add_input(successor, output)
+                else:
+                    self.large_joins.add_last_input(successor, output)
 
     def _should_colocate(self, task_indices: list[int]) -> bool:
         """Return whether the tasks, judged by the first, should run where their inputs are."""

@@ -101,6 +101,7 @@ class RunTable:
         self.worker_ids.discard(worker_id)
         for run in list(self.runs.values()):
             if run.ownership.is_participant(worker_id):
+                run.large_joins.remove_worker(worker_id)
                 recovery.release_worker(run, worker_id, self.worker_ids)
                 self._remove_if_finished(run)
 

@@ -7,8 +7,9 @@ from bisect import bisect_left, bisect_right, insort
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
 
-# Pages that stay free for one to two intervals go back to the kernel.
-TRIM_INTERVAL_S = 5.0
+# Pages that stay free for one to two intervals go back to the kernel, so that other processes
+# reuse them instead of raising the machine's peak. See journal/fresh-pages.md.
+TRIM_INTERVAL_S = 0.5
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = HUGE_PAGE_SIZE
 
@@ -26,13 +27,11 @@ class ExtentAllocator:
         self._by_size: list[tuple[int, int]] = []
         self._add_extent(0, capacity)
 
-    def find_extent(self, size: int) -> int | None:
-        index = bisect_left(self._by_size, (size, 0))
-        return self._by_size[index][1] if index < len(self._by_size) else None
-
     def allocate(self, size: int) -> int | None:
-        if (offset := self.find_extent(size)) is None:
+        index = bisect_left(self._by_size, (size, 0))
+        if index == len(self._by_size):
             return None
+        offset = self._by_size[index][1]
         free_size = self._remove_extent(offset)
         if free_size > size:
             self._add_extent(offset + size, free_size - size)
@@ -49,15 +48,11 @@ class ExtentAllocator:
                 size += self._remove_extent(previous_offset)
         self._add_extent(offset, size)
 
-    def list_free_extents(self, start: int, end: int) -> list[tuple[int, int]]:
-        """Return the free parts of `[start, end)` as `(offset, size)`."""
-        first_index = max(bisect_right(self._offsets, start) - 1, 0)
-        extents = []
-        for offset in self._offsets[first_index : bisect_left(self._offsets, end)]:
-            low, high = max(offset, start), min(offset + self._sizes[offset], end)
-            if low < high:
-                extents.append((low, high - low))
-        return extents
+    def is_free(self, start: int, size: int) -> bool:
+        if not (index := bisect_right(self._offsets, start)):
+            return False
+        offset = self._offsets[index - 1]
+        return start + size <= offset + self._sizes[offset]
 
     def _add_extent(self, offset: int, size: int) -> None:
         self._sizes[offset] = size
@@ -89,11 +84,6 @@ class Arena:
         """Return the offset of `size` bytes, or None if no free extent is large enough."""
         return self._allocator.allocate(round_to_pages(size))
 
-    def has_resident_extent(self, size: int) -> bool:
-        """Return whether `allocate(size)` would reuse pages."""
-        offset = self._allocator.find_extent(round_to_pages(size))
-        return offset is not None and not self.mapping.list_missing_huge_pages(offset, size)
-
     def free(self, offset: int, size: int) -> None:
         size = round_to_pages(size)
         self._allocator.free(offset, size)
@@ -118,8 +108,9 @@ class Arena:
     def _trim_region(self) -> None:
         if self._idle_regions:
             start = self._idle_regions.pop() * _REGION_SIZE
-            for offset, size in self._allocator.list_free_extents(start, start + _REGION_SIZE):
-                self.mapping.advise_range(mmap.MADV_REMOVE, offset, size)
+            size = min(_REGION_SIZE, self.mapping.size - start)
+            if self._allocator.is_free(start, size):  # Releasing a part would split a huge page.
+                self.mapping.advise_range(mmap.MADV_REMOVE, start, size)
             self._trim_timer = asyncio.get_running_loop().call_soon(self._trim_region)
         elif self._recent_regions:
             self._idle_regions, self._recent_regions = self._recent_regions, set()

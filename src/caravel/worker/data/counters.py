@@ -8,6 +8,7 @@ class DataCounters(msgspec.Struct):
 
     sent_bytes: int = 0
     received_bytes: int = 0
+    prefetched_bytes: int = 0
     spilled_bytes: int = 0
     evicted_bytes: int = 0
     fetches: int = 0

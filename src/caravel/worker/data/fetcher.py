@@ -49,13 +49,14 @@ class BlobReader(Protocol):
 
 
 class _Waiter:
-    """One call of `fetch_inputs`."""
+    """One call of `fetch_inputs` or `prefetch_output`."""
 
-    __slots__ = ("error", "missing", "on_done", "remaining_count", "source_hint")
+    __slots__ = ("error", "is_prefetch", "missing", "on_done", "remaining_count", "source_hint")
 
     def __init__(self, on_done: FetchCallback, source_hint: WorkerId | None) -> None:
         self.source_hint = source_hint
         self.on_done = on_done
+        self.is_prefetch = False
         self.remaining_count = 0
         self.missing: list[OutputReference] = []
         self.error: StorageFullError | None = None
@@ -93,6 +94,9 @@ class _Fetch:
         self.download: Download | None = None
         self.unstored_data = b""  # Arrived in a datagram while memory was full.
         self.is_cancelled = False
+
+    def is_prefetch(self) -> bool:
+        return all(waiter.is_prefetch for waiter, _ in self.waiters)
 
 
 class Fetcher:
@@ -158,6 +162,18 @@ class Fetcher:
             else:
                 self._join_fetch(key, waiter, reference)
         return waiter is None
+
+    def prefetch_output(
+        self,
+        key: ObjectKey,
+        reference: OutputReference,
+        source_hint: WorkerId | None,
+        on_done: FetchCallback,
+    ) -> None:
+        """Fetch an absent bulk object, unless it needs a spill file. `on_done` is called later."""
+        waiter = _Waiter(on_done, source_hint)
+        waiter.is_prefetch, waiter.remaining_count = True, 1
+        self._join_fetch(key, waiter, reference)
 
     def get_download(self, key: ObjectKey) -> Download | None:
         fetch = self._fetches.get(key)
@@ -233,9 +249,14 @@ class Fetcher:
             self._store_object(fetch, fetch.unstored_data)
             return
         if fetch.window is self._bulk_window:
-            fetch.buffer = self._store.try_allocate(fetch.sources.reference.size)
+            size, is_prefetch = fetch.sources.reference.size, fetch.is_prefetch()
+            if not is_prefetch or self._store.has_spare_memory(size):
+                fetch.buffer = self._store.try_allocate(size)
             if fetch.buffer is None:
-                self._start_task(fetch, self._allocate_file(fetch))
+                if is_prefetch:
+                    self._finish_fetch(fetch)
+                else:
+                    self._start_task(fetch, self._allocate_file(fetch))
                 return
             if self._store.has_fresh_pages(fetch.buffer):
                 self._start_task(fetch, self._populate_extent(fetch, fetch.buffer))
@@ -294,9 +315,13 @@ class Fetcher:
             return
         stored = self._store.get_object(fetch.key)
         if stored is None:
-            self._counters.failed_fetches += 1
+            self._counters.failed_fetches += not fetch.is_prefetch()
         else:
             stored.is_cacheable = fetch.sources.reference.reader_count > 1
+            if fetch.is_prefetch():
+                stored.is_awaited = False
+                self._store.mark_prefetched(fetch.key)
+                self._counters.prefetched_bytes += stored.size
         self._counters.fetches += 1
         del self._fetches[fetch.key]
         for waiter, reference in fetch.waiters:

@@ -27,10 +27,13 @@ logger = logging.getLogger(__name__)
 # Shares of the memory limit, compared with the memory that eviction cannot free.
 _SCARCE_SHARE = 0.5
 _SPILL_SHARE = 0.8
+_PREFETCH_SHARE = 0.75  # Including the prefetched objects.
 _SPILL_RETRY_DELAY_S = 5.0
-# A cache beyond both of these is evicted before the arena grows, because fresh pages are costly.
+# A cache beyond both of these is evicted before an allocation, because fresh pages are costly.
 _CACHE_SHARE = 1 / 16
 _MIN_CACHE_LIMIT = 128 * MIB
+# Where fresh pages are slow, as in a VM, more threads only take the CPU from the event loop.
+_POPULATE_THREAD_COUNT = 2
 
 
 class _RunObjects:
@@ -52,8 +55,10 @@ class ObjectStore:
         self._counters = counters
         self._runs: dict[RunId, _RunObjects] = {}
         self._evictable = ObjectQueue()
+        self._prefetched = ObjectQueue()  # Evicted only if nothing else can be.
         self._spillable = ObjectQueue()
         self._evictable_files = ObjectQueue()
+        self._populate_slots = asyncio.Semaphore(_POPULATE_THREAD_COUNT)
         self._spill_task: asyncio.Task[None] | None = None
 
     def try_allocate(self, size: int) -> Buffer | None:
@@ -61,17 +66,14 @@ class ObjectStore:
         while self._evictable.size > max(_CACHE_SHARE * self.memory_limit, _MIN_CACHE_LIMIT):
             if self._evictable.size < 2 * self._evictable.get_oldest().size:
                 break  # One large shared input would be fetched again for every reader.
-            if self.arena.has_resident_extent(size):
-                break
             self._evict_oldest(self._evictable)
         charged_size = round_to_pages(size)
         if not self._reserve_memory(charged_size):
             return None
         while (offset := self.arena.allocate(size)) is None:
-            if not self._evictable.objects:
+            if not self._evict_from_memory():
                 self.memory_size -= charged_size
                 return None
-            self._evict_oldest(self._evictable)
         view = self.arena.view[offset : offset + size]
         return Buffer(size, self._free_extent, offset=offset, arena_view=view)
 
@@ -80,7 +82,8 @@ class ObjectStore:
 
     async def populate_extent(self, extent: Buffer) -> None:
         """Allocate the pages of `extent` outside the event loop."""
-        await asyncio.to_thread(self.arena.mapping.populate_range, extent.offset, extent.size)
+        async with self._populate_slots:
+            await asyncio.to_thread(self.arena.mapping.populate_range, extent.offset, extent.size)
         extent.has_fresh_pages = self.has_fresh_pages(extent)
 
     async def allocate(self, size: int) -> Buffer:
@@ -155,6 +158,20 @@ class ObjectStore:
         if not stored.is_primary:
             self._requeue_object(stored)
         return True
+
+    def mark_prefetched(self, key: ObjectKey) -> bool:
+        """Return whether `key` is stored, and if so evict it last until its next use."""
+        stored = self.get_object(key)
+        if stored is None:
+            return False
+        if not (stored.pin_count or stored.is_primary or stored.is_awaited or stored.is_spilled):
+            stored.leave_queue()
+            self._prefetched.append(stored)
+        return True
+
+    def unmark_prefetched(self, key: ObjectKey) -> None:
+        if (stored := self.get_object(key)) and stored.queue is self._prefetched:
+            self._requeue_object(stored)
 
     def mark_primary(self, key: ObjectKey) -> bool:
         """Return whether `key` is stored, and if so prevent its eviction until it is consumed."""
@@ -240,7 +257,10 @@ class ObjectStore:
                 self._mark_removed(stored)
 
     def is_memory_scarce(self) -> bool:
-        return self.memory_size - self._evictable.size > _SCARCE_SHARE * self.memory_limit
+        return self._get_unevictable_size() > _SCARCE_SHARE * self.memory_limit
+
+    def has_spare_memory(self, size: int) -> bool:
+        return self.memory_size - self._evictable.size + size <= _PREFETCH_SHARE * self.memory_limit
 
     def count_objects(self) -> int:
         return sum(len(run.by_key) for run in self._runs.values())
@@ -251,17 +271,19 @@ class ObjectStore:
         self.spill.close()
         self.arena.close()
 
+    def _get_unevictable_size(self) -> int:
+        return self.memory_size - self._evictable.size - self._prefetched.size
+
     def _reserve_memory(self, size: int) -> bool:
-        unevictable_size = self.memory_size - self._evictable.size + size
+        unevictable_size = self.memory_size - self._evictable.size - self._prefetched.size + size
         if unevictable_size > _SPILL_SHARE * self.memory_limit:
             if self._spill_task is None and self._spillable.objects:
                 self._spill_task = asyncio.create_task(self._spill_objects())
             if unevictable_size > self.memory_limit:
                 return False
         while self.memory_size + size > self.memory_limit:
-            if not self._evictable.objects:  # Transfers still retain the evicted buffers.
+            if not self._evict_from_memory():  # Transfers still retain the evicted buffers.
                 return False
-            self._evict_oldest(self._evictable)
         self.memory_size += size
         if unevictable_size > self.peak_unevictable_size:
             self.peak_unevictable_size = unevictable_size
@@ -296,6 +318,13 @@ class ObjectStore:
             self._evictable_files.append(stored)
         else:
             self._evictable.append(stored)
+
+    def _evict_from_memory(self) -> bool:
+        for queue in (self._evictable, self._prefetched):
+            if queue.objects:
+                self._evict_oldest(queue)
+                return True
+        return False
 
     def _evict_oldest(self, queue: ObjectQueue) -> None:
         stored = queue.get_oldest()
@@ -347,7 +376,7 @@ class ObjectStore:
     async def _spill_objects(self) -> None:
         threshold = _SPILL_SHARE * self.memory_limit
         try:
-            while self._spillable.objects and self.memory_size - self._evictable.size > threshold:
+            while self._spillable.objects and self._get_unevictable_size() > threshold:
                 await self._spill_object(self._spillable.get_oldest())
         except StorageFullError as error:
             logger.warning("cannot spill: %s", error)

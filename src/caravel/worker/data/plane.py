@@ -12,6 +12,7 @@ from caravel.worker.data.datagrams import DatagramEndpoint
 from caravel.worker.data.fetcher import BlobReader, Fetcher
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.pool import ConnectionPool
+from caravel.worker.data.prefetcher import Prefetcher
 from caravel.worker.data.server import DataServer
 from caravel.worker.data.wire import DATA_CHANNEL
 
@@ -35,6 +36,7 @@ class DataPlane:
         self._pool = ConnectionPool(credentials, counters)
         self._datagrams = DatagramEndpoint(worker_id, credentials.secret, store, counters)
         self.fetcher = Fetcher(worker_id, store, self._pool, self._datagrams, blob_client, counters)
+        self.prefetcher = Prefetcher(store, self.fetcher)
         self._server = DataServer(store, self.fetcher.get_download, credentials.uses_tls, counters)
         listener.add_raw_channel(DATA_CHANNEL, self._server.create_protocol)
 
@@ -42,6 +44,7 @@ class DataPlane:
         self.fetcher.release_run(run_id)
         self._server.relay_tree.release_run(run_id)
         self.store.release_run(run_id)
+        self.prefetcher.release_run(run_id)
 
     def get_metrics(self) -> dict[str, float]:
         totals = msgspec.structs.asdict(self.counters)

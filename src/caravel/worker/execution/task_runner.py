@@ -85,6 +85,14 @@ class TaskRunner:
         on_done = functools.partial(self._handle_fetch_end, spec, start)
         return self.data_plane.fetcher.fetch_inputs(spec.run_id, spec.inputs, source_hint, on_done)
 
+    def prefetch_outputs(
+        self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
+    ) -> None:
+        self.data_plane.prefetcher.prefetch_outputs(run_id, references, source_hint)
+
+    def cancel_prefetches(self, run_id: RunId, references: list[OutputReference]) -> None:
+        self.data_plane.prefetcher.cancel_prefetches(run_id, references)
+
     def execute_task(self, spec: TaskSpec) -> None:
         execution = self._build_heap_execution(spec) or self._pin_execution(spec)
         if execution is None:

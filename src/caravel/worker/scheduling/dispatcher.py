@@ -102,7 +102,10 @@ class Dispatcher:
     def _prefetch_inputs(self, task: LocalTask) -> None:
         task.needs_prefetch = False
         input_size = sum([output.size for output in task.spec.inputs])
-        if input_size < LARGE_OUTPUT_SIZE and not task.spec.literal_blob_ids:
+        if input_size >= LARGE_OUTPUT_SIZE:
+            task.run.has_large_data = task.has_large_prefetch = True
+            self._runner.prefetch_outputs(task.run.run_id, task.spec.inputs, task.source_hint)
+        elif not task.spec.literal_blob_ids:
             self._fetch_inputs(task)
 
     def release_expired_slots(self) -> None:
@@ -208,6 +211,8 @@ class Dispatcher:
         self.mean_duration_s += DURATION_SMOOTHING * (output.duration_s - self.mean_duration_s)
         task.state, task.output = TaskState.REPORTING, output
         task.run.has_short_tasks = output.duration_s < NOMINAL_COMMIT_LATENCY_S
+        if output.size >= LARGE_OUTPUT_SIZE:
+            task.run.has_large_data = True
         self.slots.release(task)
         command = CommitTask(
             self._worker_id,

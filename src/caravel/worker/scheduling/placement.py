@@ -14,6 +14,7 @@ from caravel.protocol.worker_messages import ClaimTasks, CommandResult, Delegate
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.locality import compute_order_index
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
@@ -149,7 +150,9 @@ class Placer:
     ) -> None:
         if spec.task_index in run.tasks:
             return
-        task = run.tasks[spec.task_index] = LocalTask(run, spec, sender)
+        task = run.tasks[spec.task_index] = LocalTask(run, spec, sender, spec.task_index)
+        if run.has_large_data:
+            task.order_index = compute_order_index(task, self._worker_id)
         if delay_s:
             self._host.call_later(delay_s, functools.partial(self._dispatcher.end_delay, task))
         else:
@@ -159,6 +162,8 @@ class Placer:
         """Return the peer with most of the task's input bytes, if running there saves enough."""
         if len(spec.inputs) < 2 or sum([item.size for item in spec.inputs]) < MIN_JOIN_SAVING_SIZE:
             return None
+        if spec.prefetching_worker is not None:
+            return None if spec.prefetching_worker == self._worker_id else spec.prefetching_worker
         sizes: Counter[WorkerId | None] = Counter()
         for output in spec.inputs:
             sizes[output.holder] += output.size_per_reader

@@ -34,6 +34,14 @@ class Runner(Protocol):
         `source_hint` sent the task here, so it may have the inputs or be fetching them.
         """
 
+    def prefetch_outputs(
+        self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
+    ) -> None:
+        """Fetch the large ones of `references` as far as memory allows, with no event."""
+
+    def cancel_prefetches(self, run_id: RunId, references: list[OutputReference]) -> None:
+        """The task that was to read `references` has left this worker."""
+
     def execute_task(self, spec: TaskSpec) -> None:
         """Run `spec` in a free slot. Success, failure or interruption follows."""
 

@@ -9,6 +9,7 @@ from caravel.protocol.worker_messages import (
     AdoptOutputs,
     CommandResult,
     Delegate,
+    JoinInputsCommitted,
     Membership,
     OutputsConsumed,
     OutputsMoved,
@@ -72,6 +73,9 @@ class Scheduler:
             self.placer.place_delegation(self.track_run(message.run_id), message)
         elif isinstance(message, OutputsConsumed):
             self._runner.mark_consumed(message.run_id, message.task_indices)
+        elif isinstance(message, JoinInputsCommitted):
+            if message.run_id in self.dispatcher.runs and not self.dispatcher.is_draining:
+                self._runner.prefetch_outputs(message.run_id, message.outputs, None)
         elif isinstance(message, OutputsMoved):
             if run := self.dispatcher.runs.get(message.run_id):
                 self.dispatcher.restores.handle_outputs_moved(run, message.outputs)

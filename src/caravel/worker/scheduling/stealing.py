@@ -13,11 +13,13 @@ from caravel.protocol.peer_messages import Backlog, Pull, PullReply
 from caravel.protocol.worker_messages import Delegate
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.locality import list_last_subgraphs
 from caravel.worker.scheduling.runner import Runner
-from caravel.worker.scheduling.tasks import LocalTask
+from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
 PULL_TIMEOUT_S = 0.1
-NOMINAL_BYTES_PER_S = 1e9
+# A third of a link's rate: a transfer also idles the puller's slot, and the output may move back.
+NOMINAL_BYTES_PER_S = 3e8
 CANDIDATE_COUNT = 16
 RECHECK_INTERVAL_S = 0.02
 # A long queue gives away this fraction at once, so that short tasks need few pulls.
@@ -131,10 +133,15 @@ class WorkStealer:
         if pull.max_deadline is None:
             tasks = self._pop_cheapest_tasks(pull.task_count)
         elif tasks := self._list_surplus(pull.task_count, pull.max_deadline):
-            self._queue.pop_tasks(self._compute_surplus_rank(), len(tasks))
+            if tasks[0].run.has_large_data and (subgraphs := self._pop_subgraphs(tasks[0].run, 1)):
+                tasks = subgraphs
+            else:
+                self._queue.pop_tasks(self._compute_surplus_rank(), len(tasks))
         tasks_by_run: defaultdict[RunId, list[LocalTask]] = defaultdict(list)
         for task in tasks:
             task.remove()
+            if task.has_large_prefetch:
+                self._runner.cancel_prefetches(task.run.run_id, task.spec.inputs)
             tasks_by_run[task.run.run_id].append(task)
         delegations = [self._build_delegation(*item) for item in tasks_by_run.items()]
         self._host.send_to_peer(peer_id, PullReply(delegations, self._describe_backlog()))
@@ -143,7 +150,19 @@ class WorkStealer:
         tasks: list[LocalTask] = []
         task_count = max(task_count, len(self._queue.entries) // QUEUE_SHARE_DIVISOR)
         while len(tasks) < task_count and (selection := self._select_task()):
+            run = selection[1].run
+            if run.has_large_data and not tasks and (tasks := self._pop_subgraphs(run, task_count)):
+                break
             tasks += self._queue.pop_tasks(selection[0], 1)
+        return tasks
+
+    def _pop_subgraphs(self, run: LocalRun, min_count: int) -> list[LocalTask]:
+        """Remove the last queued subgraphs of `run`, if their wait exceeds their transfer."""
+        tasks = list_last_subgraphs(run, min_count)
+        sizes = {output.task_index: output.size for task in tasks for output in task.spec.inputs}
+        if not tasks or sum(sizes.values()) > self._estimate_queue_wait() * NOMINAL_BYTES_PER_S:
+            return []
+        self._queue.remove_tasks(tasks)
         return tasks
 
     def _compute_surplus_rank(self) -> int:
@@ -227,7 +246,9 @@ class WorkStealer:
                 [
                     output.size // -(-output.reader_count // MAX_COLOCATED_TASK_COUNT)
                     for output in task.spec.inputs
-                    if output.holder == self._worker_id or output.reader_count > 1
+                    if output.holder == self._worker_id
+                    or output.reader_count > 1
+                    or task.spec.prefetching_worker == self._worker_id
                 ]
             )
         return task.move_size

@@ -35,6 +35,8 @@ class LocalRun:
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
     is_released: bool = False
     has_short_tasks: bool = False  # Its latest task here was shorter than a commit.
+    has_large_data: bool = False  # A task here had large inputs or a large output.
+    first_reader_indices: dict[int, int] = field(default_factory=dict)  # By the input's index.
 
     def holds_task(self, task_index: int) -> bool:
         return task_index in self.tasks or task_index in self.claiming_indices
@@ -49,10 +51,12 @@ class LocalTask:
     run: LocalRun
     spec: TaskSpec
     source_hint: WorkerId | None
+    order_index: int  # Its task index, or that of an earlier reader of the same large input.
     state: TaskState = TaskState.DELAYED
     move_size: int | None = None  # Caches the bytes that moving the task would transfer.
     has_fetch: bool = False
     needs_prefetch: bool = True
+    has_large_prefetch: bool = False
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
 
@@ -75,7 +79,7 @@ _QueueEntry = tuple[float, int, int, LocalTask]
 
 
 class TaskQueue:
-    """Ordered by deadline, then by task index, which is depth-first within a run."""
+    """Ordered by deadline, then by `order_index`, which is depth-first within a run."""
 
     def __init__(self) -> None:
         self.entries: list[_QueueEntry] = []
@@ -83,8 +87,8 @@ class TaskQueue:
 
     def push(self, task: LocalTask) -> None:
         task.state = TaskState.QUEUED
-        spec = task.spec
-        heapq.heappush(self.entries, (spec.deadline, spec.task_index, next(self._sequence), task))
+        entry = task.spec.deadline, task.order_index, next(self._sequence), task
+        heapq.heappush(self.entries, entry)
 
     def count_tasks_until(self, deadline: float, max_count: int) -> int:
         """Count the tasks that precede `deadline`, in time proportional to the result."""
@@ -111,6 +115,11 @@ class TaskQueue:
         entries = self._pop_entries(rank + count)
         self._push_entries(entries[:rank])
         return [entry[3] for entry in entries[rank:]]
+
+    def remove_tasks(self, tasks: list[LocalTask]) -> None:
+        for task in tasks:
+            task.state = TaskState.REMOVED
+        self.rebuild_order()
 
     def _pop_entries(self, count: int) -> list[_QueueEntry]:
         return [heapq.heappop(self.entries) for _ in range(min(count, len(self.entries)))]

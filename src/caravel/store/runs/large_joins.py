@@ -1,0 +1,56 @@
+"""Announces the committed inputs of a large join, so that they move before the last one commits.
+
+This state is a hint that only the leader has. No result depends on it. See journal/prefetch.md.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.limits import LARGE_JOIN_SIZE
+from caravel.protocol.tasks import OutputReference
+from caravel.protocol.worker_messages import JoinInputsCommitted
+from caravel.store.runs.context import ApplyContext
+
+
+@dataclass(slots=True)
+class _CommittedInputs:
+    outputs: list[OutputReference] = field(default_factory=list)  # Those not announced yet.
+    size: int = 0
+
+
+class LargeJoins:
+    def __init__(self, run_id: RunId, context: ApplyContext) -> None:
+        # By task index: the holder of most input bytes when they reached `LARGE_JOIN_SIZE`.
+        self.recipients: dict[int, WorkerId] = {}
+        self._inputs: dict[int, _CommittedInputs] = {}
+        self._run_id = run_id
+        self._context = context
+
+    def add_input(self, task_index: int, output: OutputReference) -> None:
+        """Record a committed input of a task that waits for others."""
+        inputs = self._inputs.setdefault(task_index, _CommittedInputs())
+        inputs.outputs.append(output)
+        inputs.size += output.size_per_reader
+        if inputs.size < LARGE_JOIN_SIZE:
+            return
+        outputs, inputs.outputs = inputs.outputs, []
+        if task_index not in self.recipients:
+            sizes: Counter[WorkerId] = Counter()
+            for item in outputs:
+                assert item.holder is not None
+                sizes[item.holder] += item.size_per_reader
+            [(self.recipients[task_index], _)] = sizes.most_common(1)
+        message = JoinInputsCommitted(self._run_id, outputs)
+        self._context.outbox.append((self.recipients[task_index], message))
+
+    def add_last_input(self, task_index: int, output: OutputReference) -> None:
+        inputs = self._inputs.pop(task_index, None)
+        if inputs is not None and output.size_per_reader > inputs.size:
+            self.recipients.pop(task_index, None)  # It no longer has most of the input.
+
+    def remove_worker(self, worker_id: WorkerId) -> None:
+        for task_index in [key for key, value in self.recipients.items() if value == worker_id]:
+            del self.recipients[task_index]
+        for inputs in self._inputs.values():
+            inputs.outputs = [output for output in inputs.outputs if output.holder != worker_id]
