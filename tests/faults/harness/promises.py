@@ -104,7 +104,7 @@ def check_reads_are_committed(run):
             yield "P2", f"task {number} has several visible outputs: {sorted(digests)}"
         if any(producers.get(digest, number) != number for digest in digests):
             yield "P2", f"another task's output was read as that of task {number}"
-        if run.tasks and not digests <= committed_digests:
+        if run.tasks and any(committed_digests.isdisjoint(item.split("/")) for item in digests):
             yield "P3", f"an uncommitted output of task {number} was read: {sorted(digests)}"
 
 

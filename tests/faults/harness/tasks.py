@@ -4,7 +4,6 @@ import os
 import time
 
 from caravel.protocol.identifiers import compute_digest
-from caravel.serialization.values import serialize_value
 from tests.faults.harness.records import append_record
 from tests.faults.harness.values import compute_token, decode_value, encode_value
 
@@ -45,8 +44,12 @@ def _execute_task(
 
 
 def compute_value_digest(value):
-    """Return the prefix of the `TaskInfo.digest` that a commit of `value` has."""
-    return shorten_digest(compute_digest(b"".join(serialize_value(value))).hex())
+    """Return the prefixes, joined by "/", of each `TaskInfo.digest` that `value` can have.
+
+    Releases encode large `bytes` differently, and a run can span an upgrade.
+    """
+    encodings = b"\x04" + value, b"".join([b"\x05".ljust(64, b"\0"), value, b"\0"])
+    return "/".join(shorten_digest(compute_digest(data).hex()) for data in encodings)
 
 
 def shorten_digest(digest):
