@@ -9,7 +9,7 @@ one line of task code could read `cluster.toml` or the worker's memory.
 
 | Option | Verdict |
 |---|---|
-| Landlock | Not built. Its rules are an allow-list, so denying `./.caravel` means allowing each sibling. A file created later in the project directory would be unreadable. |
+| Landlock | Only a fallback, see below. Its rules are an allow-list, so denying `./.caravel` means allowing each sibling. A file created later in the project directory would be unreadable. |
 | A second account for executors | Not built. It needs privileges, so it cannot be the default, and the worker could not signal its executors. |
 | `PR_SET_DUMPABLE` in the nodes | It protects memory and no file. The namespaces make it unnecessary. |
 | A mount namespace for the fork server | Chosen. It needs no privilege, and nothing runs per task or per executor. |
@@ -31,6 +31,19 @@ capabilities instead. That stops a mistake, not a malicious task, which can stil
 
 Refusing to start without namespaces would break every worker in a default Docker container, so that is
 a warning, and only the systemd unit requires them.
+
+## Where namespaces are refused
+
+| Option | Verdict |
+|---|---|
+| Mode 000 or deletion after the nodes have read the file | Not built. The owner can change the mode back, and a restarted node and every command need the file. |
+| A seccomp notifier that checks each `open` | Not built. It costs a round trip per call, and the path can change after the check. |
+| Landlock everywhere | Not chosen. With `./.caravel` or a temporary cluster, tasks could create no file in the project directory or in `/tmp`. |
+| Landlock if the hidden paths are in `/var/lib` or `/run`, or isolation is `required` | Chosen. That is the layout of the systemd units and of container secrets. |
+
+`/etc` is not in the list: a rule belongs to an inode, so a replaced `resolv.conf` would be unreadable. The
+ruleset handles `REFER`, because Landlock otherwise refuses every rename between directories. A cluster in
+a project directory remains exposed on such a host.
 
 ## Check
 

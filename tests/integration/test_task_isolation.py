@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import json
 import os
 import sys
 from pathlib import Path
@@ -13,6 +14,8 @@ import caravel
 from caravel.cluster import task_isolation
 from caravel.cluster.task_isolation import ISOLATION_MODE_VARIABLE, prepare_task_isolation
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
+from caravel.executor.isolation import build_isolated_command
+from caravel.protocol.limits import MIB
 from caravel.worker.data.buffers import Buffer
 
 
@@ -115,3 +118,33 @@ def test_refused_namespace_is_a_warning_unless_isolation_is_required(cluster, mo
         monkeypatch.setenv(ISOLATION_MODE_VARIABLE, mode)
         with pytest.raises(caravel.ConfigurationError, match=message):
             caravel.LocalCluster(workers=1)
+
+
+@pytest.mark.parametrize("mode", ["auto", "required"])
+def test_landlock_replaces_a_refused_namespace(cluster, tmp_path, monkeypatch, mode):
+    def refuse_namespace(settings, command):
+        is_permitted = json.loads(settings)["uses_landlock"]
+        return build_isolated_command(settings, command) if is_permitted else ["false"]
+
+    def move_file(directory, data):
+        (directory / "child").mkdir()
+        (directory / "child/map").write_bytes(data)
+        return len((directory / "child/map").rename(directory / "map").read_bytes())
+
+    monkeypatch.setattr(task_isolation, "build_isolated_command", refuse_namespace)
+    assert prepare_task_isolation(cluster.cluster_file, cluster.directory).warning
+    monkeypatch.setattr(task_isolation, "_LANDLOCK_PATH_PREFIXES", ("/",))
+    if warning := prepare_task_isolation(cluster.cluster_file, cluster.directory).warning:
+        pytest.skip(warning)
+    if mode == "required":
+        monkeypatch.setattr(task_isolation, "_LANDLOCK_PATH_PREFIXES", ())
+    monkeypatch.setenv(ISOLATION_MODE_VARIABLE, mode)
+    directory, link = tmp_path / ".caravel", tmp_path / "link"
+    link.symlink_to(directory)
+    (tmp_path / "data").mkdir()
+    with caravel.LocalCluster(1, 1, directory=directory, memory_limit=MIB) as isolated_cluster:
+        paths = [link / "cluster.toml", directory / "store-0-0/wal.0"]
+        paths += [Path(f"/proc/{node.pid}/exe") for node in isolated_cluster.list_nodes()]
+        assert list_readable_paths(isolated_cluster, paths) == []
+        spilled_input = caravel.task(bytes).bind(4 * MIB)
+        assert run_task(isolated_cluster, move_file, tmp_path / "data", spilled_input) == 4 * MIB

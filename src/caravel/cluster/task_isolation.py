@@ -15,6 +15,8 @@ from caravel.protocol.errors import ConfigurationError
 ISOLATION_MODE_VARIABLE = "CARAVEL_TASK_ISOLATION"
 _MODES = ("auto", "required", "off")
 _SERVICE_DIRECTORY = Path("/var/lib/caravel")
+# Under Landlock, tasks can use no new entry of a hidden path's ancestors. They need none of these.
+_LANDLOCK_PATH_PREFIXES = ("/var/lib/", "/run/")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -36,19 +38,27 @@ def prepare_task_isolation(
     workers_directory = directory / WORKERS_DIRECTORY_NAME
     workers_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     hidden_paths = _list_hidden_paths(cluster_file, directory, is_temporary or mode == "required")
-    settings = json.dumps(
-        {
-            "hidden_paths": sorted(set(map(os.path.realpath, hidden_paths))),
-            "visible_directory": os.path.realpath(workers_directory),
-        }
+    real_paths = sorted(set(map(os.path.realpath, hidden_paths)))
+    can_use_landlock = mode == "required" or all(
+        path.startswith(_LANDLOCK_PATH_PREFIXES) for path in real_paths
     )
-    command = build_isolated_command(settings, [sys.executable, "-V"])
-    probe = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
-    if probe.returncode == 0:
-        return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings})
+    errors = []
+    for uses_landlock in (False, True) if can_use_landlock else (False,):
+        settings = json.dumps(
+            {
+                "hidden_paths": real_paths,
+                "visible_directory": os.path.realpath(workers_directory),
+                "uses_landlock": uses_landlock,
+            }
+        )
+        command = build_isolated_command(settings, [sys.executable, "-V"])
+        probe = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
+        if probe.returncode == 0:
+            return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings})
+        errors.append(os.fsdecode(probe.stderr).strip())
     message = (
-        f"cannot hide the cluster secret from task code ({os.fsdecode(probe.stderr).strip()}); "
-        "permit unprivileged user namespaces, and use an account other than root"
+        f"cannot hide the cluster secret from task code ({'; '.join(errors)}); permit unprivileged "
+        f"user namespaces, or keep the cluster's files in {_SERVICE_DIRECTORY} and enable Landlock"
     )
     if mode == "required":
         raise ConfigurationError(f"{ISOLATION_MODE_VARIABLE}={mode}: {message}")

@@ -1,4 +1,4 @@
-"""`isolation.py SETTINGS COMMAND...` executes COMMAND in a mount namespace that hides some paths.
+"""`isolation.py SETTINGS COMMAND...` executes COMMAND without access to some paths.
 
 SETTINGS is a JSON object of the arguments of `isolate_process`. This is a script without
 dependencies because unshare(2) needs a single-threaded process, which a worker is not.
@@ -7,7 +7,9 @@ dependencies because unshare(2) needs a single-threaded process, which a worker 
 import ctypes
 import json
 import os
+import struct
 import sys
+from collections.abc import Iterator
 
 ISOLATION_SETTINGS_VARIABLE = "CARAVEL_ISOLATION_SETTINGS"
 
@@ -23,6 +25,13 @@ _PR_CAPBSET_DROP = 24
 _CAP_DAC_READ_SEARCH = 2
 _CAP_SYS_PTRACE = 19
 _CAP_SYS_ADMIN = 21
+_PR_SET_NO_NEW_PRIVS = 38
+_SYS_LANDLOCK_CREATE_RULESET = 444
+_SYS_LANDLOCK_ADD_RULE = 445
+_SYS_LANDLOCK_RESTRICT_SELF = 446
+_LANDLOCK_RULE_PATH_BENEATH = 1
+_FILE_ACCESS = 0x6  # LANDLOCK_ACCESS_FS_WRITE_FILE and _READ_FILE.
+_DIRECTORY_ACCESS = _FILE_ACCESS | 0x3FF0  # _REMOVE_*, _MAKE_* and _REFER, which needs Linux 5.19.
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -30,7 +39,42 @@ def build_isolated_command(settings: str, command: list[str]) -> list[str]:
     return [sys.executable, "-P", "-S", __file__, settings, *command]
 
 
-def isolate_process(hidden_paths: list[str], visible_directory: str) -> None:
+def isolate_process(hidden_paths: list[str], visible_directory: str, uses_landlock: bool) -> None:
+    (_deny_paths if uses_landlock else _cover_paths)(hidden_paths, visible_directory)
+
+
+def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
+    """Allow every other path that exists now. Landlock also denies ptrace access to the nodes."""
+    attributes = struct.pack("=Q", _DIRECTORY_ACCESS)
+    ruleset = _call_landlock(_SYS_LANDLOCK_CREATE_RULESET, attributes, len(attributes), 0)
+    for path in (visible_directory, *_list_other_paths("/", hidden_paths)):
+        try:
+            descriptor = os.open(path, os.O_PATH | os.O_NOFOLLOW)
+        except OSError:  # It has been deleted, or the account has no access anyway.
+            continue
+        access = _DIRECTORY_ACCESS if os.path.isdir(descriptor) else _FILE_ACCESS
+        rule = struct.pack("=Qi", access, descriptor)
+        _call_landlock(_SYS_LANDLOCK_ADD_RULE, ruleset, _LANDLOCK_RULE_PATH_BENEATH, rule, 0)
+        os.close(descriptor)
+    _check_result(_libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))), "prctl")
+    _call_landlock(_SYS_LANDLOCK_RESTRICT_SELF, ruleset, 0)
+
+
+def _list_other_paths(directory: str, hidden_paths: list[str]) -> Iterator[str]:
+    """Yield the topmost paths below `directory` that contain none of `hidden_paths`."""
+    for path in (os.path.join(directory, name) for name in os.listdir(directory)):
+        if not any(_contains_path(path, hidden_path) for hidden_path in hidden_paths):
+            yield path
+        elif path not in hidden_paths:
+            yield from _list_other_paths(path, hidden_paths)
+
+
+def _call_landlock(*arguments: int | bytes) -> int:
+    values = (ctypes.c_long(item) if isinstance(item, int) else item for item in arguments)
+    return _check_result(_libc.syscall(*values), "Landlock")
+
+
+def _cover_paths(hidden_paths: list[str], visible_directory: str) -> None:
     """Cover `hidden_paths` with empty ones, except for `visible_directory` below one of them.
 
     After the next execve(2) the process cannot remove the mounts. It also fails the ptrace access
@@ -82,9 +126,10 @@ def _mount_path(source: str, target: str, flags: int) -> None:
     _check_result(_libc.mount(*arguments), f"mount on {target}")
 
 
-def _check_result(result: int, operation: str) -> None:
-    if result != 0:
+def _check_result(result: int, operation: str) -> int:
+    if result < 0:
         raise OSError(ctypes.get_errno(), f"{operation}: {os.strerror(ctypes.get_errno())}")
+    return result
 
 
 if __name__ == "__main__":
