@@ -51,8 +51,23 @@ Compiling 30 tasks of the tests' module, which has a dozen such objects, took 0.
 CPU before and 0.83, 0.83 and 0.85 ms after (medians of 500, alternating). For a module of functions it
 took 0.23 to 0.31 ms before and 0.18 to 0.25 ms after.
 
+## Writes from code that has returned
+
+`LEVEL = int(os.environ.get(...))` is excluded, so an assignment by a helper module, a fixture or a
+notebook's function was missed. That code is now scanned too, but only for an excluded name that tasks use,
+and only in files that contain the name and its module's name. It may never have run, so it makes the
+client's value travel and never refuses a submission.
+
+The new tests cover three more faults:
+
+| Client | Tasks saw | Fix |
+|---|---|---|
+| Appends to a registry that an import also fills | The import's items twice | The value is assigned after those imports. |
+| `MODEL.fit(2)` on an object with a lock | The unfitted object | The other attributes travel, all or none. |
+| `del settings.OPTION` | The name | Deleted names travel. |
+
 ## Remaining limits
 
 The scan matches bare names. It takes a cache that is written only through a local alias for a
-setting, and ships it within the size limit. It misses a write to an excluded name from a fixture, a
-deleted name, and a method call that changes an unpicklable object.
+setting, and ships it within the size limit. It misses a method call that changes an object with
+a connection. Refusing those would also refuse `CLIENT.upload(...)`.

@@ -58,9 +58,31 @@ Instructions per task under Valgrind, from `experiments/task-state/workloads.py`
 | Script function that writes a dict | 4,300 | 129,500 |
 | Partial with an 8 MB array | 13,100 | 106,000 |
 
+## Seeds and interpreter settings
+
+After a task or a module's import called `numpy.random.seed(0)`, unseeded tasks of any run drew the same
+numbers in each executor. `numpy.seterr`, the precision of `decimal` and warning filters leaked alike.
+
+Executor CPU per task that sleeps 0.1 s, so that caches are cold. Each pair ran at the same time, on 8
+cores, with 128 or 256 executors.
+
+| Option | Before, µs | After, µs |
+|---|---|---|
+| Per task: compare one draw with a private copy's (`experiments/task-state/generator_comparison.py`), enter a new `contextvars.Context`, and compare the filters | 234, 250, 253 | 249, 291, 299 |
+| Wrappers around the seeding functions instead of the draw | 217, 225, 206, 224 | 237, 246, 228, 251 |
+| Wrappers for the filters too, and new contexts only once a task has set a variable. Chosen. | 214 to 265, mean 237 of 6 | 208 to 270, mean 242 of 6 |
+
+The first option takes 0.43 µs in a hot loop, so the guess was that it is free. The wrappers miss a call
+of `seed` on NumPy's global `RandomState` object itself.
+
+## Tasks of one run share their modules
+
+This stays. A function whose result depends on an earlier task's write to a module is not deterministic.
+The usual write is a cache, such as `global MODEL`, which gives equal results and cannot be told from other
+writes. Importing again after each such task would load the model once per task. It would also differ from
+`run_sequential`, from a plain loop and from `multiprocessing`, which all share modules.
+
 ## Remaining limits
 
-- Within one run, tasks on one executor share the state of modules and script classes.
-- A seed given to a global generator, by a task or by a module's import, persists in the executor.
 - A generator in a task's output is copied to its readers unchecked.
 - A change to a large argument that is undone between two comparisons is missed.

@@ -138,3 +138,58 @@ def test_workers_do_not_import_a_module_that_only_the_client_uses(cluster, tmp_p
         "plotting.py": "from __main__ import client\nCONFIG = bytearray()",
     }
     assert run_script(cluster, tmp_path, source, modules) == "5"
+
+
+PER_PROCESS_SETTINGS = """
+import os, threading
+
+class Model:
+    def __init__(self):
+        self.lock, self.weight = threading.Lock(), 1
+    def fit(self, weight):
+        self.weight = weight
+
+MODEL = Model()
+LEVEL = int(os.environ.get("LEVEL", 1))
+OPTION = 1
+PLUGINS = []
+
+def train_model(): MODEL.fit(2)
+def set_level():
+    global LEVEL
+    LEVEL = 2
+def configure_module(): set_level()
+"""
+SETTINGS_READER = """
+import settings
+settings.PLUGINS.append("tasks")
+def read_settings():
+    return settings.MODEL.weight, settings.LEVEL, hasattr(settings, "OPTION"), settings.PLUGINS
+"""
+
+
+@pytest.mark.parametrize(
+    ("statement", "helper_source"),
+    [
+        ("import helper", "settings.LEVEL = 2"),
+        ("import helper; helper.run()", "def run(): setattr(settings, 'LEVEL', 2)"),
+        ("import helper; helper.run()", "def run(): settings.train_model()"),
+        ("import helper", "settings.PLUGINS.append('helper')"),
+        ("_ih = ['def run(): settings.LEVEL = 2', 'run()']; exec(_ih[0]); exec(_ih[1])", ""),
+        ("settings.configure_module()", ""),
+        ("settings.MODEL.fit(2)", ""),
+        ("settings.PLUGINS.append('script')", ""),
+        ("del settings.OPTION", ""),
+    ],
+)
+def test_tasks_see_a_change_to_a_per_process_name(cluster, tmp_path, statement, helper_source):
+    source = f"""
+        import settings, tasks
+        original = repr(tasks.read_settings())
+        {statement}
+        result = client.submit(caravel.task(tasks.read_settings).bind()).result(timeout=120)
+        assert original != repr(result) == repr(tasks.read_settings()), result
+    """
+    modules = {"settings.py": PER_PROCESS_SETTINGS, "tasks.py": SETTINGS_READER}
+    modules["helper.py"] = f"import settings\n{helper_source}"
+    run_script(cluster, tmp_path, source, modules)

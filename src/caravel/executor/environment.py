@@ -154,6 +154,8 @@ class Environment:
             exec(marshal.loads(bytecode), module.__dict__)
         if values := self._spec.module_values.get(module.__name__):
             assign_globals(module.__dict__, deserialize_value(values))
+        for name in self._spec.deleted_names.get(module.__name__, ()):
+            module.__dict__.pop(name, None)
         if not self._spec.is_stateless and (filter_tracker.was_called or copy_context()):
             self.settings = InterpreterSettings()
 

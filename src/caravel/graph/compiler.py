@@ -165,6 +165,8 @@ def _build_environment(references: CodeReferences, variables: dict[str, str]) ->
             for module_name in spec.modules:
                 if values := collector.collect_module(module_name):
                     spec.module_values[module_name] = values
+                if deleted_names := collector.list_deleted_names(module_name):
+                    spec.deleted_names[module_name] = deleted_names
             spec.module_objects = collector.serialize_objects()
             has_objects = spec.module_objects is not None or collector.has_mutable_values
             spec.is_stateless = not has_objects and are_modules_stateless(spec.modules, references)

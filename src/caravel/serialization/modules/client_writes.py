@@ -10,8 +10,9 @@ from collections.abc import Iterator
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.modules.bytecode_scan import NameUsage, scan_names
 from caravel.serialization.modules.local_modules import is_local_path
-from caravel.serialization.modules.name_scan import ModuleNames, NameUsage, scan_names
+from caravel.serialization.modules.name_scan import ModuleNames
 
 
 class ClientWrites:
@@ -20,6 +21,7 @@ class ClientWrites:
     def __init__(self, module_names: ModuleNames, task_code: frozenset[types.CodeType]) -> None:
         self.names: set[str] = set()  # Assigned or mutated.
         self.assigned_names: set[str] = set()
+        self.mentioned_names: set[str] = set()
         self._called_names: set[str] = set()
         self._receiver_ids: set[int] = set()  # Of the callers' globals with a call statement.
         self._mutated_ids: set[int] = set()  # Of the callers' globals that are mutated.
@@ -27,6 +29,7 @@ class ClientWrites:
         for usage, namespace in _scan_callers(task_code):
             self.names |= usage.assigned | usage.mutated
             self.assigned_names |= usage.assigned
+            self.mentioned_names |= usage.mentioned
             self._called_names |= usage.called
             self._receiver_ids.update(id(namespace.get(name, usage)) for name in usage.called)
             self._mutated_ids.update(id(namespace.get(name, usage)) for name in usage.mutated)
@@ -70,6 +73,16 @@ def get_attributes(value: object) -> dict[str, Any]:
     return attributes
 
 
+def compile_source(source: str | bytes) -> types.CodeType:
+    """Return empty code if `source` is invalid."""
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            code: types.CodeType = compile(source, "", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, True)
+    except (SyntaxError, ValueError):
+        return compile_source("")
+    return code
+
+
 def _scan_callers(
     task_code: frozenset[types.CodeType],
 ) -> Iterator[tuple[NameUsage, dict[str, Any]]]:
@@ -89,11 +102,7 @@ def _scan_callers(
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def _scan_cell(source: str) -> NameUsage:
     """Scan the top level only: the cell's functions may be tasks, or earlier versions of tasks."""
-    try:
-        with warnings.catch_warnings(action="ignore"):
-            code = compile(source, "<cell>", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, True)
-    except (SyntaxError, ValueError):
-        return _scan_cell("")
+    code = compile_source(source)
     return scan_names(code.replace(co_consts=tuple(map(_omit_code, code.co_consts))))
 
 

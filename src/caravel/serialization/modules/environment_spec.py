@@ -31,6 +31,7 @@ class EnvironmentSpec(Record):
     module_values: dict[str, bytes] = msgspec.field(default_factory=dict)
     module_objects: ModuleObjects | None = None
     is_stateless: bool = False  # If so, executors need not check the modules for changes.
+    deleted_names: dict[str, list[str]] = msgspec.field(default_factory=dict)  # By module name.
 
 
 _decode_spec = msgspec.msgpack.Decoder(EnvironmentSpec).decode

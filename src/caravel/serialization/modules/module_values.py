@@ -13,9 +13,12 @@ from typing import Any
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_MODULE_VALUE_ITEM_COUNT, MAX_MODULE_VALUE_SIZE
 from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.generators import is_generator
 from caravel.serialization.modules.client_writes import ClientWrites, get_attributes
 from caravel.serialization.modules.environment_spec import ShippedModule
+from caravel.serialization.modules.indirect_writes import IndirectWrites
 from caravel.serialization.modules.name_scan import classify_module_names
+from caravel.serialization.modules.source_scan import scan_source
 from caravel.serialization.modules.value_merge import (
     DEFAULTS_ATTRIBUTE_NAMES,
     AttributePath,
@@ -46,6 +49,8 @@ class ModuleValueCollector:
             task_code,
         )
         self._writes = ClientWrites(self._names, task_code)
+        self._indirect_writes = IndirectWrites(self._names, self._writes.mentioned_names, task_code)
+        self._modules = modules
         self._paths: list[AttributePath] = []
         self._objects: list[object] = []
         self._functions: list[tuple[str, str, Any]] = []  # Each with its module's and its own name.
@@ -58,7 +63,17 @@ class ModuleValueCollector:
             if name.startswith("__"):
                 continue
             if type(value) in _PLAIN_TYPES and _is_small_plain_data(value):
-                if name not in self._names.per_process or name in self._writes.names:
+                if not self._should_ship_plain_value(module_name, name):
+                    continue
+                if (
+                    name in self._names.mutated_by_imports
+                    and module_name in self._names.task_modules
+                ):
+                    # It is assigned after those imports, which would add their items again.
+                    self._add_if_portable(
+                        AttributePath(module_name, None, name, False), value, None
+                    )
+                else:
                     plain_values[name] = value
                     self.has_mutable_values |= not _is_hashable(value)
             elif not self._names.is_used_by_tasks(module_name, name):
@@ -71,13 +86,38 @@ class ModuleValueCollector:
                 self._functions.append((module_name, name, value))
         return b"".join(serialize_value(plain_values)) if plain_values else b""
 
+    def list_deleted_names(self, module_name: str) -> list[str]:
+        namespace = get_attributes(sys.modules.get(module_name))
+        names = scan_source(self._modules[module_name].compressed_source).bound_names
+        return sorted((names & self._writes.assigned_names) - namespace.keys()) if namespace else []
+
     def serialize_objects(self) -> ModuleObjects | None:
         """Serialize the recorded objects. This adds the code that they need to the references."""
         if not self._paths:
             return None
         self._add_defaults()
         segments = serialize_value(self._objects, self._references)
-        return ModuleObjects(self._paths, b"".join(segments))
+        return ModuleObjects(self._paths, b"".join(segments), self._list_mutating_modules())
+
+    def _list_mutating_modules(self) -> list[str]:
+        """Return the loaded modules whose import may have mutated one of the recorded objects."""
+        paths = (path for path in self._paths if path.name in self._names.mutated_by_imports)
+        owner_names = {path.module_name.rpartition(".")[2] for path in paths}
+        return [
+            name
+            for name in sorted(self._names.task_modules if owner_names else ())
+            if name in sys.modules
+            and owner_names.intersection(
+                scan_source(self._modules[name].compressed_source).imported_names
+            )
+        ]
+
+    def _should_ship_plain_value(self, module_name: str, name: str) -> bool:
+        return (
+            name not in self._names.per_process
+            or name in self._writes.names
+            or self._indirect_writes.may_be_written(module_name, name)
+        )
 
     def _add_defaults(self) -> None:
         """A default argument may be an assigned global's current object, or its previous one."""
@@ -109,21 +149,48 @@ class ModuleValueCollector:
             _require_serializable(".".join(filter(None, (module_name, class_name, name))), value)
             self._paths.append(path)
             self._objects.append(value)
-        elif writes.may_be_written(name, value) or (
-            class_name and writes.may_be_written(class_name, owner)
+        elif (
+            writes.may_be_written(name, value)
+            or (class_name and writes.may_be_written(class_name, owner))
+            or (
+                not (
+                    names.per_process_objects.isdisjoint((name, class_name))
+                    and self._add_if_portable(path, value, MAX_MODULE_VALUE_SIZE)
+                )
+                and self._indirect_writes.may_be_written(module_name, name)
+            )
         ):
-            self._add_if_portable(path, value, None)
-        elif names.per_process_objects.isdisjoint((name, class_name)):
-            self._add_if_portable(path, value, MAX_MODULE_VALUE_SIZE)
+            self._add_changed_object(path, value)
 
-    def _add_if_portable(self, path: AttributePath, value: object, size_limit: int | None) -> None:
-        # Nothing shows that `value` has changed, so an error leaves the worker's own object.
-        with contextlib.suppress(Exception):
-            if _is_portable(value, size_limit):
-                size = sum(map(len, serialize_value(value)))
-                if size_limit is None or size <= size_limit:
-                    self._paths.append(path)
-                    self._objects.append(value)
+    def _add_changed_object(self, path: AttributePath, value: object) -> None:
+        """An instance that holds a lock or a generator travels without those attributes."""
+        if self._add_if_portable(path, value, None) or path.owner_name or path.is_assigned:
+            return
+        attributes = {
+            name: item
+            for name, item in get_attributes(value).items()
+            if type(item).__module__ not in ("_thread", "threading") and not is_generator(item)
+        }
+        # All or none: `is_connected` must not travel without its connection.
+        if type(value).__module__ in self._modules and _can_ship(attributes, None):
+            for name, item in attributes.items():
+                self._paths.append(AttributePath(path.module_name, path.name, name, False))
+                self._objects.append(item)
+
+    def _add_if_portable(self, path: AttributePath, value: object, size_limit: int | None) -> bool:
+        if can_ship := _can_ship(value, size_limit):
+            self._paths.append(path)
+            self._objects.append(value)
+        return can_ship
+
+
+def _can_ship(value: object, size_limit: int | None) -> bool:
+    # Nothing proves that `value` has changed, so an error leaves the worker's own object.
+    with contextlib.suppress(Exception):
+        if _is_portable(value, size_limit):
+            size = sum(map(len, serialize_value(value)))
+            return size_limit is None or size <= size_limit
+    return False
 
 
 def _is_hashable(value: object) -> bool:

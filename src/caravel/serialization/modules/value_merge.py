@@ -18,7 +18,7 @@ _PICKLING_METHOD_NAMES = ("__reduce__", "__reduce_ex__", "__getstate__", "__sets
 
 
 class AttributePath(Record):
-    """A global of a module, or an attribute of one of its classes or functions."""
+    """A global of a module, or an attribute of one of its classes, functions or objects."""
 
     module_name: str
     owner_name: str | None
@@ -29,6 +29,7 @@ class AttributePath(Record):
 class ModuleObjects(Record):
     paths: list[AttributePath]
     values: bytes  # One serialized list, which preserves aliases between modules.
+    module_names: list[str] = []  # Their imports mutate the objects, so they precede the merge.
 
 
 def assign_globals(namespace: dict[str, Any], values: dict[str, Any]) -> None:
@@ -39,6 +40,8 @@ def assign_globals(namespace: dict[str, Any], values: dict[str, Any]) -> None:
 
 def assign_objects(objects: ModuleObjects) -> None:
     """Import the modules of `objects`, and change the values that differ from the client's."""
+    for module_name in objects.module_names:
+        importlib.import_module(module_name)
     owners = []
     current_values = []
     for path in objects.paths:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from caravel.serialization.modules.name_scan import scan_names
+from caravel.serialization.modules.bytecode_scan import scan_names
 
 
 @pytest.mark.parametrize(
