@@ -88,3 +88,17 @@ A distinct closure costs 1.5 ms per task, 19 times as much as a shared function 
 - A cluster directory of 1,000 characters failed at start with "cannot open path": SQLite's limit
   is 512 bytes. More than 400 bytes now raise `ConfigurationError`.
 - `shuffle(...).to_csv()` is refused until `dataframe.shuffle.method` is `tasks`, as the error says.
+
+## Second check
+
+A wheel of a fresh clone, under an account without privileges, on Debian's Python 3.11.2. The script ran in
+another directory than `caravel up`. It compared 29 Dask, xarray, rioxarray and scikit-learn computations
+with Dask's `sync` scheduler and wrote Zarr and Parquet. A notebook ran in a real kernel.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `da.store` to a relative Zarr path succeeded, and the array had only zeros | Zarr keeps the path relative, and the chunks went to the worker's directory | The store is pickled with an absolute path |
+| `to_zarr(mode="w")` was refused | Dask passes a thread lock in that mode | A write of whole chunks needs no lock |
+| One user's log records went to another user's file | A module's `logging.basicConfig` outlived its run | The root logger is restored; see task-state.md |
+| A fitted `MLPRegressor` in a module was not fitted in tasks | It holds a generator, so it counted as per-process | It travels, and only a draw is refused |
+| A notebook's traceback had no source lines | Cells exist only in the client's `linecache` | The client adds them |

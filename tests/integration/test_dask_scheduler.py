@@ -156,3 +156,13 @@ def test_error_keeps_the_attributes_of_its_cause_and_can_be_pickled(tmp_path):
     for error in (caught.value, pickle.loads(pickle.dumps(caught.value))):
         assert isinstance(error, caravel.RunFailedError)
         assert (error.errno, error.filename) == (errno.ENOENT, path)
+
+
+def test_zarr_path_is_relative_to_the_client_and_whole_chunks_need_no_lock(tmp_path, monkeypatch):
+    zarr = pytest.importorskip("zarr")
+    monkeypatch.chdir(tmp_path)
+    da.arange(10, chunks=4).to_zarr("map.zarr", mode="w")
+    target = zarr.open_array("map.zarr")
+    assert target[:].tolist() == da.from_zarr("map.zarr").compute().tolist() == list(range(10))
+    with pytest.raises(caravel.GraphError, match="lock=False"):
+        da.store(da.arange(10, chunks=3), target)

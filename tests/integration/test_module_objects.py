@@ -193,3 +193,21 @@ def test_tasks_see_a_change_to_a_per_process_name(cluster, tmp_path, statement, 
     modules = {"settings.py": PER_PROCESS_SETTINGS, "tasks.py": SETTINGS_READER}
     modules["helper.py"] = f"import settings\n{helper_source}"
     run_script(cluster, tmp_path, source, modules)
+
+
+def test_changed_object_travels_with_its_generator_but_a_draw_is_refused(cluster, tmp_path):
+    source = """
+        import settings
+        settings.train_model()
+        read_weight = caravel.task(lambda: settings.MODEL["weight"])
+        print(client.submit([read_weight.bind(), read_weight.bind()]).result(timeout=120))
+        draw_number = caravel.task(lambda: settings.MODEL["generator"].random())
+        (run := client.submit([draw_number.bind(), draw_number.bind()])).wait()
+        print(run.get_info().failure.failure.type_name)
+    """
+    settings = (
+        "import collections, random\nMODEL = collections.UserDict()\n"
+        "def train_model(): MODEL.__init__(weight=2, generator=random.Random(0))"
+    )
+    output = run_script(cluster, tmp_path, source, {"settings.py": settings})
+    assert output.startswith("[2, 2]") and output.endswith("SharedGeneratorError")

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import datetime
+import linecache
 import operator
 import os
 import subprocess
@@ -409,3 +410,10 @@ def test_time_zone_applies_to_its_run_only(client):
     run = client.submit(nodes, environment_variables={"TZ": "JST-9"})
     assert run.result(timeout=120) == [9] * 16
     assert client.submit(nodes).result(timeout=120) == expected
+
+
+def test_traceback_has_the_source_of_a_notebook_cell(client, monkeypatch):
+    source, path = "lambda: 1 / 0", "/absent/cell.py"
+    monkeypatch.setitem(linecache.cache, path, (len(source), None, [source], path))
+    with pytest.raises(caravel.RunFailedError, match=f"in <lambda>\n    {source}\n"):
+        client.submit(caravel.task(eval(compile(source, path, "eval")), retries=0).bind()).result()

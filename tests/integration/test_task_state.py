@@ -3,6 +3,7 @@
 import decimal
 import functools
 import importlib
+import logging
 import random
 import sys
 import textwrap
@@ -293,26 +294,32 @@ def test_seed_of_a_module_applies_to_its_import_only(client, import_source, is_l
 
 
 def read_interpreter_settings():
-    return decimal.getcontext().prec, np.geterr()["divide"], warnings.filters[0][0]
+    log_settings = logging.root.level, len(logging.root.handlers)
+    return decimal.getcontext().prec, np.geterr()["divide"], warnings.filters[0][0], *log_settings
 
 
 def change_interpreter_settings():
     decimal.getcontext().prec = 3
     np.seterr(divide="raise")
     warnings.simplefilter("error")
+    logging.basicConfig(level=logging.ERROR, force=True)
 
 
 def test_interpreter_settings_belong_to_their_task_or_module(client, import_source):
     with decimal.localcontext(), np.errstate(), warnings.catch_warnings():
         module = import_source("""
-            import decimal, numpy, warnings
+            import decimal, logging, numpy, warnings
+            logging.basicConfig(level=logging.INFO)  # No effect beside pytest's handlers.
             decimal.getcontext().prec = 50
             numpy.seterr(divide="ignore")
             warnings.simplefilter("once")
             def call_function(function, *inputs): return function()
         """)
     defaults = client.submit(caravel.task(read_interpreter_settings).bind()).result(60)
-    cases = (module.call_function, (50, "ignore", "once")), (lambda call, *_: call(), defaults)
+    cases = (
+        (module.call_function, (50, "ignore", "once", logging.INFO, 1)),
+        (lambda call, *_: call(), defaults),
+    )
     for function, expected in cases * 2:
         bind = caravel.task(function).bind
         node = bind(read_interpreter_settings, bind(change_interpreter_settings))

@@ -3,6 +3,8 @@
 import contextlib
 import dataclasses
 import inspect
+import linecache
+import re
 from typing import Any
 
 from caravel.client.formatting import escape_control_characters
@@ -16,6 +18,8 @@ from caravel.protocol.client_messages import RunFailure, RunResult
 from caravel.protocol.errors import RunFailedError, SerializationError
 from caravel.protocol.identifiers import RunId
 from caravel.serialization.values import deserialize_value
+
+_FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?!    )', re.MULTILINE)
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -94,5 +98,15 @@ def describe_failure(run_id: RunId, run_failure: RunFailure, task_key: str | Non
     if failure.arguments_text:
         lines.append(f"Arguments: {failure.arguments_text}")
     if failure.traceback_text:
-        lines += ["Remote traceback:", failure.traceback_text.rstrip()]
+        lines += ["Remote traceback:", _add_source_lines(failure.traceback_text).rstrip()]
     return escape_control_characters("\n".join(lines))
+
+
+def _add_source_lines(traceback_text: str) -> str:
+    """Add the lines of notebook cells, which exist only in this process's `linecache`."""
+
+    def add_line(match: re.Match[str]) -> str:
+        line = match[1] in linecache.cache and linecache.getline(match[1], int(match[2])).strip()
+        return f"{match[0]}    {line}\n" if line else match[0]
+
+    return _FRAME_WITHOUT_SOURCE.sub(add_line, traceback_text)

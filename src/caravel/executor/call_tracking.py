@@ -17,6 +17,10 @@ class CallTracker:
             wrapper = namespace[name] = self._wrap_function(namespace[name])
             wrapper.__module__, wrapper.__qualname__ = module_name, name  # For pickle.
 
+    def track_methods(self, instance: object, names: Iterable[str]) -> None:
+        for name in names:
+            setattr(instance, name, self._wrap_function(getattr(instance, name)))
+
     def _wrap_function(self, function: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(function)
         def record_call(*args: Any, **kwargs: Any) -> Any:

@@ -13,7 +13,7 @@ from contextvars import copy_context
 from typing import Any
 
 from caravel.executor.global_generators import swap_generator_states
-from caravel.executor.interpreter_settings import InterpreterSettings, filter_tracker
+from caravel.executor.interpreter_settings import InterpreterSettings, settings_tracker
 from caravel.serialization.classes import activate_classes, load_classes
 from caravel.serialization.generators import generator_tracker
 from caravel.serialization.modules.environment_spec import EnvironmentSpec
@@ -35,7 +35,7 @@ class Environment:
         self._shadowed_modules: dict[str, types.ModuleType] = {}
         self._shadowed_variables: dict[str, str | None] = {}
         self._classes: dict[str, type] | None = None
-        self._class_generators: list[object] = []
+        self._generators: list[object] = []
         self._unassigned_objects = spec.module_objects
         self._should_swap_generators = not spec.is_stateless and any(
             b"seed" in module.bytecode for module in spec.modules.values()
@@ -57,19 +57,23 @@ class Environment:
         if self._classes is None and self._spec.class_definitions:
             generator_tracker.take_generators()
             self._classes = load_classes(self._spec.class_definitions)
-            self._class_generators = [item for _, item in generator_tracker.take_generators()]
+            self._generators = [item for _, item in generator_tracker.take_generators()]
         if self._classes:
             activate_classes(self._classes)
-            generator_tracker.class_generators = self._class_generators
         if self._unassigned_objects is not None:
+            generator_tracker.take_generators()
             assign_objects(self._unassigned_objects)
             self._unassigned_objects = None
+            self._generators += [item for _, item in generator_tracker.take_generators()]
+        if self._generators:
+            generator_tracker.run_generators = self._generators
 
     def deactivate(self) -> None:
         """Undo `activate`, also one that raised."""
         if self._classes:
             activate_classes({})
-            generator_tracker.class_generators = []
+        if self._generators:
+            generator_tracker.run_generators = []
         if self in sys.meta_path:
             sys.meta_path.remove(self)
         modules = sys.modules
@@ -156,8 +160,8 @@ class Environment:
             assign_globals(module.__dict__, deserialize_value(values))
         for name in self._spec.deleted_names.get(module.__name__, ()):
             module.__dict__.pop(name, None)
-        if not self._spec.is_stateless and (filter_tracker.was_called or copy_context()):
-            self.settings = InterpreterSettings()
+        if not self._spec.is_stateless and (settings_tracker.was_called or copy_context()):
+            self.settings = InterpreterSettings(copy_context())
 
     def get_source(self, name: str) -> str | None:
         """Supply the lines of tracebacks."""

@@ -23,7 +23,7 @@ class SeedTracker(CallTracker):
         for module_name, names in _SEEDING_FUNCTION_NAMES.items():
             self.track_functions(module_name, names)
         # A script's `from random import seed` is pickled as an attribute of the generator.
-        vars(random.random.__self__).update(seed=random.seed, setstate=random.setstate)  # type: ignore[attr-defined]
+        self.track_methods(random.random.__self__, ("seed", "setstate"))  # type: ignore[attr-defined]
 
     def reseed_generators(self) -> None:
         random.seed(int.from_bytes(os.urandom(32)))

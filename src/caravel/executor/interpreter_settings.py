@@ -1,6 +1,7 @@
-"""Warning filters and context variables, such as `numpy.seterr` and the precision of `decimal`."""
+"""Warning filters, the root logger, and context variables such as those of `numpy.seterr`."""
 
 import contextvars
+import logging
 import sys
 import warnings
 from typing import Any
@@ -8,39 +9,45 @@ from typing import Any
 from caravel.executor.call_tracking import CallTracker
 
 
-class FilterTracker(CallTracker):
-    def track_filters(self) -> None:
-        self._initial_filters = list(warnings.filters)
-        self.track_functions("warnings", ("filterwarnings", "simplefilter", "resetwarnings"))
-
-    def restore_filters(self) -> None:
-        _assign_filters(self._initial_filters)
-        self.was_called = False
-
-
-filter_tracker = FilterTracker()
-
-
 class InterpreterSettings:
     """The settings at construction."""
 
-    __slots__ = ("_filters", "_variables")
+    __slots__ = ("_disabled_level", "_filters", "_handlers", "_level", "_variables")
 
-    def __init__(self) -> None:
+    def __init__(self, context: contextvars.Context) -> None:
         self._filters = list(warnings.filters)
-        context = contextvars.copy_context()
+        self._handlers = list(logging.root.handlers)
+        self._level = logging.root.level
+        self._disabled_level = logging.root.manager.disable
         self._variables = [(variable, _copy_value(value)) for variable, value in context.items()]
 
     def apply_settings(self) -> None:
-        """Call this in an empty `contextvars.Context`."""
-        _assign_filters(self._filters)
+        warnings.resetwarnings()  # Also invalidates the registries of warnings already shown.
+        warnings.filters[:] = self._filters  # type: ignore[index]
+        logging.root.handlers[:] = self._handlers
+        if (logging.root.level, logging.root.manager.disable) != (
+            self._level,
+            self._disabled_level,
+        ):
+            logging.root.setLevel(self._level)  # This visits every logger.
+            logging.disable(self._disabled_level)
         for variable, value in self._variables:
             variable.set(_copy_value(value))
 
 
-def _assign_filters(filters: list[Any]) -> None:
-    warnings.resetwarnings()  # Also invalidates the registries of warnings already shown.
-    warnings.filters[:] = filters  # type: ignore[index]
+class SettingsTracker(CallTracker):
+    def track_settings(self) -> None:
+        self._initial_settings = InterpreterSettings(contextvars.Context())
+        self.track_functions("warnings", ("filterwarnings", "simplefilter", "resetwarnings"))
+        self.track_functions("logging", ("disable",))
+        self.track_methods(logging.root, ("addHandler", "removeHandler", "setLevel"))
+
+    def restore_settings(self) -> None:
+        self._initial_settings.apply_settings()
+        self.was_called = False
+
+
+settings_tracker = SettingsTracker()
 
 
 def _copy_value(value: Any) -> Any:

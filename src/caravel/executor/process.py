@@ -16,7 +16,7 @@ from caravel.executor.functions import FunctionCache
 from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
-from caravel.executor.interpreter_settings import filter_tracker
+from caravel.executor.interpreter_settings import settings_tracker
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.variables import variable_tracker
@@ -87,8 +87,8 @@ class Executor:
             reply = contextvars.Context().run(self.execute_task, task)
         else:
             reply = self.execute_task(task)
-        if filter_tracker.was_called:
-            filter_tracker.restore_filters()
+        if settings_tracker.was_called:
+            settings_tracker.restore_settings()
         if not self._process_state.restore_state():
             reply.should_retire = True
         if type(reply) is TaskFailed:

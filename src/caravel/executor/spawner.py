@@ -21,7 +21,7 @@ from caravel.executor.cpu_priority import EXECUTOR_NICENESS, lower_cpu_priority
 from caravel.executor.fork_server import PRELOAD_VARIABLE
 from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import occupy_free_blocks, release_free_pages
-from caravel.executor.interpreter_settings import filter_tracker
+from caravel.executor.interpreter_settings import settings_tracker
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.template import ExecutorTemplate
 from caravel.executor.variables import variable_tracker
@@ -156,7 +156,7 @@ def main() -> None:
     configure_multiprocessing()
     variable_tracker.track_assignments()
     seed_tracker.track_seeds()
-    filter_tracker.track_filters()
+    settings_tracker.track_settings()
     warm_up_fork_server()
     _fillers = occupy_free_blocks()
     # A collection writes to every tracked object, which would copy the shared pages.

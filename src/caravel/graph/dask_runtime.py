@@ -32,7 +32,7 @@ def run_steps(steps: list[Step], inputs: list[Any]) -> Any:
     return registers[len(steps) - 1]
 
 
-def check_store_arguments(target: object, lock: object) -> None:
+def check_store_arguments(target: object, index: object, keywords: dict[str, Any]) -> None:
     """Refuse a `dask.array.store` whose writes would be lost, or would not exclude each other."""
     if hasattr(type(target), "__array_interface__"):
         raise _build_in_memory_target_error(target)
@@ -41,18 +41,31 @@ def check_store_arguments(target: object, lock: object) -> None:
             "to_netcdf of chunked data writes to one open file under a lock that covers only one "
             f"process; use to_zarr, or {_COMPUTE_FIRST_REMEDY}"
         )
-    if type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES:
+    lock = keywords.get("lock")
+    needs_lock = keywords.get("region") is not None or not _covers_zarr_chunks(target, index)
+    if needs_lock and type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES:
         raise GraphError(
             f"dask.array.store has {lock=}, which excludes only the threads of one process; pass "
             f"lock=False if concurrent writes of chunks are safe, or {_COMPUTE_FIRST_REMEDY}"
         )
 
 
+def _covers_zarr_chunks(target: Any, index: Any) -> bool:
+    """Return whether `index` selects whole files of a Zarr array, which no other task writes."""
+    if not type(target).__module__.startswith("zarr") or type(index) is not tuple:
+        return False
+    sizes = getattr(target, "shards", None) or target.chunks
+    return all(
+        item.start % size == 0 and (item.stop % size == 0 or item.stop == length)
+        for item, size, length in zip(index, sizes, target.shape, strict=False)
+    )
+
+
 def store_chunk(
     store: Callable[..., Any], chunk: Any, target: Any, /, *args: Any, **kwargs: Any
 ) -> Any:
     """Call Dask's `store` function, and fail if it wrote to this task's copy of `target`."""
-    check_store_arguments(target, kwargs.get("lock"))
+    check_store_arguments(target, args[0], kwargs)
     initial_state = _serialize_state(target)
     result = store(chunk, target, *args, **kwargs)
     if _serialize_state(target) == initial_state:

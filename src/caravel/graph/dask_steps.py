@@ -82,7 +82,7 @@ class StepBuilder:
             )
         if name == _STORE_FUNCTION:
             keywords = dict(zip(reversed(keyword_names), reversed(values), strict=False))
-            check_store_arguments(values[1], keywords.get("lock"))
+            check_store_arguments(values[1], values[2], keywords)
             function, values = store_chunk, [function, *values]
         argument_registers = {}
         for index, value in enumerate(values):

@@ -48,7 +48,7 @@ def run_sequential(outputs: Any) -> Any:
                 del stored_outputs[input_index]
         task_literals = [literals[index] for index in graph.literal_indices[task_index]]
         function = functions[node.task].prepare_call()
-        generator_tracker.class_generators = class_generators
+        generator_tracker.run_generators = class_generators
         value = _call_task(node, function, graph.arguments[task_index], inputs, task_literals)
         stored_outputs[task_index] = serialize_to_bytes(value, references, f"the output of {node}")
     values = {index: deserialize_value(data) for index, data in stored_outputs.items()}

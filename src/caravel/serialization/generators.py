@@ -25,7 +25,7 @@ _BASE_CLASSES = frozenset(
 
 class _GeneratorTracker(threading.local):
     def __init__(self) -> None:
-        self.class_generators: list[object] = []  # Held by the script classes of the current run.
+        self.run_generators: list[object] = []  # Held by the current run's classes and modules.
         self.loaded_generators = collections.deque[tuple[int, object]](
             maxlen=MAX_TRACKED_GENERATOR_COUNT
         )
@@ -71,7 +71,7 @@ def call_and_check_generators(
 ) -> Any:
     """Call `function`. `global_names` are the `module:name` of further shared generators."""
     generators = [item for key, item in generator_tracker.take_generators() if key in shared_ids]
-    generators += [*generator_tracker.class_generators, *map(pkgutil.resolve_name, global_names)]
+    generators += [*generator_tracker.run_generators, *map(pkgutil.resolve_name, global_names)]
     initial_states = list(map(_serialize_state, generators))
     result = function(*args, **kwargs)
     for generator, initial_state in zip(generators, initial_states, strict=True):

@@ -18,11 +18,10 @@ from caravel.serialization.classes import (
 )
 from caravel.serialization.generators import is_generator, reduce_generator
 from caravel.serialization.reducers import (
-    PROCESS_SINGLETONS,
     REDUCERS,
+    REDUCERS_BY_TYPE_NAME,
     SINGLE_DISPATCH_CODE,
     extend_enum_reduction,
-    reduce_process_singleton,
     reduce_single_dispatch,
 )
 
@@ -90,8 +89,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle would silently replace a readable file with a copy of its text.
         if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
             raise TypeError(f"cannot pickle the file object {value!r}")
-        is_singleton_type = type(value).__name__ in PROCESS_SINGLETONS
-        reducer = reduce_process_singleton if is_singleton_type else REDUCERS.get(type(value))
+        reducer = REDUCERS.get(type(value)) or REDUCERS_BY_TYPE_NAME.get(type(value).__name__)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         if self.references is not None and is_generator(value):

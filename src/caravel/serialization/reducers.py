@@ -1,9 +1,11 @@
 """Reducers for parts of a script that cloudpickle refuses or changes."""
 
 import contextvars
+import copy
 import enum
 import functools
 import operator
+import pickle
 import pkgutil
 import sys
 import types
@@ -14,7 +16,7 @@ import cloudpickle
 
 # By type name, the objects of which each process has its own. `from random import random` and
 # `scipy.stats.norm` hold a global generator, and every copy of it would draw the same numbers.
-PROCESS_SINGLETONS = {
+_PROCESS_SINGLETONS = {
     "Random": ("random", "random.__self__"),
     "RandomState": ("numpy.random", "rand.__self__"),
     "_MISSING_TYPE": ("dataclasses", "MISSING"),
@@ -23,9 +25,9 @@ PROCESS_SINGLETONS = {
 cached_function_hook = contextvars.ContextVar[Callable[[Any], Any]]("cached_function_hook")
 
 
-def reduce_process_singleton(value: object) -> Any:
-    """Reduce one of `PROCESS_SINGLETONS` to its name. Other instances are copied as usual."""
-    module_name, attribute_path = PROCESS_SINGLETONS[type(value).__name__]
+def _reduce_process_singleton(value: object) -> Any:
+    """Reduce one of `_PROCESS_SINGLETONS` to its name. Other instances are copied as usual."""
+    module_name, attribute_path = _PROCESS_SINGLETONS[type(value).__name__]
     module = sys.modules.get(module_name)
     if module is None or operator.attrgetter(attribute_path)(module) is not value:
         return NotImplemented
@@ -33,8 +35,17 @@ def reduce_process_singleton(value: object) -> Any:
 
 
 def is_process_singleton(value: object) -> bool:
-    is_candidate = type(value).__name__ in PROCESS_SINGLETONS
-    return is_candidate and reduce_process_singleton(value) is not NotImplemented
+    is_candidate = type(value).__name__ in _PROCESS_SINGLETONS
+    return is_candidate and _reduce_process_singleton(value) is not NotImplemented
+
+
+def _reduce_zarr_store(store: Any) -> Any:
+    """Make the path absolute. In another directory, Zarr would silently read only fill values."""
+    if not type(store).__module__.startswith("zarr."):
+        return NotImplemented
+    store = copy.copy(store)
+    store.root = store.root.absolute()
+    return store.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
 
 
 def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> tuple[Any, ...]:
@@ -111,4 +122,9 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
     types.CodeType: _reduce_code,
     CACHED_FUNCTION_TYPE: _reduce_cached_function,
     functools.cached_property: _reduce_cached_property,
+}
+# For the types of packages that may not be imported.
+REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
+    **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
+    "LocalStore": _reduce_zarr_store,
 }

@@ -31,7 +31,8 @@ _CONTAINER_TYPES = frozenset({tuple, list, set, frozenset, dict})
 _PLAIN_TYPES = _CONTAINER_TYPES | SCALAR_TYPES | {range, pathlib.PosixPath, pathlib.PurePosixPath}
 _CODE_TYPES = (type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType)
 # Copies of a generator would all yield the same numbers, and a copy of a mapping has no file.
-_PER_PROCESS_MODULE_PREFIXES = ("random.", "numpy.random.", "mmap.", "os.")
+_RESOURCE_PREFIXES = ("mmap.", "os.")
+_PER_PROCESS_PREFIXES = ("random.", "numpy.random.", *_RESOURCE_PREFIXES)
 
 
 class ModuleValueCollector:
@@ -163,7 +164,7 @@ class ModuleValueCollector:
             self._add_changed_object(path, value)
 
     def _add_changed_object(self, path: AttributePath, value: object) -> None:
-        """An instance that holds a lock or a generator travels without those attributes."""
+        """A local class's instance travels without its locks and generators."""
         if self._add_if_portable(path, value, None) or path.owner_name or path.is_assigned:
             return
         attributes = {
@@ -176,6 +177,10 @@ class ModuleValueCollector:
             for name, item in attributes.items():
                 self._paths.append(AttributePath(path.module_name, path.name, name, False))
                 self._objects.append(item)
+        elif attributes and not is_generator(value) and _can_ship(value, None, _RESOURCE_PREFIXES):
+            # A fitted model, for example. A draw from its generator is refused.
+            self._paths.append(path)
+            self._objects.append(value)
 
     def _add_if_portable(self, path: AttributePath, value: object, size_limit: int | None) -> bool:
         if can_ship := _can_ship(value, size_limit):
@@ -184,10 +189,14 @@ class ModuleValueCollector:
         return can_ship
 
 
-def _can_ship(value: object, size_limit: int | None) -> bool:
+def _can_ship(
+    value: object,
+    size_limit: int | None,
+    excluded_prefixes: tuple[str, ...] = _PER_PROCESS_PREFIXES,
+) -> bool:
     # Nothing proves that `value` has changed, so an error leaves the worker's own object.
     with contextlib.suppress(Exception):
-        if _is_portable(value, size_limit):
+        if _is_portable(value, size_limit, excluded_prefixes):
             size = sum(map(len, serialize_value(value)))
             return size_limit is None or size <= size_limit
     return False
@@ -225,8 +234,8 @@ def _require_serializable(full_name: str, value: object) -> None:
         ) from error
 
 
-def _is_portable(value: object, size_limit: int | None) -> bool:
-    """Return whether `value` has no per-process part and, by an estimate, is within the limit."""
+def _is_portable(value: object, size_limit: int | None, excluded_prefixes: tuple[str, ...]) -> bool:
+    """Return whether `value` has no type of an excluded module, and its estimated size fits."""
     items: list[Any] = [value]
     item_ids = {id(value)}
     size = 0
@@ -234,7 +243,7 @@ def _is_portable(value: object, size_limit: int | None) -> bool:
         item_type = type(item)
         if issubclass(item_type, _CODE_TYPES):
             continue
-        if f"{item_type.__module__}.".startswith(_PER_PROCESS_MODULE_PREFIXES):
+        if f"{item_type.__module__}.".startswith(excluded_prefixes):
             return False
         size += sys.getsizeof(item)
         if size > MAX_MODULE_VALUE_SIZE:
