@@ -10,6 +10,10 @@ from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_mem
 # Pages that stay free for one to two intervals go back to the kernel, so that other processes
 # reuse them instead of raising the machine's peak. See journal/fresh-pages.md.
 TRIM_INTERVAL_S = 0.5
+_TRIM_DELAY_TICK_COUNT = 2
+# The start of the arena stays resident for longer, so that consecutive runs reuse it.
+_RETAINED_SHARE = 1 / 8
+_RETAINED_TICK_COUNT = 16
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = HUGE_PAGE_SIZE
 
@@ -76,8 +80,9 @@ class Arena:
         self.mapping = AlignedMapping(self.descriptor, mmap.MAP_SHARED)
         self.view = self.mapping.view
         self._allocator = ExtentAllocator(capacity)
-        self._recent_regions: set[int] = set()  # Had an extent freed in this interval.
-        self._idle_regions: set[int] = set()  # Had one freed in the previous interval only.
+        self._retained_region_count = _RETAINED_SHARE * capacity / _REGION_SIZE
+        self._tick_count = 0
+        self._trim_ticks: dict[int, int] = {}  # When to trim each region that had an extent freed.
         self._trim_timer: asyncio.Handle | None = None
 
     def allocate(self, size: int) -> int | None:
@@ -87,9 +92,10 @@ class Arena:
     def free(self, offset: int, size: int) -> None:
         size = round_to_pages(size)
         self._allocator.free(offset, size)
-        regions = range(offset // _REGION_SIZE, (offset + size - 1) // _REGION_SIZE + 1)
-        self._recent_regions.update(regions)
-        self._idle_regions.difference_update(regions)
+        for region in range(offset // _REGION_SIZE, (offset + size - 1) // _REGION_SIZE + 1):
+            is_retained = region < self._retained_region_count
+            delay = _RETAINED_TICK_COUNT if is_retained else _TRIM_DELAY_TICK_COUNT
+            self._trim_ticks[region] = self._tick_count + delay
         if self._trim_timer is None:
             self._start_interval()
 
@@ -103,17 +109,27 @@ class Arena:
         os.close(self.descriptor)
 
     def _start_interval(self) -> None:
-        self._trim_timer = asyncio.get_running_loop().call_later(TRIM_INTERVAL_S, self._trim_region)
+        self._trim_timer = asyncio.get_running_loop().call_later(TRIM_INTERVAL_S, self._handle_tick)
 
-    def _trim_region(self) -> None:
-        if self._idle_regions:
-            start = self._idle_regions.pop() * _REGION_SIZE
-            size = min(_REGION_SIZE, self.mapping.size - start)
-            if self._allocator.is_free(start, size):  # Releasing a part would split a huge page.
-                self.mapping.advise_range(mmap.MADV_REMOVE, start, size)
-            self._trim_timer = asyncio.get_running_loop().call_soon(self._trim_region)
-        elif self._recent_regions:
-            self._idle_regions, self._recent_regions = self._recent_regions, set()
+    def _handle_tick(self) -> None:
+        self._tick_count += 1
+        self._trim_regions(
+            [region for region, tick in self._trim_ticks.items() if tick <= self._tick_count]
+        )
+
+    def _trim_regions(self, regions: list[int]) -> None:
+        if regions:
+            self._trim_region(regions.pop())
+            self._trim_timer = asyncio.get_running_loop().call_soon(self._trim_regions, regions)
+        elif self._trim_ticks:
             self._start_interval()
         else:
             self._trim_timer = None
+
+    def _trim_region(self, region: int) -> None:
+        if self._trim_ticks[region] <= self._tick_count:
+            del self._trim_ticks[region]
+            start = region * _REGION_SIZE
+            size = min(_REGION_SIZE, self.mapping.size - start)
+            if self._allocator.is_free(start, size):  # Releasing a part would split a huge page.
+                self.mapping.advise_range(mmap.MADV_REMOVE, start, size)

@@ -33,7 +33,7 @@ _SPILL_RETRY_DELAY_S = 5.0
 _CACHE_SHARE = 1 / 16
 _MIN_CACHE_LIMIT = 128 * MIB
 # Where fresh pages are slow, as in a VM, more threads only take the CPU from the event loop.
-_POPULATE_THREAD_COUNT = 2
+_POPULATE_THREAD_COUNT = 8
 
 
 class _RunObjects:
