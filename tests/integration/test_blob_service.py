@@ -383,3 +383,14 @@ async def test_concurrent_small_transfers_outlive_a_cancelled_caller(tmp_path):
         await asyncio.gather(*uploads)
         assert min(map(shard.count_copies, blobs)) >= 2
         assert await asyncio.gather(*map(shard.read_blob, blobs)) == list(blobs.values())
+
+
+@run_in_event_loop
+async def test_idle_connections_close_and_reopen(tmp_path, monkeypatch):
+    monkeypatch.setattr("caravel.store.blobs.link.IDLE_TIMEOUT_S", 0.05)
+    blob_id, data = generate_blob(LARGE_SIZE)
+    async with open_blob_shard(tmp_path) as shard:
+        await shard.save_blobs({blob_id: data})
+        links = shard.client._links._links.values()
+        await wait_until_async(lambda: sum(item._connection.is_closed for item in links) == 3)
+        assert await shard.read_blob(blob_id) == data

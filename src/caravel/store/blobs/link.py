@@ -30,6 +30,8 @@ MAX_SILENCE_S = 10.0
 REJECTION_ERRORS = (AuthenticationError, IncompatibleVersionError)
 
 _SUSPICION_S = 10.0
+# TLS buffers never shrink, so a replica would retain up to 1 MiB for every past uploader.
+IDLE_TIMEOUT_S = 60.0
 
 
 class BlobLink:
@@ -49,6 +51,7 @@ class BlobLink:
         # In call order. They refer to their callers' buffers, so a stalled replica costs no memory.
         self._unsent_requests: dict[int, BlobRequest] = {}
         self._drain_task: asyncio.Task[None] | None = None
+        self._idle_timer: asyncio.TimerHandle | None = None
         self._received_at = 0.0
         self._unanswered_since: float | None = None
         self._suspected_until = 0.0
@@ -152,7 +155,19 @@ class BlobLink:
         except CONNECT_ERRORS as error:
             return error
         self._unanswered_since = None
+        self._schedule_idle_check(self._connection)
         return None
+
+    def _schedule_idle_check(self, connection: Connection) -> None:
+        if self._idle_timer is not None:
+            self._idle_timer.cancel()
+        self._idle_timer = self._loop.call_later(IDLE_TIMEOUT_S, self._close_if_idle, connection)
+
+    def _close_if_idle(self, connection: Connection) -> None:
+        if self._replies or self._loop.time() - self._received_at < IDLE_TIMEOUT_S:
+            self._schedule_idle_check(connection)
+        else:
+            connection.close()
 
     def _handle_message(self, message: BlobServerToClient) -> None:
         self._received_at = self._loop.time()
