@@ -1,14 +1,15 @@
-"""Large inputs move before their task can start, but only into spare memory."""
+"""Inputs move before their task can start, but only into spare memory."""
 
 from unittest.mock import Mock
 
 import pytest
 
 from caravel.graph.compiler import compile_keyed_graph
-from caravel.protocol.limits import KIB, LARGE_JOIN_SIZE, MIB
+from caravel.protocol.limits import KIB, LARGE_JOIN_SIZE, MIB, WIDE_JOIN_INPUT_COUNT
 from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.worker_messages import CommitTask, JoinInputsCommitted
 from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.large_joins import WIDE_JOIN_BATCH_COUNT
 from caravel.store.runs.record import RunHeader
 from caravel.store.runs.table import RunTable
 from tests.data_support import RUN_ID, build_key, run_in_event_loop, start_nodes
@@ -139,3 +140,32 @@ def test_next_queued_tasks_prefetch_until_they_are_pulled():
     assert len(calls) == 3
     assert test_stealing_by_size.pull_task_indices(scheduler, host) == [1]
     assert runner.cancel_prefetches.call_args.args[1][0].task_index == 101
+
+
+def test_small_inputs_of_a_wide_join_are_announced_in_batches_to_one_worker():
+    table = create_join_table(WIDE_JOIN_INPUT_COUNT)
+    announcements = []
+    for index in range(2 * WIDE_JOIN_BATCH_COUNT + 1):
+        announcements += commit_input(table, f"worker-{index}", index, 2 * KIB - index)
+    assert announcements == [
+        ("worker-0", list(range(start, start + WIDE_JOIN_BATCH_COUNT)))
+        for start in (0, WIDE_JOIN_BATCH_COUNT)
+    ]
+
+
+def test_small_inputs_of_a_narrower_join_are_not_announced():
+    input_count = WIDE_JOIN_INPUT_COUNT - 1
+    table = create_join_table(input_count)
+    assert not any(commit_input(table, "first", index, KIB) for index in range(input_count))
+
+
+@run_in_event_loop
+async def test_small_inputs_are_prefetched_until_memory_is_scarce(tmp_path):
+    async with start_nodes(tmp_path, 2, memory_limit=8 * MIB) as (holder, reader):
+        references = [await holder.add_output(index, 10 * KIB) for index in range(64)]
+        await prefetch_outputs(reader, references[:32])
+        await reader.add_output(100, 5 * MIB)
+        await prefetch_outputs(reader, references[32:])
+        assert count_stored_outputs(reader, references) == 32
+        await reader.fetch_and_verify(references)
+        assert reader.counters.received_bytes == 64 * 10 * KIB

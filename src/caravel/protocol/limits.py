@@ -129,6 +129,8 @@ LARGE_OUTPUT_SIZE = 512 * KIB
 MAX_COLOCATED_TASK_COUNT = 16
 # Once the committed inputs of a waiting task have this size, one worker starts to fetch them.
 LARGE_JOIN_SIZE = 128 * MIB
+# From this many inputs on, the small ones are fetched early too: each costs a round trip.
+WIDE_JOIN_INPUT_COUNT = 400
 MAX_LARGE_JOIN_READER_COUNT = 4  # An input with more readers is not a part of that size.
 MAX_ATTACHMENT_COUNT = 8
 MAX_CLAIM_TICKET_COUNT = 1024

@@ -12,6 +12,8 @@ from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import JoinInputsCommitted
 from caravel.store.runs.context import ApplyContext
 
+WIDE_JOIN_BATCH_COUNT = 32
+
 
 @dataclass(slots=True)
 class _CommittedInputs:
@@ -21,18 +23,19 @@ class _CommittedInputs:
 
 class LargeJoins:
     def __init__(self, run_id: RunId, context: ApplyContext) -> None:
-        # By task index: the holder of most input bytes when they reached `LARGE_JOIN_SIZE`.
+        # By task index: the holder of most input bytes at the first announcement.
         self.recipients: dict[int, WorkerId] = {}
         self._inputs: dict[int, _CommittedInputs] = {}
         self._run_id = run_id
         self._context = context
 
-    def add_input(self, task_index: int, output: OutputReference) -> None:
+    def add_input(self, task_index: int, output: OutputReference, is_wide: bool) -> None:
         """Record a committed input of a task that waits for others."""
         inputs = self._inputs.setdefault(task_index, _CommittedInputs())
         inputs.outputs.append(output)
         inputs.size += output.size_per_reader
-        if inputs.size < LARGE_JOIN_SIZE:
+        has_full_batch = is_wide and len(inputs.outputs) >= WIDE_JOIN_BATCH_COUNT
+        if inputs.size < LARGE_JOIN_SIZE and not has_full_batch:
             return
         outputs, inputs.outputs = inputs.outputs, []
         if task_index not in self.recipients:

@@ -29,6 +29,8 @@ class ActiveRun:
         self.run_id = record.header.run_id
         self.ownership = TaskOwnership(record)
         self.large_joins = LargeJoins(self.run_id, context)
+        max_input_count = max(record.pending_input_counts, default=0)
+        self._has_wide_join = max_input_count >= limits.WIDE_JOIN_INPUT_COUNT
         plan = record.plan
         self.output_indices = frozenset(unpack_indices(plan.output_indices))
         self._inline_sizes = compute_inline_sizes(record)
@@ -176,7 +178,8 @@ class ActiveRun:
             if not pending_counts[successor]:
                 self._mark_ready(successor, worker_id, output.size)
                 ready_indices.append(successor)
-        if output.size > limits.MAX_HEAP_OBJECT_SIZE and context.sends_results:
+        is_large = output.size > limits.MAX_HEAP_OBJECT_SIZE
+        if (is_large or (self._has_wide_join and holder)) and context.sends_results:
             self._announce_input(reference, successors)
         record.pending_output_count -= is_run_output
         if is_run_output or record.failure is not None:
@@ -189,10 +192,11 @@ class ActiveRun:
     def _announce_input(self, output: OutputReference, successors: Sequence[int]) -> None:
         if len(successors) <= limits.MAX_LARGE_JOIN_READER_COUNT:
             for successor in successors:
-                if self.record.pending_input_counts[successor]:
-                    self.large_joins.add_input(successor, output)
-                else:
+                is_wide = len(self.get_inputs(successor)) >= limits.WIDE_JOIN_INPUT_COUNT
+                if not self.record.pending_input_counts[successor]:
                     self.large_joins.add_last_input(successor, output)
+                elif is_wide or output.size > limits.MAX_HEAP_OBJECT_SIZE:
+                    self.large_joins.add_input(successor, output, is_wide)
 
     def _should_colocate(self, task_indices: list[int]) -> bool:
         """Return whether the tasks, judged by the first, should run where their inputs are."""

@@ -1,4 +1,4 @@
-"""Fetches large inputs into spare memory before their task can start. See journal/prefetch.md."""
+"""Fetches inputs into spare memory before their task can start. See journal/prefetch.md."""
 
 import functools
 from collections import OrderedDict
@@ -31,8 +31,11 @@ class Prefetcher:
         self._cancelled_keys: set[ObjectKey] = set()  # Of active prefetches.
 
     def prefetch_outputs(
-        self, run_id: RunId, references: Iterable[OutputReference], source_hint: WorkerId | None
+        self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
     ) -> None:
+        small_references = [item for item in references if not is_bulk_size(item.size)]
+        if small_references and not self._store.is_memory_scarce():
+            self._fetcher.fetch_inputs(run_id, small_references, source_hint, lambda *_: None)
         for reference in references:
             key = run_id, reference.task_index, reference.digest
             if not is_bulk_size(reference.size) or self._store.mark_prefetched(key):

@@ -160,10 +160,10 @@ class Placer:
 
     def _select_holder(self, spec: TaskSpec) -> WorkerId | None:
         """Return the peer with most of the task's input bytes, if running there saves enough."""
-        if len(spec.inputs) < 2 or sum([item.size for item in spec.inputs]) < MIN_JOIN_SAVING_SIZE:
-            return None
         if spec.prefetching_worker is not None:
             return None if spec.prefetching_worker == self._worker_id else spec.prefetching_worker
+        if len(spec.inputs) < 2 or sum([item.size for item in spec.inputs]) < MIN_JOIN_SAVING_SIZE:
+            return None
         sizes: Counter[WorkerId | None] = Counter()
         for output in spec.inputs:
             sizes[output.holder] += output.size_per_reader

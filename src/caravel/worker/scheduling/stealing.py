@@ -20,6 +20,7 @@ from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 PULL_TIMEOUT_S = 0.1
 # A third of a link's rate: a transfer also idles the puller's slot, and the output may move back.
 NOMINAL_BYTES_PER_S = 3e8
+MIN_FETCH_COST_SIZE = 64_000  # A smaller input takes about as long to fetch.
 CANDIDATE_COUNT = 16
 RECHECK_INTERVAL_S = 0.02
 # A long queue gives away this fraction at once, so that short tasks need few pulls.
@@ -240,15 +241,15 @@ class WorkStealer:
         return max(dispatcher.mean_duration_s, now - self._progress[1]) / dispatcher.slots.count
 
     def _get_move_size(self, task: LocalTask) -> int:
-        if task.move_size is None:
+        if task.move_size is None and task.spec.prefetching_worker == self._worker_id:
+            task.move_size = sum([max(item.size, MIN_FETCH_COST_SIZE) for item in task.spec.inputs])
+        elif task.move_size is None:
             # Siblings here fetch a shared input anyway. A widely shared one reaches the peer too.
             task.move_size = sum(
                 [
                     output.size // -(-output.reader_count // MAX_COLOCATED_TASK_COUNT)
                     for output in task.spec.inputs
-                    if output.holder == self._worker_id
-                    or output.reader_count > 1
-                    or task.spec.prefetching_worker == self._worker_id
+                    if output.holder == self._worker_id or output.reader_count > 1
                 ]
             )
         return task.move_size
