@@ -97,6 +97,11 @@ class Worker:
             call_later(FETCH_LATENCY_S, self.scheduler.dispatcher.handle_inputs_fetched, spec, [])
         return not keys
 
+    def prefetch_outputs(self, run_id, references, source_hint=None):
+        pass
+
+    cancel_prefetches = prefetch_outputs
+
     def execute_task(self, spec):
         duration_s, size, *_ = load_arguments(spec.arguments, spec.inputs, [])[0]
         self.outputs.add((spec.run_id, spec.task_index))

@@ -19,7 +19,9 @@ from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
 TREE_ARITY = 8
-MAX_FORWARD_COUNT = 2
+MAX_FORWARD_COUNT = 8
+# A queue suggests that few workers have a free slot, so it counts as this many forwards.
+BACKLOG_FORWARD_COUNT = 3
 # A burst fills whole neighborhoods, where no pull would reach a queued task.
 MAX_FIRST_WAVE_FORWARD_COUNT = 40
 MIN_JOIN_SAVING_SIZE = 1 * MIB
@@ -81,7 +83,9 @@ class Placer:
         tickets = delegation.tickets
         worker_count = max(self.worker_count, len(self._neighbors) + 1)
         share_count = delegation.share_count or math.ceil(len(tickets) / worker_count)
-        forward_count = delegation.forward_count + (self._dispatcher.count_spare_slots() <= 0)
+        forward_count = delegation.forward_count
+        if self._dispatcher.count_spare_slots() <= 0:
+            forward_count += BACKLOG_FORWARD_COUNT if self._dispatcher.queue.entries else 1
         keep_count = self._compute_keep_count(len(tickets), share_count, forward_count)
         attachments = delegation.attachments
         if keep_count:
