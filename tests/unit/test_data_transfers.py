@@ -206,6 +206,23 @@ async def test_silent_holder_is_missing_and_then_suspected(tmp_path):
 
 
 @run_in_event_loop
+async def test_holder_that_a_shard_suspects_is_tried_with_a_shorter_timeout(tmp_path, caplog):
+    caplog.set_level("INFO")
+    async with start_nodes(tmp_path, 3) as (live, silent, reader):
+        reader.plane.pool.shorten_timeouts([live.worker_id])
+        await reader.fetch_and_verify([await live.add_output(0, 2 * MIB)])
+        reference = await silent.add_output(1, 2 * MIB)
+        serve_partially(silent, read_object(silent.store, build_key(reference)))
+        fetch = reader.start_fetch([reference])
+        while not fetch.done():
+            reader.plane.pool.shorten_timeouts([silent.worker_id])
+            await asyncio.sleep(0.01)
+        assert fetch.result() == ([reference], None)
+        assert "silent for" in caplog.text
+        assert "silent for 1.5 s" not in caplog.text
+
+
+@run_in_event_loop
 async def test_fetch_in_flight_adopts_a_restored_holder(tmp_path):
     async with start_nodes(tmp_path, 3) as (silent, holder, reader):
         restored = await holder.add_output(0, 2 * MIB)

@@ -14,6 +14,7 @@ from caravel.protocol.worker_messages import (
     ClaimTasks,
     CommitTask,
     FailAttempt,
+    HoldersSuspected,
     OutputsMoved,
     RestoreOutputs,
 )
@@ -66,6 +67,18 @@ def test_repeated_commit_does_not_fire_a_join():
     assert list_indices(run.commit_task("w2", RIGHT)) == [JOIN]
     repeat = run.commit_task("w2", RIGHT)
     assert (repeat.specs, list_indices(repeat)) == ([], [JOIN])
+
+
+def test_reader_learns_of_a_released_holder_until_it_returns():
+    run = DiamondRun()
+    run.commit_task("w1", ROOT)
+    run.table.release_worker("w1")
+    left_ticket, right_ticket = run.list_unowned_tickets()
+    run.apply_command(ClaimTasks, "w2", [left_ticket])
+    assert run.context.outbox[:-1] == [("w2", HoldersSuspected(["w1"]))]
+    run.apply_command(ClaimTasks, "w1", [])
+    assert run.apply_command(ClaimTasks, "w2", [right_ticket]).specs
+    assert run.context.outbox[:-1] == []
 
 
 def test_first_commit_fixes_the_digest():

@@ -117,6 +117,12 @@ class JoinInputsCommitted(Message):
     outputs: list[OutputReference]
 
 
+class HoldersSuspected(Message):
+    """The shard has released these workers, which hold inputs of the specs that follow."""
+
+    worker_ids: list[WorkerId]
+
+
 class Ownership(Message):
     owned_tickets: dict[RunId, list[Ticket]]
     finished_run_ids: list[RunId]
@@ -150,6 +156,7 @@ StoreToWorker = (
     | OutputsMoved
     | OutputsConsumed
     | JoinInputsCommitted
+    | HoldersSuspected
     | Ownership
     | Membership
     | DrainRequest

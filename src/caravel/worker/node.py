@@ -18,7 +18,13 @@ from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
 from caravel.protocol.peer_messages import HandOver
-from caravel.protocol.worker_messages import CodeBlobs, DrainRequest, Membership, StoreToWorker
+from caravel.protocol.worker_messages import (
+    CodeBlobs,
+    DrainRequest,
+    HoldersSuspected,
+    Membership,
+    StoreToWorker,
+)
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
@@ -103,6 +109,8 @@ class WorkerNode:
             self._overlay.handle_membership(message)
             if not self._registration.done():
                 self._registration.set_result(None)
+        elif type(message) is HoldersSuspected:
+            self._runner.data_plane.pool.shorten_timeouts(message.worker_ids)
         elif type(message) is DrainRequest:
             self._drain_request.set()
         self._scheduler.handle_store_message(shard_index, message)

@@ -11,6 +11,7 @@ from caravel.store.runs.record import Assignment, RunRecord
 class TaskOwnership:
     def __init__(self, record: RunRecord) -> None:
         self.size_slack_s = 0.0  # Added to the deadline of each assignment when it is read.
+        self.released_ids: set[WorkerId] = set()  # A hint, which no snapshot holds.
         self._assignments = record.assignments
         self._epochs = record.epochs
         self._tasks_by_owner: defaultdict[WorkerId | None, set[int]] = defaultdict(set)

@@ -4,12 +4,13 @@ from msgspec.structs import replace
 
 from caravel.protocol import limits
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.tasks import OutputReference, TaskFailure
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import (
     AdoptOutputs,
     CommandResult,
     CommitTask,
     FailAttempt,
+    HoldersSuspected,
     OutputsMoved,
     RestoreOutputs,
 )
@@ -113,6 +114,7 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> CommandResult:
 def release_worker(run: ActiveRun, worker_id: WorkerId, live_ids: set[WorkerId]) -> None:
     """Make the tasks of a suspected worker unowned. Tickets in flight stay valid."""
     record = run.record
+    run.ownership.released_ids.add(worker_id)
     for _, task_index, _ in run.ownership.list_tickets(worker_id):
         assignment = record.assignments.get(task_index)
         if assignment is None:  # A restore that ended with one earlier in this loop.
@@ -140,6 +142,15 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, live_ids: set[WorkerId])
             for successor in run.get_successors(output.task_index)
         ):
             _start_restore(run, output.task_index, None)
+
+
+def announce_suspected_holders(
+    run: ActiveRun, reader: WorkerId, specs: list[TaskSpec], live_ids: set[WorkerId]
+) -> None:
+    """Spare `reader` the silence timeout that the shard has already waited for."""
+    holders = [output.holder for spec in specs for output in spec.inputs]
+    if suspected_ids := run.ownership.released_ids.intersection(holders) - live_ids:
+        run.context.outbox.append((reader, HoldersSuspected(sorted(suspected_ids))))
 
 
 def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:

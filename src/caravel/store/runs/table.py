@@ -94,6 +94,10 @@ class RunTable:
                 result = recovery.restore_outputs(run, command)
             else:
                 result = recovery.adopt_outputs(run, command)
+            if result.specs and run.ownership.released_ids:
+                recovery.announce_suspected_holders(
+                    run, command.worker_id, result.specs, self.worker_ids
+                )
             self._remove_if_finished(run)
         self.context.outbox.append((command.worker_id, result))
 

@@ -33,9 +33,9 @@ class DataPlane:
     ) -> None:
         self.counters = counters = DataCounters()
         self.store = store = ObjectStore(memory_limit, directory / SPILL_DIRECTORY_NAME, counters)
-        self._pool = ConnectionPool(credentials, counters)
+        self.pool = ConnectionPool(credentials, counters)
         self._datagrams = DatagramEndpoint(worker_id, credentials.secret, store, counters)
-        self.fetcher = Fetcher(worker_id, store, self._pool, self._datagrams, blob_client, counters)
+        self.fetcher = Fetcher(worker_id, store, self.pool, self._datagrams, blob_client, counters)
         self.prefetcher = Prefetcher(store, self.fetcher)
         self._server = DataServer(store, self.fetcher.get_download, credentials.uses_tls, counters)
         listener.add_raw_channel(DATA_CHANNEL, self._server.create_protocol)
@@ -56,12 +56,12 @@ class DataPlane:
             "worker_arena_resident_bytes": self.store.arena.get_resident_size(),
             "worker_spill_file_bytes": self.store.spill.size,
             "worker_active_fetches": self.fetcher.count_fetches(),
-            "worker_data_connections": self._pool.count_connections(),
+            "worker_data_connections": self.pool.count_connections(),
         }
 
     def close(self) -> None:
         self.fetcher.close()
         self._datagrams.close()
-        self._pool.close()
+        self.pool.close()
         self._server.close()
         self.store.close()

@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 SUSPICION_DURATION_S = 2.0
 # Silence is counted in timer ticks, so a stall of this process counts as one tick at most.
 _SILENT_TICK_LIMIT = 6
+# For a source that a shard suspects. It exceeds the keepalive interval, so a live source passes.
+_SHORT_SILENT_TICK_LIMIT = 3
 _TICK_INTERVAL_S = SILENCE_TIMEOUT_S / _SILENT_TICK_LIMIT
 _READ_THREAD_COUNT = 8
 # Bulk connections take turns, so that their number does not lengthen an event loop iteration.
@@ -38,6 +40,7 @@ class ConnectionPool:
         self._idle: dict[tuple[WorkerId, bool], SourceConnection] = {}  # Oldest first.
         self._connect_tasks: dict[SourceConnection, asyncio.Task[None]] = {}
         self._suspicion_deadlines: dict[WorkerId, float] = {}
+        self._short_timeout_deadlines: dict[WorkerId, float] = {}
         self._scheduled_reads: deque[Callable[[], None]] = deque()
         self._scratch: memoryview | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -59,6 +62,12 @@ class ConnectionPool:
     def is_suspected(self, source: WorkerId) -> bool:
         deadline = self._suspicion_deadlines.get(source)
         return deadline is not None and self._loop.time() < deadline
+
+    def shorten_timeouts(self, sources: list[WorkerId]) -> None:
+        """Wait less for the `sources`, until the suspicion of them is out of date."""
+        self._short_timeout_deadlines = self._renew_deadlines(
+            self._short_timeout_deadlines, sources
+        )
 
     def count_connections(self) -> int:
         return len(self._busy) + len(self._idle)
@@ -129,13 +138,23 @@ class ConnectionPool:
         for connection in list(self._busy.values()):
             if connection.is_waiting_for_source():
                 connection.silent_tick_count += 1
-                if connection.silent_tick_count >= _SILENT_TICK_LIMIT:
-                    self._suspect_source(connection, f"silent for {SILENCE_TIMEOUT_S} s")
+                if connection.silent_tick_count >= self._get_tick_limit(connection.source):
+                    silence_s = connection.silent_tick_count * _TICK_INTERVAL_S
+                    self._suspect_source(connection, f"silent for {silence_s} s")
+
+    def _get_tick_limit(self, source: WorkerId) -> int:
+        is_short = self._loop.time() < self._short_timeout_deadlines.get(source, 0.0)
+        return _SHORT_SILENT_TICK_LIMIT if is_short else _SILENT_TICK_LIMIT
 
     def _suspect_source(self, connection: SourceConnection, reason: str) -> None:
         logger.info("cannot fetch from worker=%s: %s", connection.source, reason)
-        now = self._loop.time()
-        deadlines = {source: end for source, end in self._suspicion_deadlines.items() if end > now}
-        deadlines[connection.source] = now + SUSPICION_DURATION_S
-        self._suspicion_deadlines = deadlines
+        sources = [connection.source]
+        self._suspicion_deadlines = self._renew_deadlines(self._suspicion_deadlines, sources)
         connection.close(Outcome.MISSING)
+
+    def _renew_deadlines(
+        self, deadlines: dict[WorkerId, float], sources: list[WorkerId]
+    ) -> dict[WorkerId, float]:
+        now = self._loop.time()
+        unexpired = {source: deadline for source, deadline in deadlines.items() if deadline > now}
+        return unexpired | dict.fromkeys(sources, now + SUSPICION_DURATION_S)
