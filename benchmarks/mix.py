@@ -25,6 +25,7 @@ from benchmarks.harness.mix_report import (
     summarize_outcomes,
 )
 from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
+from benchmarks.touch_memory import touch_memory
 from benchmarks.workloads.arrivals import generate_arrivals
 from benchmarks.workloads.code_versions import assign_code_versions
 
@@ -41,6 +42,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--fault", choices=["none", *FAULT_NAMES], default="kill-worker")
     parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
     parser.add_argument("--timeout", type=float, default=120, help="seconds after the arrivals")
+    parser.add_argument(
+        "--touch-memory", type=int, help="GiB to write and free before the arrivals"
+    )
     parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
     parser.add_argument(
         "--reference", type=Path, help="--outcomes of these arrivals without faults"
@@ -93,6 +97,8 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
         clients = ClientPool(submit_arrivals, options, cluster.address, shares)
         client_roles = dict.fromkeys(clients.process_ids, "client")
         clients.receive_from_all()
+        if options.touch_memory:
+            touch_memory(options.touch_memory)
         cpu_meter = CpuMeter(cluster.list_process_roles() | client_roles)
         start_time = time.time() + BUILD_LEAD_S
         clients.send_to_all(start_time)

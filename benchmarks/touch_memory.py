@@ -15,15 +15,23 @@ def touch_pages(size: int, barrier: Barrier) -> None:
         barrier.wait()  # Otherwise another process would reuse these pages.
 
 
+def touch_memory(size_gib: int) -> None:
+    size = (size_gib << 30) // PROCESS_COUNT
+    barrier = multiprocessing.Barrier(PROCESS_COUNT)
+    processes = [
+        multiprocessing.Process(target=touch_pages, args=(size, barrier))
+        for _ in range(PROCESS_COUNT)
+    ]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("size_gib", type=int)
-    size = (parser.parse_args().size_gib << 30) // PROCESS_COUNT
-    barrier = multiprocessing.Barrier(PROCESS_COUNT)
-    for _ in range(PROCESS_COUNT):
-        multiprocessing.Process(target=touch_pages, args=(size, barrier)).start()
-    for process in multiprocessing.active_children():
-        process.join()
+    touch_memory(parser.parse_args().size_gib)
 
 
 if __name__ == "__main__":
