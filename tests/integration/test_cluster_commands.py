@@ -265,3 +265,13 @@ def test_worker_command_reports_its_nodes_as_json(shell):
     process = shell.start("worker --count 2 --slots 1 --name edge --json", stdout=subprocess.PIPE)
     lines = itertools.takewhile(lambda line: line != "]\n", process.stdout)
     assert [node["name"] for node in json.loads("".join(lines) + "]")] == ["edge-0", "edge-1"]
+
+
+def test_drain_accepts_the_name_of_a_command_with_one_worker(shell):
+    shell.run("up --workers 0 --replicas 1 --detach")
+    shell.start_node("worker --count 2 --slots 1 --name pair")
+    worker = shell.start_node("worker --slots 1 --name single")
+    wait_until(lambda: len(shell.run_json("nodes")) == 4)
+    assert "matches 2 connected workers" in shell.run("drain pair", 1)
+    shell.run("drain single")
+    assert worker.wait(60) == 0

@@ -155,11 +155,14 @@ class ClientGateway:
             await self._batcher.execute_operation(request)
 
     def _drain_worker(self, worker: str) -> WorkerId:
+        names = {key: item.registration.name for key, item in self._registry.sessions.items()}
         worker_ids = [
             worker_id
-            for worker_id, session in self._registry.sessions.items()
-            if worker in (worker_id, get_worker_address(worker_id), session.registration.name)
+            for worker_id, name in names.items()
+            if worker in (worker_id, get_worker_address(worker_id), name)
         ]
+        if not worker_ids:  # `caravel worker --name NAME` appends an index to NAME.
+            worker_ids = [key for key, name in names.items() if name.rsplit("-", 1)[0] == worker]
         if len(worker_ids) != 1:
             raise errors.InvalidArgumentError(
                 f"{worker=!r:.80} matches {len(worker_ids)} connected workers; "
