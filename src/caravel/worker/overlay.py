@@ -1,6 +1,7 @@
 """A worker's connections to a bounded, symmetric, random set of neighbors."""
 
 import asyncio
+import functools
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -108,7 +109,7 @@ class Overlay:
                 self._credentials,
                 PEER_CHANNEL,
                 PeerMessage,
-                lambda message: self._handle_message(link, message),
+                functools.partial(self._handle_message, link),
                 lambda: self._close_link(link),
                 CONNECT_TIMEOUT_S,
             )
@@ -126,7 +127,7 @@ class Overlay:
 
     def _accept_connection(self, connection: Connection) -> None:
         link = _Link(connection=connection)
-        connection.on_message = lambda message: self._handle_message(link, message)
+        connection.on_message = functools.partial(self._handle_message, link)
         connection.on_close = lambda: self._close_link(link)
         self._send_hello(connection)
 

@@ -29,6 +29,8 @@ NOMINAL_COMMIT_LATENCY_S = 0.001
 class Dispatcher:
     """Implements `RunnerListener`."""
 
+    on_result: ResultHandler
+
     def __init__(
         self,
         worker_id: WorkerId,
@@ -36,16 +38,12 @@ class Dispatcher:
         host: SchedulerHost,
         runner: Runner,
         commands: CommandSender,
-        accept_result: ResultHandler,
-        accept_restores: ResultHandler,
         on_change: Callable[[], None],
     ) -> None:
         self.runs: dict[RunId, LocalRun] = {}
         self.queue = TaskQueue()
         self.slots = Slots(slot_count)
-        self.restores = RestoreTracker(
-            worker_id, host, commands, self.queue, accept_restores, on_change
-        )
+        self.restores = RestoreTracker(worker_id, host, commands, self.queue, on_change)
         self.short_tasks = ShortTaskBatcher(host, runner, self.queue, on_change)
         self.claiming_count = 0
         # A full worker takes this many tasks at a time: enough that no slot awaits a claim.
@@ -59,7 +57,6 @@ class Dispatcher:
         self._host = host
         self._runner = runner
         self._commands = commands
-        self._accept_result = accept_result
         self._on_change = on_change
         self._isolated_task: LocalTask | None = None
 
@@ -101,11 +98,14 @@ class Dispatcher:
 
     def _prefetch_inputs(self, task: LocalTask) -> None:
         task.needs_prefetch = False
-        input_size = sum([output.size for output in task.spec.inputs])
+        input_size, is_local = 0, True
+        for output in task.spec.inputs:
+            input_size += output.size
+            is_local = is_local and output.holder == self._worker_id
         if input_size >= LARGE_OUTPUT_SIZE:
             task.run.has_large_data = task.has_large_prefetch = True
             self._runner.prefetch_outputs(task.run.run_id, task.spec.inputs, task.source_hint)
-        elif not task.spec.literal_blob_ids:
+        elif not is_local and not task.spec.literal_blob_ids:
             self._fetch_inputs(task)
 
     def release_expired_slots(self) -> None:
@@ -268,7 +268,8 @@ class Dispatcher:
         if result.is_output_rejected and task.output:
             self._runner.discard_output(task.run.run_id, task.spec.task_index, task.output.digest)
         self.remove_task(task)
-        self._accept_result(task, result)
+        if result.specs or result.tickets:
+            self.on_result(task, result)
 
 
 def _compute_fetch_reservation_s(spec: TaskSpec) -> float:

@@ -120,8 +120,12 @@ class Placer:
         tickets = delegation.tickets
         range_size = max(self._dispatcher.slots.count, delegation.share_count)
         range_count = min(TREE_ARITY, len(self._neighbors), math.ceil(len(tickets) / range_size))
-        for rank, peer_id in enumerate(self._generator.sample(self._neighbors, range_count)):
-            start, stop = (len(tickets) * edge // range_count for edge in (rank, rank + 1))
+        # The neighbors are in random order, so consecutive ones are a cheap sample.
+        first_index = int(self._generator.random() * len(self._neighbors))
+        for rank in range(range_count):
+            start = len(tickets) * rank // range_count
+            stop = len(tickets) * (rank + 1) // range_count
+            peer_id = self._neighbors[first_index - rank]
             self._host.send_to_peer(peer_id, replace(delegation, tickets=tickets[start:stop]))
         self.delegation_count += range_count
 

@@ -14,20 +14,20 @@ UNMOVED_OUTPUT_DELAY_S = 2.0
 
 
 class RestoreTracker:
+    on_result: ResultHandler
+
     def __init__(
         self,
         worker_id: WorkerId,
         host: SchedulerHost,
         commands: CommandSender,
         queue: TaskQueue,
-        accept_result: ResultHandler,
         on_change: Callable[[], None],
     ) -> None:
         self._worker_id = worker_id
         self._host = host
         self._commands = commands
         self._queue = queue
-        self._accept_result = accept_result
         self._on_change = on_change
 
     def block_task(self, task: LocalTask, missing: list[OutputReference]) -> None:
@@ -53,7 +53,7 @@ class RestoreTracker:
         if outputs:
             request_id = self._commands.generate_request_id()
             command = RestoreOutputs(self._worker_id, request_id, run.run_id, outputs)
-            self._commands.send_command(command, self._accept_result, run)
+            self._commands.send_command(command, self.on_result, run)
 
     def handle_outputs_moved(self, run: LocalRun, outputs: list[OutputReference]) -> None:
         for output in outputs:

@@ -3,7 +3,7 @@
 import random
 
 from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
-from caravel.protocol.peer_messages import Backlog, PlacementMessage, Pull
+from caravel.protocol.peer_messages import Backlog, PlacementMessage, Pull, PullReply
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import (
     AdoptOutputs,
@@ -41,19 +41,14 @@ class Scheduler:
         self._runner = runner
         self._neighbors: list[WorkerId] = []
         self._commands = CommandSender(host)
-        self.dispatcher: Dispatcher = Dispatcher(
-            worker_id,
-            slot_count,
-            host,
-            runner,
-            self._commands,
-            accept_result=lambda task, result: self.placer.accept_result(task, result),
-            accept_restores=lambda run, result: self.placer.accept_restores(run, result),
-            on_change=self._advance,
+        self.dispatcher = Dispatcher(
+            worker_id, slot_count, host, runner, self._commands, self._advance
         )
-        self.placer: Placer = Placer(
+        self.placer = Placer(
             worker_id, host, runner, generator, self._commands, self.dispatcher, self._neighbors
         )
+        self.dispatcher.on_result = self.placer.accept_result
+        self.dispatcher.restores.on_result = self.placer.accept_restores
         self._stealer = WorkStealer(worker_id, host, runner, self.dispatcher, self._neighbors)
         self._heartbeats = HeartbeatExchange(
             host, runner, self._commands, self.dispatcher, self.placer, self._neighbors
@@ -65,33 +60,36 @@ class Scheduler:
         self._heartbeats.handle_connect(shard_index)
 
     def handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
-        if isinstance(message, CommandResult):
+        if type(message) is CommandResult:
             self._commands.handle_result(message)
-        elif isinstance(message, Ownership):
+            if not message.specs and not self.dispatcher.slots.count_free():
+                return
+        elif type(message) is Ownership:
             self._heartbeats.handle_ownership(shard_index, message)
-        elif isinstance(message, Delegate):
+        elif type(message) is Delegate:
             self.placer.place_delegation(self.track_run(message.run_id), message)
-        elif isinstance(message, OutputsConsumed):
+        elif type(message) is OutputsConsumed:
             self._runner.mark_consumed(message.run_id, message.task_indices)
-        elif isinstance(message, JoinInputsCommitted):
+        elif type(message) is JoinInputsCommitted:
             if message.run_id in self.dispatcher.runs and not self.dispatcher.is_draining:
                 self._runner.prefetch_outputs(message.run_id, message.outputs, None)
-        elif isinstance(message, OutputsMoved):
+        elif type(message) is OutputsMoved:
             if run := self.dispatcher.runs.get(message.run_id):
                 self.dispatcher.restores.handle_outputs_moved(run, message.outputs)
-        elif isinstance(message, Membership):
+        elif type(message) is Membership:
             self.placer.worker_count = message.worker_count
         self._advance()
 
     def handle_peer_message(self, peer_id: WorkerId, message: PlacementMessage) -> None:
-        if isinstance(message, Backlog):
+        if type(message) is Backlog:
             self._stealer.handle_backlog(peer_id, message)
-        elif isinstance(message, Pull):
+        elif type(message) is Pull:
             self._stealer.handle_pull(peer_id, message)
-        elif isinstance(message, Delegate):
+        elif type(message) is Delegate:
             run = self.track_run(message.run_id)
             self.placer.place_delegation(run, message, peer_id)
-        else:
+            return  # No task can start before the claim's result.
+        elif type(message) is PullReply:
             self._stealer.handle_pull_reply(peer_id, message)
             for delegation in message.delegations:
                 run = self.track_run(delegation.run_id)

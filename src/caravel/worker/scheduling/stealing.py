@@ -75,6 +75,15 @@ class WorkStealer:
     def _announce_backlog(self) -> None:
         """Inform one neighbor per queued task, and twice as many whenever the backlog persists."""
         now, neighbors = self._host.get_time(), self._neighbors
+        is_cluster_busy = now < self._busy_cluster_until and not self._dispatcher.is_in_first_wave
+        if is_cluster_busy and (
+            (
+                self._informed_count >= BUSY_CLUSTER_ANNOUNCEMENT_COUNT
+                and now <= self._announcement_expiry_time
+            )
+            or len(self._queue.entries) <= 2 * self._compute_surplus_rank()
+        ):
+            return
         wait_s = self._estimate_queue_wait()
         target_count = max(len(self._queue.entries), int(wait_s / WAIT_PER_ANNOUNCEMENT_S))
         if now > self._announcement_expiry_time:
@@ -82,9 +91,7 @@ class WorkStealer:
             self._informed_count = 0
         if self._dispatcher.is_in_first_wave:
             target_count = len(neighbors)
-        elif now < self._busy_cluster_until:
-            if len(self._queue.entries) <= 2 * self._compute_surplus_rank():
-                return
+        elif is_cluster_busy:
             target_count = min(target_count, BUSY_CLUSTER_ANNOUNCEMENT_COUNT)
         target_count = min(target_count, len(neighbors))
         if target_count <= self._informed_count or not (backlog := self._describe_backlog()):
