@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import functools
 import os
 import random
 import signal
@@ -90,6 +91,20 @@ class Client(EngineClient):
         run = self._client.get_run(run_id)
         tasks = run.list_tasks()
         edges = [(tasks[index], task) for task in tasks for index in task.inputs]
+
+        @functools.cache
+        def compute_recomputation_s(task_index: int) -> float:
+            """Return the duration of the longest chain of restores that ends at the task."""
+            sources = [tasks[index] for index in tasks[task_index].inputs]
+            return max(
+                (
+                    source.finished_at - source.started_at + compute_recomputation_s(source.index)
+                    for source in sources
+                    if source.restore_count
+                ),
+                default=0.0,
+            )
+
         return {
             "phases_s": find_critical_path(run.get_info(), tasks).phase_durations_s,
             "edge_size": sum(source.size for source, _ in edges),
@@ -97,11 +112,7 @@ class Client(EngineClient):
             "commits_per_second": Counter(int(task.committed_at) for task in tasks),
             "is_touched": any(task.loss_count or task.restore_count for task in tasks),
             "takeovers": [
-                (
-                    task.started_at,
-                    task.committed_at,
-                    any(tasks[i].restore_count for i in task.inputs),
-                )
+                (task.started_at, task.committed_at, compute_recomputation_s(task.index))
                 for task in tasks
                 if task.loss_count and not task.restore_count
             ],

@@ -86,7 +86,7 @@ def summarize_faults(
 ) -> dict[str, Any]:
     """Delays are against the ideal scheduler, so they include recomputation and all overhead."""
     touched_delays_s, exposed_delays_s, other_delays_s = [], [], []
-    takeovers_s, restored_takeovers_s = [], []
+    takeovers_s, net_takeovers_s = [], []
     for outcome, ideal_latency_s in zip(outcomes, ideal_latencies_s, strict=True):
         delay_s = outcome.latency_s - ideal_latency_s
         arrival_time = start_time + outcome.arrival_s
@@ -97,15 +97,16 @@ def summarize_faults(
         (exposed_delays_s if is_exposed else other_delays_s).append(delay_s)
         if outcome.details.get("is_touched"):
             touched_delays_s.append(delay_s)
-        for started_at, committed_at, has_restored_input in outcome.details.get("takeovers", ()):
+        for started_at, committed_at, recomputation_s in outcome.details.get("takeovers", ()):
             fault_count = bisect.bisect(fault_times, committed_at)
             # A task that started before the fault was committed by its paused worker.
             if fault_count and (delay_s := started_at - fault_times[fault_count - 1]) > 0:
-                (restored_takeovers_s if has_restored_input else takeovers_s).append(delay_s)
+                takeovers_s.append(delay_s)
+                net_takeovers_s.append(max(delay_s - recomputation_s, 0.0))
     return {
         "fault_count": len(fault_times),
         "fault_to_task_restart_s": summarize_samples(takeovers_s),
-        "fault_to_task_restart_with_recomputed_inputs_s": summarize_samples(restored_takeovers_s),
+        "fault_to_task_restart_beyond_recomputation_s": summarize_samples(net_takeovers_s),
         "delay_of_runs_that_lost_work_s": summarize_samples(touched_delays_s),
         "delay_of_runs_active_at_a_fault_s": summarize_samples(exposed_delays_s),
         "delay_of_other_runs_s": summarize_samples(other_delays_s),
