@@ -18,14 +18,14 @@ PEER_ID = "peer:1/b"
 SLOT_COUNT = 8
 
 
-def create_scheduler(queued_deadlines, input_size=1000):
+def create_scheduler(queued_deadlines, input_size=1000, holder=WORKER_ID):
     """Tasks 0 to 7 run. The tasks from 8 on are queued with `queued_deadlines`."""
     host = Mock(get_time=lambda: 0.0)
     runner = Mock(export_outputs=Mock(return_value=[]), get_memory_size=lambda: 0)
     scheduler = Scheduler(WORKER_ID, SLOT_COUNT, host, runner, Random(0))
     scheduler.placer.worker_count = 100
     scheduler.dispatcher.is_in_first_wave = False
-    inputs = [OutputReference(100, b"", input_size, WORKER_ID, 0, None, False)]
+    inputs = [OutputReference(100, b"", input_size, holder, 0, None, False)]
     specs = [
         TaskSpec(RUN_ID, index, 1, deadline, Mock(), b"", [], inputs, False)
         for index, deadline in enumerate([0.0] * SLOT_COUNT + queued_deadlines)
@@ -78,12 +78,20 @@ def test_heartbeat_reply_reorders_the_queue():
 
 
 def test_failed_prefetch_leaves_the_task_queued():
-    scheduler, host, runner = create_scheduler([10.0])
+    scheduler, host, runner = create_scheduler([10.0], holder=PEER_ID)
     spec = runner.fetch_inputs.call_args.args[0]
     assert spec.task_index == SLOT_COUNT
     scheduler.dispatcher.handle_task_failure(spec, TaskFailure("exception", "StorageFullError", ""))
     assert scheduler.dispatcher.queue.peek().spec is spec
     assert not host.send_to_store.called
+
+
+def test_prefetch_reports_a_lost_input_before_the_task_has_a_slot():
+    scheduler, host, runner = create_scheduler([10.0], holder=PEER_ID)
+    spec = runner.fetch_inputs.call_args.args[0]
+    scheduler.dispatcher.handle_inputs_fetched(spec, spec.inputs)
+    assert host.send_to_store.call_args.args[1].outputs == [(100, 0)]
+    assert not scheduler.dispatcher.queue.entries
 
 
 def test_next_task_is_not_surplus_behind_long_tasks():

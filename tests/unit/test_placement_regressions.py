@@ -48,7 +48,8 @@ def test_backlog_of_a_previously_idle_worker_is_announced_to_every_neighbor():
     for peer_id in peer_ids:
         scheduler.add_neighbor(peer_id)
     specs = [
-        Mock(task_index=index, deadline=0.0, inputs=[], is_isolated=False) for index in range(9)
+        Mock(task_index=index, deadline=0.0, inputs=[], is_isolated=False, prefetching_worker=None)
+        for index in range(9)
     ]
     task = Mock(run=scheduler.track_run(RUN_ID))
     scheduler.placer.accept_result(task, CommandResult(0, specs, []))
@@ -60,7 +61,14 @@ def test_origin_of_a_burst_forwards_a_range_instead_of_queueing_it():
     scheduler, host = create_full_scheduler()
     scheduler.placer.worker_count = 100
     root, successor = (
-        Mock(run_id=RUN_ID, task_index=index, deadline=0.0, inputs=[], is_isolated=False)
+        Mock(
+            run_id=RUN_ID,
+            task_index=index,
+            deadline=0.0,
+            inputs=[],
+            is_isolated=False,
+            prefetching_worker=None,
+        )
         for index in (0, 1)
     )
     scheduler.handle_store_message(0, CommandResult(0, [root], []))

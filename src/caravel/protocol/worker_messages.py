@@ -145,9 +145,10 @@ class Delegate(Message):
 
     run_id: RunId
     tickets: list[Ticket]
-    forward_count: int = 0  # Full workers that have passed the tickets on.
+    forward_count: int = 0  # Grows with each full worker that passes the tickets on.
     share_count: int = 0  # The whole fan-out's size per worker; 0 at its origin.
     attachments: list[Attachment] = []
+    is_for_holder: bool = False  # The recipient has most of the tasks' inputs, so it queues them.
 
 
 StoreToWorker = (

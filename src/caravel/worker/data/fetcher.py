@@ -155,7 +155,7 @@ class Fetcher:
                 key not in self._fetches
                 and holder is not None
                 and holder != self._worker_id
-                and not self._pool.is_suspected(holder)
+                and not self._pool.has_short_timeout(holder)
                 and self._datagrams.request_object(key, holder, reference.size)
             ):
                 self._datagram_waiters[key] = [(waiter, reference)]

@@ -64,10 +64,14 @@ class ConnectionPool:
         return deadline is not None and self._loop.time() < deadline
 
     def shorten_timeouts(self, sources: list[WorkerId]) -> None:
-        """Wait less for the `sources`, until the suspicion of them is out of date."""
+        """For `SUSPICION_DURATION_S`, send `sources` no datagram, and wait less for their data."""
         self._short_timeout_deadlines = self._renew_deadlines(
             self._short_timeout_deadlines, sources
         )
+
+    def has_short_timeout(self, source: WorkerId) -> bool:
+        deadline = self._short_timeout_deadlines.get(source)
+        return deadline is not None and self._loop.time() < deadline
 
     def count_connections(self) -> int:
         return len(self._busy) + len(self._idle)
@@ -143,13 +147,13 @@ class ConnectionPool:
                     self._suspect_source(connection, f"silent for {silence_s} s")
 
     def _get_tick_limit(self, source: WorkerId) -> int:
-        is_short = self._loop.time() < self._short_timeout_deadlines.get(source, 0.0)
-        return _SHORT_SILENT_TICK_LIMIT if is_short else _SILENT_TICK_LIMIT
+        return _SHORT_SILENT_TICK_LIMIT if self.has_short_timeout(source) else _SILENT_TICK_LIMIT
 
     def _suspect_source(self, connection: SourceConnection, reason: str) -> None:
         logger.info("cannot fetch from worker=%s: %s", connection.source, reason)
         sources = [connection.source]
         self._suspicion_deadlines = self._renew_deadlines(self._suspicion_deadlines, sources)
+        self.shorten_timeouts(sources)
         connection.close(Outcome.MISSING)
 
     def _renew_deadlines(

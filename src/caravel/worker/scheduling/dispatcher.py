@@ -175,6 +175,9 @@ class Dispatcher:
     def handle_inputs_fetched(self, spec: TaskSpec, missing: list[OutputReference]) -> None:
         if task := self._find_task(spec):
             task.has_fetch = False
+            if missing and task.state is TaskState.QUEUED:
+                self.restores.block_task(task, missing)
+                self.queue.rebuild_order()
             if task.state is not TaskState.FETCHING:
                 return
             has_slot = task in self.slots.expiry_times

@@ -8,7 +8,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_TASK_COUNT, MIB
+from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MIB
 from caravel.protocol.tasks import TaskSpec, Ticket
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, Delegate
 from caravel.worker.scheduling.commands import CommandSender
@@ -59,9 +59,7 @@ class Placer:
             else:
                 self._add_task(run, spec, None, result.retry_delay_s)
         for holder, tickets in tickets_by_holder.items():
-            # With this share, the holder queues all of them. Pulls then weigh each transfer.
-            delegation = Delegate(run.run_id, tickets, share_count=MAX_TASK_COUNT)
-            self._host.send_to_peer(holder, delegation)
+            self._host.send_to_peer(holder, Delegate(run.run_id, tickets, is_for_holder=True))
         if result.tickets:
             # A repeated commit also lists tasks held here. A peer that claimed one would repeat it.
             tickets = [ticket for ticket in result.tickets if not run.holds_task(ticket[1])]
@@ -87,6 +85,8 @@ class Placer:
         if self._dispatcher.count_spare_slots() <= 0:
             forward_count += BACKLOG_FORWARD_COUNT if self._dispatcher.queue.entries else 1
         keep_count = self._compute_keep_count(len(tickets), share_count, forward_count)
+        if delegation.is_for_holder and not self._dispatcher.is_draining:
+            keep_count = len(tickets)  # Pulls then weigh each transfer.
         attachments = delegation.attachments
         if keep_count:
             if attachments and sender:
