@@ -387,7 +387,7 @@ async def test_concurrent_small_transfers_outlive_a_cancelled_caller(tmp_path):
 
 @run_in_event_loop
 async def test_idle_connections_close_and_reopen(tmp_path, monkeypatch):
-    monkeypatch.setattr("caravel.store.blobs.link.IDLE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(limits, "BULK_CONNECTION_LIFETIME_S", 0.05)
     blob_id, data = generate_blob(LARGE_SIZE)
     async with open_blob_shard(tmp_path) as shard:
         await shard.save_blobs({blob_id: data})

@@ -401,3 +401,14 @@ async def test_join_that_fits_on_no_disk_points_to_reduce(tmp_path, monkeypatch)
         missing, error = await reader.start_fetch(references)
         assert missing == []
         assert "caravel.reduce" in str(error)
+
+
+@run_in_event_loop
+async def test_idle_tls_connections_expire_at_both_ends(tmp_path, monkeypatch):
+    monkeypatch.setattr("caravel.worker.data.pool.BULK_CONNECTION_LIFETIME_S", 0.01)
+    async with start_nodes(tmp_path, 2, uses_tls=True) as (holder, reader):
+        for index in range(2):
+            await reader.fetch_and_verify([await holder.add_output(index, MIB)])
+            await wait_until_async(lambda: not holder.plane._server.transports)
+            assert reader.plane.pool.count_connections() == 0
+        assert reader.counters.opened_connections == 2

@@ -187,6 +187,8 @@ MAX_ACTIVE_PREFETCH_COUNT = 48
 MAX_ACTIVE_PREFETCH_SIZE = 64 * MIB
 MAX_QUEUED_PREFETCH_COUNT = 8192
 MAX_IDLE_DATA_CONNECTION_COUNT = 64
+# TLS buffers keep their peak size, up to 1 MiB per connection, so idle connections expire.
+BULK_CONNECTION_LIFETIME_S = 60.0
 # An object up to this size is fetched in one UDP datagram.
 MAX_DATAGRAM_OBJECT_SIZE = 65_000
 MAX_DATAGRAM_WINDOW_SIZE = 1 * MIB

@@ -30,8 +30,7 @@ MAX_SILENCE_S = 10.0
 REJECTION_ERRORS = (AuthenticationError, IncompatibleVersionError)
 
 _SUSPICION_S = 10.0
-# TLS buffers never shrink, so a replica would retain up to 1 MiB for every past uploader.
-IDLE_TIMEOUT_S = 60.0
+_MIN_IDLE_S = 0.5  # A shorter pause may be between two chunks of an upload.
 
 
 class BlobLink:
@@ -51,7 +50,7 @@ class BlobLink:
         # In call order. They refer to their callers' buffers, so a stalled replica costs no memory.
         self._unsent_requests: dict[int, BlobRequest] = {}
         self._drain_task: asyncio.Task[None] | None = None
-        self._idle_timer: asyncio.TimerHandle | None = None
+        self._expiry_timer: asyncio.TimerHandle | None = None
         self._received_at = 0.0
         self._unanswered_since: float | None = None
         self._suspected_until = 0.0
@@ -155,17 +154,17 @@ class BlobLink:
         except CONNECT_ERRORS as error:
             return error
         self._unanswered_since = None
-        self._schedule_idle_check(self._connection)
+        if self._expiry_timer is not None:
+            self._expiry_timer.cancel()
+        self._expiry_timer = self._loop.call_later(
+            limits.BULK_CONNECTION_LIFETIME_S, self._close_when_idle, self._connection
+        )
         return None
 
-    def _schedule_idle_check(self, connection: Connection) -> None:
-        if self._idle_timer is not None:
-            self._idle_timer.cancel()
-        self._idle_timer = self._loop.call_later(IDLE_TIMEOUT_S, self._close_if_idle, connection)
-
-    def _close_if_idle(self, connection: Connection) -> None:
-        if self._replies or self._loop.time() - self._received_at < IDLE_TIMEOUT_S:
-            self._schedule_idle_check(connection)
+    def _close_when_idle(self, connection: Connection) -> None:
+        loop = self._loop
+        if self._replies or loop.time() - self._received_at < _MIN_IDLE_S:
+            self._expiry_timer = loop.call_later(_MIN_IDLE_S, self._close_when_idle, connection)
         else:
             connection.close()
 

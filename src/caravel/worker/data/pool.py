@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from caravel.protocol.identifiers import WorkerId, get_worker_address
-from caravel.protocol.limits import MAX_IDLE_DATA_CONNECTION_COUNT
+from caravel.protocol.limits import BULK_CONNECTION_LIFETIME_S, MAX_IDLE_DATA_CONNECTION_COUNT
 from caravel.transport.connection import CONNECT_ERRORS, open_raw_connection
 from caravel.transport.credentials import Credentials
 from caravel.worker.data.counters import DataCounters
@@ -44,6 +44,7 @@ class ConnectionPool:
         self._scheduled_reads: deque[Callable[[], None]] = deque()
         self._scratch: memoryview | None = None
         self._timer: asyncio.TimerHandle | None = None
+        self._expiry_timer: asyncio.TimerHandle | None = None
         # The TLS state belongs to the event loop's transport, so no thread can read the socket.
         self._threads = (
             None if credentials.uses_tls else ThreadPoolExecutor(_READ_THREAD_COUNT, "caravel-read")
@@ -123,6 +124,15 @@ class ConnectionPool:
         self._idle[connection.source, connection.is_bulk] = connection
         if len(self._idle) > MAX_IDLE_DATA_CONNECTION_COUNT:
             next(iter(self._idle.values())).close(Outcome.INTERRUPTED)
+        if self._expiry_timer is None and self._credentials.uses_tls:
+            self._expiry_timer = self._loop.call_later(
+                BULK_CONNECTION_LIFETIME_S, self._close_idle_connections
+            )
+
+    def _close_idle_connections(self) -> None:
+        self._expiry_timer = None
+        for connection in list(self._idle.values()):
+            connection.close(Outcome.INTERRUPTED)
 
     def _handle_close(self, connection: SourceConnection) -> None:
         self._remove_connection(connection)
