@@ -72,6 +72,7 @@ cores, with 128 or 256 executors.
 | Wrappers around the seeding functions instead of the draw | 217, 225, 206, 224 | 237, 246, 228, 251 |
 | Wrappers for the filters too, and new contexts only once a task has set a variable. Chosen. | 214 to 265, mean 237 of 6 | 208 to 270, mean 242 of 6 |
 
+A `copy_context()` after each import cost every executor 0.1 MiB of copied pages, so it is conditional too.
 The first option takes 0.43 µs in a hot loop, so the guess was that it is free. The wrappers miss a call
 of `seed` on NumPy's global `RandomState` object itself.
 

@@ -13,8 +13,9 @@ ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("store-*.tar.xz"))
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
 def cluster(request, tmp_path):
     directory = tmp_path / "cluster"
-    with bind_socket("127.0.0.1:0") as reservation:
-        create_cluster(directory, [[join_address(*reservation.getsockname())]], use_tls=False)
+    reservation = bind_socket("127.0.0.1:0")
+    request.addfinalizer(reservation.close)
+    create_cluster(directory, [[join_address(*reservation.getsockname())]], use_tls=False)
     with tarfile.open(request.param) as archive:
         # `extractall` has no `filter` parameter before Python 3.11.4.
         archive.extraction_filter = lambda member, _: member

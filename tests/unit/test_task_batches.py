@@ -8,7 +8,6 @@ import time
 import pytest
 import uvloop
 
-from caravel.executor.fork_server import start_fork_server
 from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.limits import MAX_TASK_BATCH_COUNT, MIB
 from caravel.protocol.tasks import OutputReference
@@ -16,13 +15,6 @@ from caravel.serialization.arguments.decoder import DIRECT_FORMAT
 from caravel.serialization.values import deserialize_value
 from caravel.worker.execution import executor_pool
 from tests.runner_harness import open_harness
-
-
-@pytest.fixture(scope="module")
-def fork_server():
-    server = start_fork_server()
-    yield server
-    server.stop()
 
 
 class BatchDriver:

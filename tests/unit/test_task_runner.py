@@ -8,18 +8,10 @@ import time
 import pytest
 import uvloop
 
-from caravel.executor.fork_server import start_fork_server
 from caravel.protocol.identifiers import build_output_blob_id, generate_run_id, is_blob_intact
 from caravel.protocol.limits import MAX_CACHED_FUNCTION_COUNT, MIB
 from tests.runner_harness import open_harness
 from tests.support import wait_until_async
-
-
-@pytest.fixture(scope="module")
-def fork_server():
-    server = start_fork_server()
-    yield server
-    server.stop()
 
 
 @pytest.fixture

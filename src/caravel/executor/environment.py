@@ -9,7 +9,6 @@ import time
 import types
 import zlib
 from collections.abc import Mapping
-from contextvars import copy_context
 from typing import Any
 
 from caravel.executor.global_generators import swap_generator_states
@@ -160,8 +159,8 @@ class Environment:
             assign_globals(module.__dict__, deserialize_value(values))
         for name in self._spec.deleted_names.get(module.__name__, ()):
             module.__dict__.pop(name, None)
-        if not self._spec.is_stateless and (settings_tracker.was_called or copy_context()):
-            self.settings = InterpreterSettings(copy_context())
+        if not self._spec.is_stateless:
+            self.settings = settings_tracker.capture_changed_settings()
 
     def get_source(self, name: str) -> str | None:
         """Supply the lines of tracebacks."""

@@ -36,6 +36,17 @@ class InterpreterSettings:
 
 
 class SettingsTracker(CallTracker):
+    def __init__(self) -> None:
+        super().__init__()
+        # Tasks run in this context while it is empty, and afterwards each in a new one.
+        self.context = contextvars.Context()
+
+    def capture_changed_settings(self) -> InterpreterSettings | None:
+        # The first `copy_context` in a fork copies 0.1 MiB of shared pages.
+        if self.was_called or (self.context and contextvars.copy_context()):
+            return InterpreterSettings(contextvars.copy_context())
+        return None
+
     def track_settings(self) -> None:
         self._initial_settings = InterpreterSettings(contextvars.Context())
         self.track_functions("warnings", ("filterwarnings", "simplefilter", "resetwarnings"))

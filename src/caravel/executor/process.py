@@ -50,7 +50,6 @@ class Executor:
         self.pid = os.getpid()
         self.batch_descriptor = -1  # Set after the fork.
         self.heap = HeapMonitor(settings.memory_share)
-        self._context = contextvars.Context()
         self._channel = WorkerChannel(connection)
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
@@ -60,7 +59,7 @@ class Executor:
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
 
     def serve_forever(self) -> NoReturn:
-        self._context.run(self._serve_tasks)
+        settings_tracker.context.run(self._serve_tasks)
 
     def _serve_tasks(self) -> NoReturn:
         while True:
@@ -83,7 +82,7 @@ class Executor:
 
     def run_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Execute `task`, and prepare the process for the next one."""
-        if self._context:  # An earlier task has set a context variable.
+        if settings_tracker.context:  # An earlier task has set a context variable.
             reply = contextvars.Context().run(self.execute_task, task)
         else:
             reply = self.execute_task(task)
