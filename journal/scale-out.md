@@ -25,6 +25,74 @@ cores: a round trip takes 2 to 5 ms even when idle, and on a leader's machine th
 guest's agent use more than a core. Steal time was mostly under 10%, and reached 37% on single machines.
 Processors differ between machines by up to a factor of 2.
 
+## Why 4,000 workers were slower than 1,000
+
+Submissions, commits and reads took two to four times longer at 4,000, and fetches did not, so the store was
+the suspect. To separate it from the test bed, a client sent two probes every 0.1 s: a UDP echo to each
+store machine, which passes only the tunnel, and a ping to each leader, which also waits for its event loop.
+Echoes from all machines gave their clock offsets, and with them the true gaps on each critical path.
+
+The first two rows have the same 25 s of arrivals, and the others their first 20 s. All have the traces.
+Times are in ms. Each row is one run.
+
+| State | p50 | p99 | Tunnel, mean / p99 | Leader, mean / p99 | Hop on one worker, mean |
+|---|---|---|---|---|---|
+| 16 shards, one chosen at random | 1.20 | 1.82 | 6 / 37 | 22 / 170 | 69 |
+| The less loaded of two | 1.15 | 1.62 | 4 / 29 | 14 / 113 | 50 |
+| No scan of the sessions per tick (and 16 further, unused shards) | 1.14 | 1.59 | 4 / 28 | | 49 |
+| 32 shards on the same machines | 1.10 | 1.50 | 4 / 24 | 7 / 64 | 31 |
+
+**Bursts on one shard.** The mean rate per shard was the same at all sizes, but the peak is not. 8,000 slots
+complete at most 19,000 tasks/s; 32,000 let several large runs on one shard all run at full width.
+`experiments/scale-out/shard_choice_model.py` has only that effect, with 150 µs per task. Its p99 is 1.23 on
+4 shards and 1.49 on 16. With the least loaded of two shards it is 1.09 and 1.06; more choices gain nothing
+at 16. A leader's reply to a ping now has its outstanding task count. A client adds its own submissions to
+that, so that concurrent ones do not all choose one shard. The count is blind to task durations: a shard
+with a huge, slow run gets no others until the rest have as many tasks.
+
+**The leader's tick** compared every session's announced worker count ten times a second: 4% of a profile.
+
+**Shard count.** A leader at 3,750 tasks/s averaged 70 to 78% of a core, which a single large fan-out
+saturates. Half the rate per shard cost no more CPU per task in this comparison (2.40 and 2.41 ms; 2.33
+without the unused shards), so the sizing advice changed to that.
+
+**Wide joins.** The remaining tail was the seismology trace: 1,100 roots, one join, and a critical path of
+1.6 s. The join went to the last committer, which is often the slowest machine of the cluster, and then
+fetched for 0.1 to 1.8 s. The [prefetch of large joins](prefetch.md) now covers joins of 400 or more inputs
+of any size. Alternating runs of 20 s:
+
+| Seeds 3, 4, 5 | p50 | p99 | Maximum | Mean fetch of a join of over 16 inputs, ms |
+|---|---|---|---|---|
+| Without | 1.10, 1.11, 1.10 | 1.57, 1.59, 1.51 | 2.27, 2.61, 2.11 | 83, 163, 77 |
+| With (seed 3 twice) | 1.10 and 1.09, 1.12, 1.11 | 1.41 and 1.37, 1.46, 1.46 | 1.66 and 1.51, 1.79, 1.66 | 24 and 23, 37, 31 |
+
+The median seismology run gains little, because the join now needs a claim and a free slot on its worker.
+
+**What did not help,** in single runs of 18 s against p50 1.11 and p99 1.52:
+
+| Variant | p50 | p99 | Effect |
+|---|---|---|---|
+| Rounds of 4 ms, pipelined from 12 commands | 1.11 | 1.62 | 14% more store CPU, the same hops |
+| 8 forwards instead of 2 | 1.09 | 1.67 | A fan-out's critical task started after 114 ms instead of 168. Slow joins set p99. |
+| Also ranges of 2 tasks | 1.10 | 1.66 | No further gain, and 8% more worker CPU |
+
+Wrong guesses: TLS (OpenSSL was 11% of a leader's profile), handshakes between workers (a machine opened about
+40 connections per run), lost datagrams (about 20 of 1.4 million), and the load generator (one of eight cores
+busy). Garbage collection stops a leader for up to 0.12 s, too rarely to matter at p99.
+
+**The test bed's part.** The tunnel uses 0.3 cores of a worker machine and 0.5 of a store machine. Fetches of
+over 0.5 s cluster on the few machines with 15 to 30% steal time. With 2,000 workers and 16 shards on the same
+118 machines, so the same load per process and half per machine, a hop took 23 ms instead of 29 to 42, p50
+was 1.07 and p99 1.33 (one run).
+
+**A livelock at start.** With 32 shards, one leader had only about 600 workers after 75 s, and answered no new
+client. Its accept queue was longer than the connect timeout of 0.7 s, so it spent its time on abandoned
+handshakes. The timeout should have grown, but the next replica's redirect reset it. It now lasts until a
+leader answers. In the next two starts, every shard had its workers within about 30 s.
+
+**A rolling restart** of all 48 replicas within 25 s, at 2,000 workers and 30,000 tasks/s, failed none of 864
+runs (p50 1.11, p99 1.39).
+
 ## Results after the scheduling changes, without the traces
 
 Commit `7ea92b4`, 40 s of arrivals, one figure per seed. The sizes ran at the same time on disjoint

@@ -62,14 +62,14 @@ retry could not be told whether its run had existed. A tombstone takes 97 bytes 
 
 ## Result
 
-`python -m benchmarks.history`, one run, warm page cache, on a heavily loaded 32-vCPU machine. The
-1.8 million records are copies of a one-task run without stored blobs (2,453 MB per replica).
+`python -m benchmarks.history` with a warm page cache. The 1.8 million records are copies of a one-task run
+without stored blobs. Schema 1 had one run on a heavily loaded 32-vCPU machine, and schema 2, with the
+covering indexes, three on an idle 4-vCPU machine, so the columns do not show the indexes' cost.
 
-| Operation, through the public client | p50 ms | p99 ms | max ms |
-|---|---|---|---|
-| `get_run` and `get_status` of a random run | 1.7 | 7.3 | 17.6 |
-| List 50: newest, by user, status, both, or time | 1.3-2.3 | 3.6-4.6 | 8.2 |
-| List 50 by name prefix, rare or common | 3.2-4.1 | 4.7-8.5 | 15.8 |
-| Kill and restart a replica, until it leads (3 samples) | 144 | | 877 |
-
-Replica RSS was 31 MB with one run on record and 42-45 MB after these queries.
+| Through the public client | Schema 1 | Schema 2 |
+|---|---|---|
+| File per replica, MB | 2,453 | 2,526, 2,531, 2,524 |
+| `get_run` and `get_status` of a random run: p99 (max), ms | 7.3 (17.6) | 7.2, 6.0, 8.0 (13.3) |
+| The slowest of seven kinds of list of 50: p99 (max), ms | 8.5 (15.8) | 3.2, 4.0, 8.7 (10.5) |
+| Kill and restart a replica, until it leads: slowest of 3, ms | 877 | 663, 655, 642 |
+| Replica RSS with one run on record; after these queries, MB | 31; 42-45 | 32; 36-42 |
