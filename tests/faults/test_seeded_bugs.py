@@ -13,6 +13,7 @@ import pytest
 from caravel.cluster.inspection import find_leaders, probe_replicas
 from caravel.raft.directory import WalFile
 from caravel.raft.quorum import Voter
+from caravel.store.runs.run import ActiveRun
 from tests.faults.harness import patches
 from tests.faults.harness.graphs import Graph, Task, build_fork_join, build_uniform_graph
 from tests.faults.harness.network import CLIENT_HOST
@@ -27,6 +28,19 @@ OBSERVATION_TIMEOUT_S = 5
 def acknowledge_before_sync():
     sync, executor = WalFile.sync, ThreadPoolExecutor(1)
     return patch.object(WalFile, "sync", lambda wal_file: executor.submit(sync, wal_file))
+
+
+def fire_joins_early():
+    """Repeat a committed input in place of a missing one, which no worker could decode."""
+    seeded_bugs.decrement_counters_twice().start()
+    build_spec = ActiveRun.build_spec
+
+    def build_decodable_spec(run, task_index):
+        spec = build_spec(run, task_index)
+        spec.inputs = [item or next(filter(None, spec.inputs)) for item in spec.inputs]
+        return spec
+
+    return patch.object(ActiveRun, "build_spec", build_decodable_spec)
 
 
 def count_unverified_votes():
@@ -115,7 +129,7 @@ def restart_an_empty_and_an_outdated_replica(scenario):
         (
             commit_a_join_input_twice,
             [patches.signal_after_return],
-            seeded_bugs.decrement_counters_twice,
+            fire_joins_early,
             "P3",
         ),
         (
