@@ -1,11 +1,16 @@
 import pytest
 
+from caravel.graph.compiler import compile_keyed_graph
+from caravel.protocol.identifiers import generate_run_id
+from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.deadlines import (
     NOMINAL_TASK_DURATION_S,
     compute_base_deadline,
     compute_size_slack_s,
     compute_task_cost_s,
 )
+from caravel.store.runs.record import RunHeader
+from caravel.store.runs.table import RunTable
 
 SLOT_COUNT = 8000
 LEVEL_COUNT = 12
@@ -35,3 +40,17 @@ def test_large_run_yields_to_smaller_runs_for_a_bounded_time():
     deadline = compute_deadline(0.0, 0, 6000, 0, SLOT_COUNT)
     assert compute_deadline(10.0, 0, 3000, 0, SLOT_COUNT) < deadline
     assert deadline < compute_deadline(65.0, 0, 30, 0, SLOT_COUNT)
+
+
+def test_small_run_precedes_one_large_run_of_its_user_but_not_a_flood():
+    table = RunTable(ApplyContext(lambda receipts, blob_ids: True))
+
+    def submit_run(user, task_count):
+        run_id, graph = generate_run_id(0), {str(index): (max,) for index in range(task_count)}
+        plan = compile_keyed_graph(graph, list(graph)).plan
+        table.add_run(RunHeader(run_id, None, user, 0), plan, slot_count=256)
+        return table.list_unowned_tickets(run_id)[0][0]
+
+    large_deadline, medium_deadline = submit_run("first", 5000), submit_run("second", 500)
+    assert submit_run("first", 30) < medium_deadline < large_deadline
+    assert [submit_run("first", 30) for _ in range(100)][-1] > medium_deadline

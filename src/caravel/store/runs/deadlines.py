@@ -22,6 +22,9 @@ MAX_BURST_SLACK_S = 60.0
 MIN_BACKLOG_WEIGHT = 2.0
 BACKLOG_WEIGHT_PER_S = 3.0
 MAX_BACKLOG_WEIGHT = 32.0
+# Each earlier run adds at most this many times a new run's tasks to its backlog, so that a small
+# run does not wait for the end of one large run of its user.
+MAX_BACKLOG_RUN_SIZE_RATIO = 4
 
 
 def compute_levels(plan: Plan) -> list[int]:

@@ -17,7 +17,11 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.store.runs import recovery
 from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.deadlines import compute_base_deadline, compute_task_cost_s
+from caravel.store.runs.deadlines import (
+    MAX_BACKLOG_RUN_SIZE_RATIO,
+    compute_base_deadline,
+    compute_task_cost_s,
+)
 from caravel.store.runs.record import (
     RunHeader,
     RunRecord,
@@ -60,7 +64,7 @@ class RunTable:
         """Save a run with a new ID and a valid `plan`, on a cluster of `slot_count` slots."""
         now = self.context.now
         task_cost_s = compute_task_cost_s(slot_count)
-        backlog_s = self.count_outstanding_tasks(header.user) * task_cost_s
+        backlog_s = self._count_backlog_tasks(header.user, plan.task_count) * task_cost_s
         base_deadline = compute_base_deadline(now, header.priority, backlog_s)
         run = ActiveRun(create_record(header, plan, now, base_deadline, task_cost_s), self.context)
         self.runs[header.run_id] = run
@@ -122,11 +126,15 @@ class RunTable:
             self._expected_task_count -= run.remaining_task_count
             self.context.finished_records.append(run.record)
 
-    def count_outstanding_tasks(self, user: str | None = None) -> int:
-        if user is None:
-            return self._expected_task_count - self.committed_task_count
+    def count_outstanding_tasks(self) -> int:
+        return self._expected_task_count - self.committed_task_count
+
+    def _count_backlog_tasks(self, user: str, new_task_count: int) -> int:
+        max_count = MAX_BACKLOG_RUN_SIZE_RATIO * new_task_count
         return sum(
-            run.remaining_task_count for run in self.runs.values() if run.record.header.user == user
+            min(run.remaining_task_count, max_count)
+            for run in self.runs.values()
+            if run.record.header.user == user
         )
 
     def is_participant(self, worker_id: WorkerId) -> bool:
