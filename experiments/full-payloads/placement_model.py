@@ -35,9 +35,9 @@ CACHE_SIZE = 128 << 20
 
 
 def compute_attainable_local_size(workflow, worker_count, slot_count):
-    """Bound the edge bytes on one worker, unless a worker queues more than its share of a stage.
+    """Bound the local edge bytes, if a worker runs one wave or its share of a fan-out or a join.
 
-    The readers of one output, and the inputs of one task, can run at once in all these shapes.
+    Montage exceeds this, because its 108 fan-outs overlap and so queue on every worker.
     """
 
     def get_share(task_count):

@@ -1,6 +1,9 @@
 """Placement policies that lost. Each entry of `VARIANTS` is the arguments of one `setattr`."""
 
-from caravel.store.runs import deadlines, large_joins
+import math
+
+from caravel.protocol.worker_messages import Delegate
+from caravel.store.runs import deadlines, large_joins, table
 from caravel.store.runs.run import ActiveRun
 from caravel.worker.scheduling import dispatcher as dispatcher_module
 from caravel.worker.scheduling import placement, stealing
@@ -48,17 +51,28 @@ def pop_last_tasks(stealer, task_count):
     return tasks
 
 
-def keep_tickets_until_gap(placer, run, delegation, sender=None):
-    """Task indices are in postorder, so a gap separates the inputs of two joins."""
-    indices = [ticket[1] for ticket in delegation.tickets] + [float("inf")]
-
-    def compute_keep_count(*arguments):
-        count = Placer._compute_keep_count(placer, *arguments)
-        counts = range(count, min(count + 8, len(indices)))
-        return count and max(counts, key=lambda end: indices[end] - indices[end - 1], default=count)
-
-    placer._compute_keep_count = compute_keep_count
-    place_delegation(placer, run, delegation, sender)
+def spread_widely_read_tasks(placer, run, delegation, sender=None):
+    """Give each worker an equal share of the tasks that have many readers, not a full wave."""
+    tickets, active_run = delegation.tickets, placer._host.cluster.table.runs.get(run.run_id)
+    share_count = delegation.share_count or math.ceil(len(tickets) / placer.worker_count)
+    if not (
+        active_run
+        and len(tickets) > (0 if delegation.share_count else 1)
+        and len(active_run.get_successors(tickets[0][1])) > 16
+        and delegation.forward_count < 6
+        and share_count < 100
+    ):
+        place_delegation(placer, run, delegation, sender)
+        return
+    keep_count = 0 if run.tasks or run.claiming_indices else share_count
+    placer.claim_tickets(run, tickets[:keep_count], sender)
+    tickets, forward_count = tickets[keep_count:], delegation.forward_count + (not keep_count)
+    unit_count = math.ceil(len(tickets) / share_count)
+    count = min(placement.TREE_ARITY, unit_count)
+    for rank, peer_id in enumerate(placer._generator.sample(placer._neighbors, count)):
+        start, stop = (unit_count * edge // count * share_count for edge in (rank, rank + 1))
+        part = Delegate(run.run_id, tickets[start:stop], forward_count, share_count)
+        placer._host.send_to_peer(peer_id, part)
 
 
 VARIANTS = {
@@ -70,7 +84,9 @@ VARIANTS = {
     "pull-last": (WorkStealer, "_pop_cheapest_tasks", pop_last_tasks),
     "pull-third": (stealing, "QUEUE_SHARE_DIVISOR", 3),
     "costly-transfers": (stealing, "NOMINAL_BYTES_PER_S", 1e8),
-    "cut-at-gaps": (Placer, "place_delegation", keep_tickets_until_gap),
+    "unaligned-ranges": (placement, "align_cut", lambda tickets, position: position),
+    "whole-backlog": (table, "MAX_BACKLOG_RUN_SIZE_RATIO", 10**9),
+    "spread-sources": (Placer, "place_delegation", spread_widely_read_tasks),
     "no-queue-prefetch": (Dispatcher, "_prefetch_inputs", lambda *arguments: None),
     "no-join-prefetch": (large_joins, "LARGE_JOIN_SIZE", float("inf")),
     "joins-from-32-mib": (large_joins, "LARGE_JOIN_SIZE", 32 << 20),

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.tasks import OutputReference, TaskSpec
-from caravel.protocol.worker_messages import CommandResult
+from caravel.protocol.worker_messages import CommandResult, Delegate
 from caravel.worker.scheduling.scheduler import Scheduler
 from tests.unit.test_stealing_by_size import PEER_ID, RUN_ID, WORKER_ID, pull_task_indices
 
@@ -61,3 +61,15 @@ def test_readers_of_one_remote_input_are_consecutive():
     scheduler, _ = create_scheduler(dict(enumerate(pairs)), has_large_data=True)
     tasks = scheduler.dispatcher.queue.list_first_tasks(8)
     assert [task.spec.task_index for task in tasks] == [3, 6, 1, 4, 7, 2, 5, 8]
+
+
+def test_fan_out_of_large_data_is_cut_between_joins():
+    scheduler, host = create_scheduler({})
+    for index in range(4):
+        scheduler.add_neighbor(f"neighbor-{index}")
+    tickets = [(0.0, index, 1) for index in LEAF_INDICES]
+    scheduler.handle_peer_message(PEER_ID, Delegate(RUN_ID, tickets, has_large_data=True))
+    messages = [call.args[1] for call in host.send_to_peer.call_args_list]
+    assert all(message.has_large_data for message in messages)
+    ranges = [message.tickets for message in [host.send_to_store.call_args.args[1], *messages]]
+    assert ranges == [tickets[start : start + 8] for start in range(0, 32, 8)]

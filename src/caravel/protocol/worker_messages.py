@@ -149,6 +149,7 @@ class Delegate(Message):
     share_count: int = 0  # The whole fan-out's size per worker; 0 at its origin.
     attachments: list[Attachment] = []
     is_for_holder: bool = False  # The recipient has most of the tasks' inputs, so it queues them.
+    has_large_data: bool = False  # Ranges are then cut between the inputs of two joins.
 
 
 StoreToWorker = (

@@ -4,6 +4,7 @@ import itertools
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import LARGE_OUTPUT_SIZE
+from caravel.protocol.tasks import Ticket
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskState
 
 MIN_SPLIT_TASK_COUNT = 8
@@ -42,6 +43,15 @@ def list_last_subgraphs(run: LocalRun, min_count: int) -> list[LocalTask]:
     tasks.sort(key=lambda task: task.order_index)
     indices = [task.order_index for task in tasks]
     return tasks[_find_boundary(indices, max(len(tasks) - count, 0)) :]
+
+
+def align_cut(tickets: list[Ticket], position: int) -> int:
+    """Move a cut inside `tickets` to the nearest start of a subgraph."""
+    if not 0 < position < len(tickets):
+        return position
+    start, stop = max(position - 2 * MAX_SPLIT_SHIFT, 0), position + 2 * MAX_SPLIT_SHIFT
+    indices = [ticket[1] for ticket in tickets[start:stop]]
+    return start + _find_boundary(indices, position - start) or position
 
 
 def _find_boundary(order_indices: list[int], position: int) -> int:

@@ -14,7 +14,7 @@ from caravel.protocol.worker_messages import ClaimTasks, CommandResult, Delegate
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
-from caravel.worker.scheduling.locality import compute_order_index
+from caravel.worker.scheduling.locality import align_cut, compute_order_index
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
@@ -65,7 +65,10 @@ class Placer:
             tickets = [ticket for ticket in result.tickets if not run.holds_task(ticket[1])]
             keys = [(task.spec.task_index, task.output.digest)] if task.output else []
             attachments = self._runner.export_outputs(run.run_id, keys)
-            self.place_delegation(run, Delegate(run.run_id, tickets, attachments=attachments))
+            delegation = Delegate(
+                run.run_id, tickets, attachments=attachments, has_large_data=run.has_large_data
+            )
+            self.place_delegation(run, delegation)
 
     def accept_restores(self, run: LocalRun, result: CommandResult) -> None:
         """Restores run on their reporter, where no partition can hide the result."""
@@ -87,15 +90,17 @@ class Placer:
         keep_count = self._compute_keep_count(len(tickets), share_count, forward_count)
         if delegation.is_for_holder and not self._dispatcher.is_draining:
             keep_count = len(tickets)  # Pulls then weigh each transfer.
+        elif delegation.has_large_data:
+            keep_count = align_cut(tickets, keep_count)
         attachments = delegation.attachments
         if keep_count:
             if attachments and sender:
                 self._runner.import_outputs(run.run_id, attachments)
             self.claim_tickets(run, tickets[:keep_count], sender)
         if surplus := tickets[keep_count:]:
-            self._send_ranges(
-                Delegate(run.run_id, surplus, forward_count, share_count, attachments)
-            )
+            remainder = Delegate(run.run_id, surplus, forward_count, share_count, attachments)
+            remainder.has_large_data = delegation.has_large_data
+            self._send_ranges(remainder)
 
     def _compute_keep_count(self, ticket_count: int, share_count: int, forward_count: int) -> int:
         dispatcher = self._dispatcher
@@ -122,12 +127,16 @@ class Placer:
         range_count = min(TREE_ARITY, len(self._neighbors), math.ceil(len(tickets) / range_size))
         # The neighbors are in random order, so consecutive ones are a cheap sample.
         first_index = int(self._generator.random() * len(self._neighbors))
+        start = 0
         for rank in range(range_count):
-            start = len(tickets) * rank // range_count
             stop = len(tickets) * (rank + 1) // range_count
-            peer_id = self._neighbors[first_index - rank]
-            self._host.send_to_peer(peer_id, replace(delegation, tickets=tickets[start:stop]))
-        self.delegation_count += range_count
+            if delegation.has_large_data:
+                stop = align_cut(tickets, stop)
+            if start < stop:
+                peer_id = self._neighbors[first_index - rank]
+                self._host.send_to_peer(peer_id, replace(delegation, tickets=tickets[start:stop]))
+                self.delegation_count += 1
+                start = stop
 
     def claim_tickets(self, run: LocalRun, tickets: list[Ticket], sender: WorkerId | None) -> None:
         # A ticket that is dropped here stays with its recorded owner, who places it again.
