@@ -5,18 +5,16 @@ import functools
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Coroutine, Iterator
 from typing import Any
 
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import StorageFullError
-from caravel.protocol.executor_messages import DataSource, FileRange, TaskSucceeded
+from caravel.protocol.executor_messages import TaskSucceeded
 from caravel.protocol.identifiers import (
     RunId,
     WorkerId,
-    build_output_blob_id,
     compute_digest,
-    get_shard_index,
 )
 from caravel.protocol.limits import MAX_TASK_BATCH_COUNT, MAX_TASK_BATCH_SIZE
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
@@ -24,23 +22,20 @@ from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
 from caravel.worker.data.buffers import Buffer
-from caravel.worker.data.objects import StoredObject, build_blob_key
 from caravel.worker.data.plane import DataPlane
 from caravel.worker.execution.blob_cache import BlobCache
 from caravel.worker.execution.blob_retries import retry_blob_transfer
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
-from caravel.worker.execution.executions import Execution
+from caravel.worker.execution.execution_builder import (
+    ExecutionBuilder,
+    PinnedExecution,
+    get_file_range,
+)
 from caravel.worker.execution.executor_pool import ExecutorPool
+from caravel.worker.execution.output_upload import attempt_upload
 from caravel.worker.scheduling.runner import RunnerListener
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]
-
-
-class _PinnedExecution(Execution):
-    """An execution, and the storage that must not be recycled until it ends."""
-
-    pinned_objects: Sequence[StoredObject] = ()
-    output_buffer: Buffer | None = None
 
 
 class TaskRunner:
@@ -62,7 +57,8 @@ class TaskRunner:
         self._store = self.data_plane.store
         self._blob_client = blob_client
         self.blobs = BlobCache(blob_client, self._store)
-        self._pool: ExecutorPool[_PinnedExecution] = ExecutorPool(
+        self._builder = ExecutionBuilder(self._store, self.blobs)
+        self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
             settings, self._store.arena_descriptor, self
         )
         self._coroutines = CoroutineGroups()
@@ -94,7 +90,7 @@ class TaskRunner:
         self.data_plane.prefetcher.cancel_prefetches(run_id, references)
 
     def execute_task(self, spec: TaskSpec) -> None:
-        execution = self._build_heap_execution(spec) or self._pin_execution(spec)
+        execution = self._builder.build_heap_execution(spec) or self._builder.pin_execution(spec)
         if execution is None:
             self._start_coroutine(spec, self._report_interruption(spec))
         elif execution.pinned_objects and any(
@@ -105,7 +101,7 @@ class TaskRunner:
             self._pool.submit_execution(execution)
 
     def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
-        def build_executions() -> Iterator[_PinnedExecution]:
+        def build_executions() -> Iterator[PinnedExecution]:
             batch_size = 0
             for spec in itertools.islice(specs, MAX_TASK_BATCH_COUNT):
                 batch_size += len(spec.arguments)
@@ -113,16 +109,16 @@ class TaskRunner:
                     batch_size += reference.size
                 if batch_size > MAX_TASK_BATCH_SIZE or spec.template.timeout_s is not None:
                     return
-                if (execution := self._build_heap_execution(spec)) is None:
+                if (execution := self._builder.build_heap_execution(spec)) is None:
                     return
                 yield execution
 
         return self._pool.submit_batch(build_executions())
 
-    def handle_batch_end(self, last_execution: _PinnedExecution) -> None:
+    def handle_batch_end(self, last_execution: PinnedExecution) -> None:
         self.events.handle_slot_transferred(last_execution.spec)
 
-    def handle_execution_revoked(self, execution: _PinnedExecution) -> None:
+    def handle_execution_revoked(self, execution: PinnedExecution) -> None:
         self.events.handle_task_interrupted(execution.spec)
 
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
@@ -183,14 +179,14 @@ class TaskRunner:
     def get_memory_size(self) -> int:
         return self._store.memory_size
 
-    def allocate_output(self, execution: _PinnedExecution, size: int) -> None:
+    def allocate_output(self, execution: PinnedExecution, size: int) -> None:
         if buffer := self._store.try_allocate(size):
             self._assign_output_buffer(execution, buffer)
         else:
             self._start_coroutine(execution.spec, self._allocate_spill_file(execution, size))
 
     def handle_execution_success(
-        self, execution: _PinnedExecution, reply: TaskSucceeded, log_text: str
+        self, execution: PinnedExecution, reply: TaskSucceeded, log_text: str
     ) -> None:
         if execution.pinned_objects:
             self._store.unpin_objects(execution.pinned_objects)
@@ -211,7 +207,7 @@ class TaskRunner:
             return
         self._publish_output(spec, output)
 
-    def handle_execution_failure(self, execution: _PinnedExecution, failure: TaskFailure) -> None:
+    def handle_execution_failure(self, execution: PinnedExecution, failure: TaskFailure) -> None:
         self._store.unpin_objects(execution.pinned_objects)
         if execution.output_buffer is not None:
             execution.output_buffer.release()
@@ -269,45 +265,7 @@ class TaskRunner:
         self._fetch_durations[spec.run_id][spec.task_index] = time.monotonic() - start
         self.events.handle_inputs_fetched(spec, missing)
 
-    def _build_heap_execution(self, spec: TaskSpec) -> _PinnedExecution | None:
-        """Handle the common case: all that `spec` reads is on the heap, and so needs no pin."""
-        code = self.blobs.get_template_code(spec.template)
-        if code is None or spec.literal_blob_ids:
-            return None
-        inputs = self._store.read_heap_inputs(spec.run_id, spec.inputs)
-        if inputs is None:
-            return None
-        return _PinnedExecution(spec, code[0], code[1], inputs)
-
-    def _pin_execution(self, spec: TaskSpec) -> _PinnedExecution | None:
-        """Pin all that `spec` reads from the object store, or nothing if some of it is absent."""
-        run_id, template = spec.run_id, spec.template
-        sources: list[DataSource] = []
-        stored_keys = {}  # By index in `sources`.
-        for reference in spec.inputs:
-            if reference.inline_data is None:
-                stored_keys[len(sources)] = (run_id, reference.task_index, reference.digest)
-            sources.append(reference.inline_data or b"")
-        blob_ids = [*spec.literal_blob_ids, template.function_blob_id]
-        if template.environment_blob_id is not None:
-            blob_ids.append(template.environment_blob_id)
-        for blob_id in blob_ids:
-            data = self.blobs.get_code(blob_id)
-            if data is None:
-                stored_keys[len(sources)] = build_blob_key(run_id, blob_id)
-            sources.append(data or b"")
-        pinned_objects = self._store.pin_objects(stored_keys.values()) if stored_keys else []
-        if pinned_objects is None:
-            return None
-        for object_index, source_index in enumerate(stored_keys):
-            content = pinned_objects[object_index].content
-            sources[source_index] = content if isinstance(content, bytes) else _get_range(content)
-        environment = None if template.environment_blob_id is None else sources.pop()
-        execution = _PinnedExecution(spec, sources.pop(), environment, sources)
-        execution.pinned_objects = pinned_objects
-        return execution
-
-    def _verify_and_submit(self, execution: _PinnedExecution) -> None:
+    def _verify_and_submit(self, execution: PinnedExecution) -> None:
         async def verify_inputs() -> None:
             if await self._store.verify_spilled(execution.pinned_objects):
                 self._pool.submit_execution(execution)
@@ -325,14 +283,14 @@ class TaskRunner:
     async def _report_interruption(self, spec: TaskSpec) -> None:
         self.events.handle_task_interrupted(spec)
 
-    def _assign_output_buffer(self, execution: _PinnedExecution, buffer: Buffer) -> None:
+    def _assign_output_buffer(self, execution: PinnedExecution, buffer: Buffer) -> None:
         if execution.executor is None:  # The executor died during the allocation.
             buffer.release()
         else:
             execution.output_buffer = buffer
-            self._pool.send_destination(execution, _get_range(buffer))
+            self._pool.send_destination(execution, get_file_range(buffer))
 
-    async def _allocate_spill_file(self, execution: _PinnedExecution, size: int) -> None:
+    async def _allocate_spill_file(self, execution: PinnedExecution, size: int) -> None:
         try:
             self._assign_output_buffer(execution, await self._store.allocate(size))
         except StorageFullError as error:
@@ -355,40 +313,15 @@ class TaskRunner:
             self.events.handle_task_success(spec, output)
 
     async def _upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
-        attempt = functools.partial(self._attempt_upload, spec, output)
+        attempt = functools.partial(attempt_upload, self._store, self._blob_client, spec, output)
         if await retry_blob_transfer(spec.run_id, attempt):
             self.events.handle_task_success(spec, output)
         else:
             self.events.handle_task_interrupted(spec)
 
-    async def _attempt_upload(self, spec: TaskSpec, output: TaskOutput, timeout_s: float) -> bool:
-        """Set `output.receipts`, or return False if the local copy is evicted or corrupt."""
-        key = (spec.run_id, spec.task_index, output.digest)
-        pinned_objects = self._store.pin_objects([key])
-        if pinned_objects is None:
-            return False
-        output.receipts = None
-        try:
-            if not await self._store.verify_spilled(pinned_objects):
-                return False
-            content = pinned_objects[0].content
-            data = content if isinstance(content, bytes) else content.map_view()
-            blobs = {build_output_blob_id(spec.run_id, output.digest): data}
-            shard_index = get_shard_index(spec.run_id)
-            output.receipts = await self._blob_client.upload_blobs(shard_index, blobs, timeout_s)
-            return True
-        finally:
-            if output.receipts is None:
-                self._store.mark_awaited(key)  # The next attempt needs it.
-            self._store.unpin_objects(pinned_objects)
-
 
 def _needs_upload(spec: TaskSpec) -> bool:
     return spec.is_durable and spec.expected_digest is None
-
-
-def _get_range(buffer: Buffer) -> FileRange:
-    return FileRange(buffer.path, buffer.offset, buffer.size)
 
 
 def _build_storage_failure(error: StorageFullError) -> TaskFailure:

@@ -1,0 +1,37 @@
+"""Makes a run output or a checkpoint durable before its commit."""
+
+from caravel.protocol.identifiers import (
+    build_output_blob_id,
+    get_shard_index,
+)
+from caravel.protocol.tasks import TaskOutput, TaskSpec
+from caravel.store.blobs.client import BlobClient
+from caravel.worker.data.object_store import ObjectStore
+
+
+async def attempt_upload(
+    store: ObjectStore,
+    blob_client: BlobClient,
+    spec: TaskSpec,
+    output: TaskOutput,
+    timeout_s: float,
+) -> bool:
+    """Set `output.receipts`, or return False if the local copy is evicted or corrupt."""
+    key = (spec.run_id, spec.task_index, output.digest)
+    pinned_objects = store.pin_objects([key])
+    if pinned_objects is None:
+        return False
+    output.receipts = None
+    try:
+        if not await store.verify_spilled(pinned_objects):
+            return False
+        content = pinned_objects[0].content
+        data = content if isinstance(content, bytes) else content.map_view()
+        blobs = {build_output_blob_id(spec.run_id, output.digest): data}
+        shard_index = get_shard_index(spec.run_id)
+        output.receipts = await blob_client.upload_blobs(shard_index, blobs, timeout_s)
+        return True
+    finally:
+        if output.receipts is None:
+            store.mark_awaited(key)  # The next attempt needs it.
+        store.unpin_objects(pinned_objects)
