@@ -392,5 +392,6 @@ async def test_idle_connections_close_and_reopen(tmp_path, monkeypatch):
     async with open_blob_shard(tmp_path) as shard:
         await shard.save_blobs({blob_id: data})
         links = shard.client._links._links.values()
+        await wait_until_async(lambda: all(item._connection for item in links))
         await wait_until_async(lambda: sum(item._connection.is_closed for item in links) == 3)
         assert await shard.read_blob(blob_id) == data

@@ -48,6 +48,7 @@ function showPage() {
     link.classList.toggle("current", link.hash === `#/${section}`);
   }
   document.getElementById("page").replaceChildren(...page.elements);
+  scrollTo(0, 0);
   refreshPage();
 }
 
