@@ -46,3 +46,42 @@ more than 3 ms over a plain loop of 1.5 to 2.7 ms, so neither was built.
 
 Whole runs of `single_runs.py` (200 hops, three alternating clusters, medians of three) took 1.47, 1.29
 and 1.55 s, against 1.53, 1.49 and 2.15 s before. The plain loop took 0.29 to 0.53 s.
+
+## Removed
+
+A crash between the commit and the end of the copy lost a committed output. For a nondeterministic
+task without a checkpoint, that failed the run, although only an executor had died. The commit now
+follows the copy, and each 256 KiB chunk of the copy is hashed while it is in the cache. The removed
+code is `experiments/early-commit/early-commit.patch`, against `0192ee4`.
+
+No safe way to keep the overlap was found:
+
+- Replacing the digest of an output that nobody has read would end the rule that a digest is final.
+- A process that shares the executor's address space keeps the value alive after a crash, but the OOM
+  killer ends both.
+- `vmsplice` keeps pages alive in a pipe, but an unprivileged pipe holds 1 MiB by default.
+
+`compare_checkouts.py`, 15 alternating chains on a noisy host, ms per hop, median (range):
+
+| Early commit | Commit after the copy (chosen) | That, and the leader polls after each commit | Plain loop |
+|---|---|---|---|
+| 10.3 (6.5-12.7) | 11.2 (9.4-13.1) | 12.1 (8.7-15.0) | 3.9 (2.1-5.3) |
+
+## The roofline of a hop
+
+`write_variants.py` now times the write inside the executor. Medians of 7 alternating chains, ms:
+
+| Write | Hop | Function | Write | Hop over the function |
+|---|---|---|---|---|
+| Copy, then hash | 14.8 | 3.4 | 6.1 | 11.4 |
+| Copy and hash in chunks (chosen) | 12.2 | 3.5 | 4.0 | 8.7 |
+| Three threads copy beside the hash | 11.8 | 3.9 | 3.0 | 7.9 |
+| Hash only: the bound for arrays allocated in the arena | 10.6 | 3.8 | 2.3 | 6.9 |
+| No copy and no hash | 8.6 | 3.7 | 0.0 | 4.9 |
+
+With no byte touched, the hop still costs more than 3 ms. In another trace, 3.0 to 3.7 ms passed from
+the executor's reply to its next task, 0.4 to 0.5 in the allocation, 0.3 in serialization and 0.6 in
+mapping and releasing. A no-op hop took 1.5 to 3.1 ms in between, and 1.0 ms when the host was quiet.
+Even then a hash (1.2 to 1.5 ms), that hop and those 0.9 ms exceed the target, so the allocator was
+not built. Threads gain 0.5 ms for three more cores, and hash a source that can still change.
+In one process, `pwrite` and non-temporal stores were within the noise of the chunked copy.

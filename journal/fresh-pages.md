@@ -79,3 +79,26 @@ The join's slow runs are probably those on a worker whose arena must first grow 
 | Huge pages | 3.17, 2.62, 2.79, 1.24 | 1.73, 1.83, 1.52, 1.49 |
 | Without `MADV_COLLAPSE` | 2.48, 1.29, 2.24, 1.26 | 2.11, 2.43, 1.60, 1.58 |
 | Huge pages again | 2.08, 1.10, 2.09, 2.08 | 1.95, 2.92, 1.16, 1.18 |
+
+## Releasing arena pages sooner
+
+Sampling `Shmem` showed arenas that only grew: to 28 GB on seed 61 and 51 GB on seed 3, where the model
+needs 14 and 31 GB at once. Each arena kept its own peak, because the cache filled every resident page.
+The cache is now evicted beyond its share at every allocation, and free huge pages are released after
+0.5 to 1 s. One run per cell, p99 over ideal (peak GB):
+
+| `--rate 450` | Seed 61, cold | Seed 3, cold | Seed 3, warm |
+|---|---|---|---|
+| Before | 1.70 (34) | | 1.16 (48), from above |
+| [Prefetch](prefetch.md) | 1.38 (34) | 2.10 (58) | |
+| Also these two changes and [subgraph pulls](placement-by-bytes.md) | 1.20 (31) | 1.75 (37), 2.05 (36) | 1.09 (39) |
+
+The changes of the last row were not timed apart. Seed 3 stays slow when cold: its Montage run pins
+16 GB of inputs within seconds, and the arenas grew by 3 GB/s, as fast as `touch_memory` gets pages
+(50 GiB in 17 s). Its first cold run also had a recovery without a fault. The likely cause is that
+the thread that populates an extent held the GIL during its page faults. It now calls
+`MADV_POPULATE_READ`. With that and two such threads, the worst delay of an event loop was 0.54 s and
+nothing was recovered. The limit is eight, because one join's cold pages need several threads.
+
+Releasing every page after 1 s raised the median of repeated 2,000 x 1 MB joins from 0.98 to 1.44 s.
+So the first eighth of an arena keeps its pages for 8 s, and that median is now 0.78 s.

@@ -49,3 +49,49 @@ It takes 0.74 s against Dask distributed's 0.96 s, so twice Dask's speed means 0
 uses 13.3 CPU seconds, or 0.42 s on each of 32 cores, and the client needs 0.04 to 0.06 s to build and
 submit the graph. That leaves nothing for generating the input, the sums and 1.3 GB of transfers.
 Breadth-first order changed nothing (0.79 to 0.90 s against 0.78 to 0.91 s).
+
+## Whole subgraphs
+
+Large inputs are now [prefetched](prefetch.md). The other loss came from pulls. A pull took the head of
+a queue, and those tasks are siblings of running ones, so it split the inputs of a join. Four rules now
+apply to runs with large data:
+
+1. From 8 or more queued tasks of a run, a pull takes the last third, cut at a gap in the postorder
+   indices. Earlier attempts gained nothing, probably because they left out the pulls of full workers.
+2. A fan-out's ranges are cut at those gaps too.
+3. Queued readers of one large remote input run consecutively.
+4. A pull prices a transfer at 0.3 GB/s instead of 1.
+
+They were chosen on seeds 1 to 16, and rule 2 on seeds 201 to 216. Model figures:
+
+| Seeds | Policy | Mean / slowest run, over ideal | On one worker | Moved, GB |
+|---|---|---|---|---|
+| 201-216 | Before, no prefetch | 1.21 / 1.20 | 56.2% | 70 |
+| | Prefetch and rules 1, 3, 4 | 1.19 / 1.22 | 58.4% | 58 |
+| | Without rule 1 | 1.20 / 1.20 | 56.8% | 67 |
+| | Without rule 3 | 1.20 / 1.23 | 58.5% | 62 |
+| | Without rule 4 | 1.19 / 1.25 | 57.3% | 60 |
+| | With rule 2 | 1.18 / 1.14 | 59.6% | 57 |
+| | With `spread-sources`, which needs reader counts in tickets | 1.19 / 1.17 | 58.8% | 56 |
+| 301-332 | Before, no prefetch | 1.23 / 1.31 | 55.5% | 89 |
+| | Prefetch and rules 1 to 4 | 1.21 / 1.28 | 58.7% | 71 |
+| | **Chosen**: also the [backlog cap](full-payloads.md#the-rate-sweep) | 1.16 / 1.12 | 58.5% | 71 |
+| | Also `costly-transfers no-surplus-pulls` | 1.28 / 1.30 | 61.6% | 63 |
+| | `no-pulls` | 1.90 / 2.44 | 69.8% | 34 |
+
+So 60% on average is available, but only by missing the slowdown target. Preferring tasks whose inputs
+the puller holds added 0.4 points in a prototype.
+
+| `--by-shape`, seeds 301-332 | Share of edge bytes | Before | Now | Bound without extra queueing | `no-pulls` |
+|---|---|---|---|---|---|
+| Montage | 27% | 37% | 36% | | 57% |
+| Shuffle in groups of 8 | 20% | 64% | 75% | 93% | 89% |
+| Tile chains | 18% | 74% | 76% | 82% | 80% |
+| Flat fan-out | 12% | 32% | 37% | 46% | 46% |
+| Hot input | 11% | 45% | 48% | 52% | 53% |
+| Neighbor exchange | 10% | 73% | 75% | 85% | 82% |
+| Wide joins | 1% | 67% | 67% | 69% | 69% |
+| Seismology | under 1% | 4% | 4% | 12% | 5% |
+
+The mix's shuffle can be local, because its groups fit on a worker. Broadcasts cannot, nor can Montage,
+which compares all pairs of 36 images.
