@@ -42,6 +42,7 @@ def create_random_array(_, size, marker_path, fault):
 
     if not marker_path.exists():
         outputs._iterate_chunks = iterate_chunks_with_fault
+    print("unflushed text", end="")
     return array
 
 
@@ -56,3 +57,4 @@ def test_nondeterministic_output_survives_a_fault_during_its_write(client, tmp_p
     assert (tmp_path / "marker").exists()
     task = run.list_tasks()[2]
     assert (task.attempts, task.restore_count) == (1 + (fault == "crash"), 0)
+    assert [log.text for log in run.get_logs()] == ["unflushed text"] * task.attempts

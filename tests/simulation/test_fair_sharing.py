@@ -18,6 +18,8 @@ from tests.simulation.workload import Behavior, Task, Workload
 WORKER_COUNT = 4
 SLOTS_PER_WORKER = 4
 MAX_SLOWDOWN = 2
+# The mean of release 0.1.0 without spreading. The mutant below is slower than `MAX_SLOWDOWN`.
+MAX_MEAN_LAYERS_SLOWDOWN = 1.935
 TIMEOUT_S = 30
 SEEDS = range(10)
 
@@ -48,7 +50,8 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
         shape = build_layers(6, 5, random.Random(0))
         return sum(measure_small_run(shape, 0.4, seed) for seed in SEEDS)
 
-    duration_s = measure_total_duration()
+    duration_s, idle_duration_s = measure_total_duration(), 2.0 * len(SEEDS)
+    assert duration_s / idle_duration_s < MAX_MEAN_LAYERS_SLOWDOWN
     compute_keep_count = Placer._compute_keep_count
 
     def keep_small_range(placer, ticket_count, *counts):
