@@ -1,8 +1,88 @@
 # Final independent check
 
-Two checks, each by a model that had not written the system. The later one is first.
+Three checks, each by a model that had not written the system. The latest is first.
 
-## Check of the changes since 43ccbf2
+## Check of the final source, 86ef713
+
+### Promises
+
+| Promise | Stated in | Evidence |
+|---|---|---|
+| P1 to P4, idempotency keys, no retry spent on a lost worker | README, reliability.md | Every history below |
+| P5 | reliability.md | The histories with partitions, and the simulator |
+| A confirmed run survives power loss, reboots and an erased disk | reliability.md | Separate machines, peak load |
+| No promise depends on clocks | reliability.md | The 8 machines, of which 4 had a clock step of an hour |
+| A drain repeats no function | reliability.md | 136 drains, no repeated execution |
+| A nondeterministic output survives a holder that is unreachable for less than 12 s | reliability.md | 431 runs, none failed by a mismatch |
+| A finished or cancelled run leaves no objects, prefetched or not | memory.md | Every worker reported 0 bytes after the drains, pauses and one-way cuts |
+| An executor's crash loses no committed output | memory.md | `test_output_writes.py`, `test_executor_faults.py` |
+| A directory of 43ccbf2 opens with its unfinished runs | stored-formats.md | Two upgrades with 72 runs in flight |
+| Seeds and interpreter settings end with their task | code-and-values.md | **True for 13 of 17 ways to change them**: see below |
+
+### Histories
+
+No history had a violation, a traceback or an exit that no fault caused. 34 runs failed with
+`DigestMismatch`, each with a nondeterministic function that has no checkpoint, which is the documented limit.
+
+| | Workers | Faults | Runs | Executions | Taken over / restored | Longest run |
+|---|---|---|---|---|---|---|
+| Peak load | 1,000 | 12 | 4,416 | 85,345 | 16 / 18 | 18 s |
+| Peak load with stalls | 1,000 | 13 | 1,554 | 31,985 | 62 / 93 | 30 s |
+| Peak load on 21 machines, with 501 runs of the join load | 1,008 | 12 | 10,051 | 245,933 | 38 / 245 | 15 s |
+| Partitions, frequent snapshots | 8 | 25 | 858 | 16,515 | 323 / 439 | 18 s |
+| Payloads to 60 MB, 200 MB limit | 8 | 20 | 666 | 12,235 | 8 / 38 | 15 s |
+| Joins on 8 machines | 8 | 12 | 1,271 | 156,178 | 619 / 3,700 | 55 s |
+| Joins, random faults and partitions | 8 | 22 | 117 | 15,743 | 92 / 664 | 21 s |
+| Nondeterministic joins, holders paused for 4 to 10 s | 6 | 5 | 176 | 22,753 | 334 / 507 | 14 s |
+| The same with one-way cuts, twice | 6 | 11 | 255 | 32,879 | 208 / 1,705 | 16 s |
+| Joins and drains: plain, with a 48 MiB limit, and with TLS connections that expire after 20 ms | 6 | 136 | 470 | 52,243 | 0 / 0 | 3.3 s |
+| Upgrade after every node was killed: payloads to 12 MB, and joins | 4 | 2 | 258 | 15,994 | 1,259 / 2,479 | 30 s |
+
+1,200 `system` and 500 `raft` seeds of the simulator pass, from seed 330,000 on.
+
+**The harness missed the new paths again.** Its widest join has 200 inputs, and by default its largest
+output has 1.5 MB, so no join is prefetched. The join load adds joins of 400 to 520 inputs, joins of 20 to 30
+inputs of mostly 8 MiB, and trees and layers of 1 MB outputs. Two inputs of each join are slow, some of them
+then raise, and 15% of the runs get a cancellation. `test_join_faults.py` now covers both kinds of join.
+
+| The mix beside them | Seed | Offered tasks/s | Correct runs | Slowdown, p50 / p99 |
+|---|---|---|---|---|
+| Peak load | 313 | 14,513 | All 978 | 1.51 / 2.89 |
+| With stalls | 315 | 15,730 | All 1,053 | 6.1 / 17.0 |
+| 21 machines, 240 s | 311 | 14,803 | All 3,149 | 1.28 / 4.75 |
+
+The commands and the 21 machines were as in the previous check. Power was cut twice on one store machine
+(once with its disk erased), twice on all three (once with a reboot) and twice on a worker machine. There
+were four partitions, two of them one-way, and two pauses. The 8 machines then continued on the same store.
+Their faults included a power loss behind a partition, a 20 s split of the workers, and a power loss of
+every store and worker machine at once.
+
+### Two untrue statements in the manual
+
+- A seed outlives its task if it is set on NumPy's global generator object. After a task called
+  `scipy.stats.norm.random_state.seed(0)`, the next run's `numpy.random.rand()` was 0.5488 three times of
+  three. The same holds for `numpy.random.mtrand._rand.seed` and an assignment to the bit generator's state,
+  and an assignment to `logging.root.handlers` also remains. [task-state.md](task-state.md) has the cost of
+  detecting it. The manual now states the exception; the code is unchanged.
+- reliability.md still described the early commit.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The mutant of `test_spreading_an_urgent_fan_out_shortens_the_small_run` | **Weaker; restored.** The mean slowdown had to be below the mutant's, which was 1.935 on 43ccbf2 and is 2.03 now, above the limit of each seed. The test now also requires 1.935. The system's own mean rose from 1.833 to 1.892. |
+| `test_early_commit.py` became `test_output_writes.py` | Stricter for the bytes, which are now random and may not be restored. **It had lost the assertion on the task's log; restored.** |
+| `test_executor_faults.py` requires a repeated attempt instead of a restore | Accepted. A restore is now forbidden when only executors die. |
+| The harness accepts the digest of either release's encoding | Accepted. Both cover every byte of the value, and the large upgrade no longer gives false reports. |
+| The seeded double decrement repeats an input in place of a missing one | Accepted. The join still fires early, and the checker must still report P3. |
+| Property tests use fixed examples | As many examples per run, but no new ones. The 49 tests of those files also pass with random examples. |
+| `test_stealing_by_size.py` moves 600 MB instead of 2 GB | Accepted. Both are 2 s at the nominal rate of their commit. |
+| The allocator's bitmap test, the holder in `test_full_cluster_placement.py`, fixtures and imports | As strict |
+
+Not covered: object storage, Landlock, skew beyond the certificates' margin of a day, and operator
+procedures other than drains.
+
+## Earlier check: the changes from 43ccbf2 to be3f8e1
 
 ### Promises
 
