@@ -104,3 +104,20 @@ mix, a smaller cache, and keeping free arena pages for longer than 10 s.
 
 [fresh-pages.md](fresh-pages.md), [early-commit.md](early-commit.md) and
 [placement-by-bytes.md](placement-by-bytes.md) continue from here.
+
+## The rate sweep
+
+A fixed limit such as p99 ≤ 3 does not compare engines on 256 slots, where the ideal scheduler alone
+gives 1.4 to 4.3. A rate therefore passes if p99 is at most 1.25 times the ideal's. The seeds are the
+first four from 101 whose runs have 9,000 tasks, within 10%: 112, 117, 118 and 125. Every rate submits
+the same runs. The table is in [docs/performance.md](../docs/performance.md#full-payloads).
+
+Seed 118 first gave 2.26. Two runs of about 85 tasks waited 7 and 12 s for their first task, because
+their user had just submitted 4,827 tasks, and a user's backlog delays that user's new runs. Each
+earlier run now counts for at most four times the new run's tasks, which leaves a flood of runs
+counted. The seed then gave 1.12, so it is no longer unseen. Before that change and the aligned
+fan-out ranges, the other three gave 1.18, 1.19 and 1.20 at 600 tasks/s, and afterwards 1.18, 1.28
+and 1.15.
+
+Ray needs about 20 s to start, so memory is now touched after the start. I expected that to help Ray.
+It gave 1.89 against 1.82.

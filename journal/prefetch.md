@@ -29,7 +29,7 @@ waits for inputs.
 With cancellation and [subgraph pulls](placement-by-bytes.md), the prefetch for queued tasks costs
 1 GB, and gives 1.125 / 1.19 against 1.133 / 1.20. On seeds 201 to 216 it gave 1.19 / 1.22 against
 1.19 / 1.18, and at 0.4 GB/s 1.27 / 1.44 against 1.27 / 1.46. So it does nothing for the mix, whose
-queued tasks mostly read a cached root. It pays where a queue has remote inputs:
+queued tasks probably read mostly a cached root. It pays where a queue has remote inputs:
 
 | `experiments/prefetch/compare_prefetch.py`, 4 x 1 slots, TLS, alternating, s | Without | With |
 |---|---|---|
