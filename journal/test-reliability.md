@@ -1,0 +1,31 @@
+# Intermittent test failures
+
+## Problem
+
+One test of 1,300 failed in CI: two clusters had reserved one port with `SO_REUSEADDR`. A suite that passes
+once says little about such races.
+
+## Search
+
+| Method | Result |
+|---|---|
+| Reading the tests for ports, sleeps, shared state and random inputs | Four hazards, none of which was seen to fail |
+| The suite once, with 8 to 24 pytest processes on 4 or 8 cores | No failure |
+| 61 client, failover and executor tests with 16 processes on 2 cores | No failure, but tests took up to 82 s |
+| Repeating the tests whose assertions need an event to occur, 2,400 executions in all | 2 failures, of one test |
+
+The guess was that starving the tests of CPU would expose most races. Repetition found the only one.
+
+## Fixes
+
+| Hazard | Fix |
+|---|---|
+| The seeded double decrement failed in 2 of 9 runs. Its early join has a missing input, on which `announce_suspected_holders` crashed each leader, at times before the test had read the run. | The seeded bug repeats a committed input instead. Then 40 of 40 runs reported P3. |
+| One property test had Hypothesis's deadline of 200 ms, and others drew new examples in each run. | One profile with fixed examples and no deadline |
+| CI installed the newest packages. A fresh environment already had a newer `ruff`. | `.ci/constraints.txt` |
+| `test_stored_formats.py` released its port before the cluster reserved it. | It holds the port. |
+| A blob test assumed a connection to the third replica after an upload to a majority. | It waits for the connection. |
+
+## Remaining limits
+
+Most fault tests ran fewer than ten times, so a failure rate of a few percent could remain unseen.
