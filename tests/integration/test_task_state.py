@@ -265,6 +265,8 @@ def draw_global_numbers():
         functools.partial(random.seed, 0),
         functools.partial(np.random.seed, 0),
         lambda: np.random.set_bit_generator(np.random.PCG64(0)),
+        lambda: np.random.rand.__self__.seed(0),
+        lambda: setattr(np.random.get_bit_generator(), "state", np.random.MT19937(0).state),
     ],
 )
 def test_seed_of_a_global_generator_ends_with_its_task(client, set_seed):

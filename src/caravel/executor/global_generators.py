@@ -3,6 +3,7 @@
 Otherwise tasks that set no seed would draw the same numbers in every executor.
 """
 
+import ctypes
 import os
 import random
 import sys
@@ -19,11 +20,22 @@ _SEEDING_FUNCTION_NAMES = {
 
 
 class SeedTracker(CallTracker):
+    def __init__(self) -> None:
+        super().__init__()
+        # The methods of NumPy's generator object cannot be wrapped, so its state is compared.
+        self._bit_generator: Any = None  # Owns the memory of `_state_word`.
+        self._state_word = ctypes.c_uint64()
+        self._reseeded_word = 0
+
+    def needs_reseed(self) -> bool:
+        return self.was_called or self._state_word.value != self._reseeded_word
+
     def track_seeds(self) -> None:
         for module_name, names in _SEEDING_FUNCTION_NAMES.items():
             self.track_functions(module_name, names)
         # A script's `from random import seed` is pickled as an attribute of the generator.
         self.track_methods(random.random.__self__, ("seed", "setstate"))  # type: ignore[attr-defined]
+        self.reseed_numpy()  # Creates NumPy's ctypes interface once, before any fork.
 
     def reseed_generators(self) -> None:
         random.seed(int.from_bytes(os.urandom(32)))
@@ -38,6 +50,10 @@ class SeedTracker(CallTracker):
                 numpy_random.set_state(("MT19937", key, _MT19937_WORD_COUNT))
             except ValueError:  # A task has installed another type of bit generator.
                 numpy_random.set_bit_generator(numpy_random.MT19937())
+            self._bit_generator = numpy_random.get_bit_generator()
+            state_address = self._bit_generator.ctypes.state_address
+            self._state_word = ctypes.c_uint64.from_address(state_address)
+            self._reseeded_word = self._state_word.value
         self.was_called = False
 
 

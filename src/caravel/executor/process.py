@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import logging
 import os
 import socket
 import sys
@@ -86,7 +87,7 @@ class Executor:
             reply = contextvars.Context().run(self.execute_task, task)
         else:
             reply = self.execute_task(task)
-        if settings_tracker.was_called:
+        if settings_tracker.was_called or logging.root.handlers:
             settings_tracker.restore_settings()
         if not self._process_state.restore_state():
             reply.should_retire = True
@@ -143,7 +144,7 @@ class Executor:
                 values.append(value)
             literals = self._read_literals(task) if task.literals else []
             args, kwargs = load_arguments(task.arguments, values, literals)
-            if seed_tracker.was_called:  # By an earlier task, or by an import above.
+            if seed_tracker.needs_reseed():  # By an earlier task, or by an import above.
                 seed_tracker.reseed_generators()
             error_prefix = ""
             if task.should_report_start:
