@@ -25,6 +25,23 @@ cores: a round trip takes 2 to 5 ms even when idle, and on a leader's machine th
 guest's agent use more than a core. Steal time was mostly under 10%, and reached 37% on single machines.
 Processors differ between machines by up to a factor of 2.
 
+## Current results
+
+Commit `95d1374`, with the traces, 60 s of arrivals, on seeds that no tuning used. The table is in
+[performance.md](../docs/performance.md#separate-machines). Every run was correct, and no log had a warning.
+The set-up differs from the earlier sections: twice the shards, on store machines of 8 cores (4 at 250 workers).
+
+**CPU per task is within 7% across sizes. The slowdown goal is met in three of six runs.** At 4,000 workers two
+runs miss it by 0.011 or less. At 1,000, seed 103 has a burst that gives the ideal scheduler 1.35 and Caravel
+1.75. `be3f8e1`, from before the changes below, had 1.97 on that seed with the same machines and shards.
+
+The slowest runs at 4,000 are still mostly the seismology trace (median 1.28 to 1.36), then runs that lost a
+worker. Idle heartbeats and connections still grow with workers times shards: 14,000 a second and 384,000 here.
+
+One run of seed 102 at 4,000 was discarded (p99 1.31), and seed 103 was restarted. The first client machine was
+still simulating the previous run's ideal scheduler, so the two halves of the load began 26 s apart. For the
+repeats, that simulation ran separately.
+
 ## Why 4,000 workers were slower than 1,000
 
 Submissions, commits and reads took two to four times longer at 4,000, and fetches did not, so the store was
@@ -93,7 +110,7 @@ leader answers. In the next two starts, every shard had its workers within about
 **A rolling restart** of all 48 replicas within 25 s, at 2,000 workers and 30,000 tasks/s, failed none of 864
 runs (p50 1.11, p99 1.39).
 
-## Results after the scheduling changes, without the traces
+## Earlier results after the scheduling changes, without the traces
 
 Commit `7ea92b4`, 40 s of arrivals, one figure per seed. The sizes ran at the same time on disjoint
 machines. Every run was correct, and the collected logs have no exception.
@@ -131,7 +148,7 @@ The [broadcast on capped links](separate-machines.md) was repeated five times on
 (the machines' default is BBR). One reader took 1.39 s (1.02-2.07) and 64 took 3.78 s (2.96-3.93). The ratio
 of 2.7 meets the goal of 4, but is worse than the earlier 2.1. Reno's own effect was not measured.
 
-## Results with the traces
+## First results, with the traces
 
 Commit `fcc9e5d`, 40 s of arrivals, one figure per seed. Every run was correct.
 
