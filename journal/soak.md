@@ -86,8 +86,7 @@ an empty disk. In the others, one shard was restarted every 10 minutes, with one
 guess, but a full collection found none. OpenSSL's output buffer never shrinks, so each connection kept its
 largest write. Frames now enter it in slices of 64 KiB. By itself, on one shard, that cut a worker from 40.5
 to 36.8 MiB and a replica from 92.2 to 91.0. Eight uploads of 60 MB took 1.66-2.14 s against 1.36-1.74.
-Workers still gain 6 MiB in their first 45 minutes. The other TLS buffers are the likely cause, not a
-proven one; without TLS they gain 0.5 MiB.
+Workers still gained 6 MiB in their first 45 minutes, against 0.5 without TLS (see below).
 
 **The second soak failed.** `caravel delete` made two serial round trips per run, about 40 runs/s here. It
 fell behind the load, and nine calls exceeded the harness's 180 s; in the first soak the slowest took 179 s.
@@ -97,6 +96,60 @@ deletions in flight and reaches 350 runs/s.
 
 The failure also explained the rest of the replicas' heap: undeleted runs fill the 64 MiB blob cache. One
 machine's replicas stopped at 157 MiB. They fell to 103 after the client got the fix, in minute 45.
+
+## The TLS workers' heap
+
+`experiments/soak/tls_growth.py` shuffles outputs of up to 2 MB among ten workers and four that keep restarting.
+It reads the resident size of each connection's buffers: uvloop's receive buffer of 256 KiB, and OpenSSL's two
+memory BIOs, which keep their peak (0.6 MiB here). Mean MiB per worker, one run each:
+
+| Variant | Minute | Heap | TLS buffers | The rest | TLS connections |
+|---|---|---|---|---|---|
+| Connections stay open | 2 | 37.4 | 14.1 | 23.4 | 34 |
+| | 16 | 42.2 | 18.0 | 24.2 | 46 |
+| Idle connections expire (kept) | 2 | 38.8 | 15.2 | 23.6 | 33 |
+| | 10, just after an expiry | 27.7 | 3.8 | 23.9 | 13 |
+| | 16 | 40.3 | 16.1 | 24.1 | 32 |
+| No TLS | 16 | 22.3 | 0 | 22.3 | 0 |
+
+A worker slowly collected a connection to every peer on both lanes, and each one kept its peak. That is bounded,
+but the bound is large for a replica, which every worker eventually uploads to. Idle data and blob connections
+now close after a minute. A TLS layer of our own with shared buffers was not built, because it would put Python
+code on every message's path.
+
+The rest gains about 7 Python blocks per new peer address, also without TLS, which fits uvloop's cache of 2,048
+addresses. 6,000 connections to one address left nothing behind. A steady 0.5 MiB per sample in the first
+measurement was the probe's own garbage.
+
+## Soaks with store disks and object storage
+
+The set-up is that of the three soaks above, and includes the move of a replica and the periodic restarts. The
+object storage soaks ran at 8 runs/s on machines of one core. Their server was paused for 90% of a minute three
+times, and killed for 30 s three times.
+
+| | `be3f8e1`, disks, 48 min | `be3f8e1`, S3, 48 min | `7fe6da2`, disks, 62 min | `7fe6da2`, S3, 62 min |
+|---|---|---|---|---|
+| Runs | 86,626 | 22,777 | 110,869 | 28,993 |
+| Executions, none repeated | 1,731,662 | 454,770 | 2,214,168 | 574,842 |
+| Violations | **61** | **63** | 0 | 0 |
+| Longest run, s | 2.6 | 34 | 2.4 | 36 |
+| Replica heap per 10 min, MiB | 90, 94, 97, 99, 98 | 64, 75, 77, 78, 80 | 85, 90, 91, 94, 95, 99 | 61, 69, 71, 73, 73, 74 |
+| Worker heap, MiB | 45, 48, 49, 51, 52 | 39, 42, 43, 43, 44 | 42, 44, 44, 43, 44, 46 | 32, 33, 34, 35, 36, 36 |
+
+**The violations were failed drains.** `caravel worker --name NAME` names its worker `NAME-0`, so `caravel drain
+NAME` found none. It now accepts that name if it stands for one worker.
+
+**The heaps are lower, and still rise.** Every sampled process passed the growth limit. Over 50 minutes a worker
+gained 2 MiB instead of 7 with disks, but 4 instead of 5 with S3. Connections to neighbors and leaders never
+expire, which may explain that. The replicas' 9 MiB after minute 20 was not attributed; their blob tombstones
+take about 45 minutes to fill. Only a longer soak can show the plateau.
+
+**One store machine vanished in minute 62** of the last disk soak, for an unknown reason; its memory was under
+a third full in minute 34. The load and the final reading of all runs finished on the other two. Its logs and
+its samples after minute 30 are lost.
+
+A replica that started on an empty disk logged `no replica has blob_id` 115 times in its first five seconds. That
+fits a replay of runs that later entries delete, and every undeleted result was readable.
 
 ## Truncated JSON
 
