@@ -20,7 +20,6 @@ from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
 from benchmarks.harness.mix_report import (
     FLOOD_USER,
     compute_sustained_rate,
-    summarize_added_delays,
     summarize_faults,
     summarize_outcomes,
 )
@@ -46,9 +45,6 @@ def parse_options() -> argparse.Namespace:
         "--touch-memory", type=int, help="GiB to write and free before the arrivals"
     )
     parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
-    parser.add_argument(
-        "--reference", type=Path, help="--outcomes of these arrivals without faults"
-    )
     parser.add_argument(
         "--code-versions",
         type=int,
@@ -124,9 +120,6 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
     report["offered_tasks_per_s"] = round(task_count / options.duration)
     if rate := compute_sustained_rate(outcomes, start_time, start_time + options.duration):
         report["sustained_tasks_per_s"] = rate
-    if options.reference:
-        reference = json.loads(options.reference.read_text())
-        report["delay_over_reference_s"] = summarize_added_delays(outcomes, reference)
     if fault_times:
         report |= summarize_faults(outcomes, ideal_latencies_s, start_time, fault_times)
     report |= summarize_outcomes(outcomes, ideal_latencies_s, slot_count)

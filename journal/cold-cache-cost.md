@@ -72,3 +72,4 @@ The pinning rows ran beside unpinned load, which favors the unpinned cluster. Th
 
 What remains is a fixed cost per wake and per message, so only fewer of those can halve it.
 Later work on memory is in [process-memory.md](process-memory.md).
+Later attempts on CPU time are in [peak-load.md](peak-load.md).

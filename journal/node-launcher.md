@@ -62,3 +62,11 @@ port, and the kernel assigns it to no other socket.
 An HTTP server in each node would cost a thread and a port per worker. Nodes instead answer on a
 channel of the port that they have, and the supervising command serves one endpoint. Collecting
 from 1,006 nodes took 0.68 s.
+
+## Store ports
+
+A restart of `caravel up` once failed to bind its replica's port. A reservation used `SO_REUSEADDR`, so a
+reopened cluster could reserve a port that the kernel had meanwhile given to a starting one. A unit test
+reproduces that race; the failure left no log to confirm it. Without `SO_REUSEADDR`, `TIME_WAIT` would change
+the ports at a quick restart. An abstract Unix socket now makes a reservation exclusive, and new ports are
+below the ephemeral range.

@@ -67,17 +67,6 @@ def compute_sustained_rate(outcomes: list[RunOutcome], start_time: float, end_ti
     return round(sum(counts[second] for second in seconds) / max(len(seconds), 1))
 
 
-def summarize_added_delays(
-    outcomes: list[RunOutcome], reference: list[dict[str, Any]]
-) -> dict[str, dict[str, float]]:
-    """Compare each run with itself in `reference`. The other runs show the noise."""
-    delays_s: dict[str, list[float]] = {"runs_that_lost_work": [], "other_runs": []}
-    for outcome, reference_outcome in zip(outcomes, reference, strict=True):
-        group = "runs_that_lost_work" if outcome.details.get("is_touched") else "other_runs"
-        delays_s[group].append(outcome.latency_s - reference_outcome["latency_s"])
-    return {group: summarize_samples(samples) for group, samples in delays_s.items()}
-
-
 def summarize_faults(
     outcomes: list[RunOutcome],
     ideal_latencies_s: list[float],

@@ -1,7 +1,7 @@
 """Load the hot objects of an event in parallel, before the interpreter misses on each in turn.
 
 Put this directory on PYTHONPATH. A worker's pid modulo 3 selects its variant: no prefetch, the
-first cache line of each object, or every line. Requires numpy. See journal/cold-cache-cost.md.
+first cache line of each object, or every line. Requires numpy. See journal/peak-load.md.
 """
 
 import ctypes
