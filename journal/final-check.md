@@ -1,8 +1,22 @@
 # Final independent check
 
-Three checks, each by a model that had not written the system. The latest is first.
+Four checks, each by a model that had not written the system. The latest is first.
 
-## Check of the final source, 86ef713
+## Repeated check after the last fix, 9aac46c
+
+The check of 86ef713 was repeated in part on 9396e5a. The fix closes the exception for seeds and
+`logging.root.handlers`, and its review found no defect.
+
+- All 17 ways to change a seed or an interpreter setting now end with their task.
+- On 3 workers with 6 executors, 360 unseeded tasks drew 85,800 numbers from `numpy.random` and `random`,
+  all distinct. All 120 tasks that set their own seed returned the sequential result.
+- Peak load (`--shards 4 --duration 75 --seed 419 --concurrency 160 --rate 50`): 12 faults, 4,012 runs,
+  78,952 executions, 14 tasks taken over, 21 outputs restored, longest run 12 s, no violation. An earlier
+  run (seed 417, 3,394 runs, longest 25 s, no violation) used a checkout of 86ef713 by mistake.
+- 200 `system` seeds of the simulator pass, from seed 770,000 on. Their 152 partitions are the only new
+  evidence for P5, since the peak run has none.
+
+## Full check of 86ef713
 
 ### Promises
 
@@ -244,17 +258,3 @@ replica logged 7 blob reads that failed verification, and no client received a w
 
 Not covered here: partitions (P5), separate machines, and the volume spilled to disk, which the harness
 does not record.
-
-## Repeated check after the last fix, 9aac46c
-
-The check of 86ef713 was repeated in part on 9396e5a. The fix closes the exception for seeds and
-`logging.root.handlers`, and its review found no defect.
-
-- All 17 ways to change a seed or an interpreter setting now end with their task.
-- On 3 workers with 6 executors, 360 unseeded tasks drew 85,800 numbers from `numpy.random` and `random`,
-  all distinct. All 120 tasks that set their own seed returned the sequential result.
-- Peak load (`--shards 4 --duration 75 --seed 419 --concurrency 160 --rate 50`): 12 faults, 4,012 runs,
-  78,952 executions, 14 tasks taken over, 21 outputs restored, longest run 12 s, no violation. An earlier
-  run (seed 417, 3,394 runs, longest 25 s, no violation) used a checkout of 86ef713 by mistake.
-- 200 `system` seeds of the simulator pass, from seed 770,000 on. Their 152 partitions are the only new
-  evidence for P5, since the peak run has none.
