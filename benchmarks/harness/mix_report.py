@@ -61,9 +61,9 @@ def average_phases(outcomes: list[RunOutcome]) -> dict[str, int]:
 def compute_sustained_rate(outcomes: list[RunOutcome], start_time: float, end_time: float) -> int:
     """Return the first commits per second, from the end of the ramp-up until `end_time`."""
     seconds = range(int(start_time) + RAMP_UP_S, int(end_time))
-    counts = sum(
-        (item.details.get("commits_per_second", Counter()) for item in outcomes), Counter()
-    )
+    counts: Counter[int] = Counter()
+    for outcome in outcomes:
+        counts.update(outcome.details.get("commits_per_second", {}))
     return round(sum(counts[second] for second in seconds) / max(len(seconds), 1))
 
 

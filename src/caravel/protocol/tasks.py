@@ -1,5 +1,6 @@
 """Records that describe one task to the workers."""
 
+from collections import Counter
 from typing import Literal
 
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
@@ -42,6 +43,14 @@ class OutputReference(Record):
     @property
     def is_durable(self) -> bool:
         return self.is_stored or self.inline_data is not None
+
+
+def sum_sizes_by_holder(outputs: list[OutputReference]) -> Counter[WorkerId | None]:
+    """Return the transfer that one reader of `outputs` saves by running on each holder."""
+    sizes: Counter[WorkerId | None] = Counter()
+    for output in outputs:
+        sizes[output.holder] += output.size_per_reader
+    return sizes
 
 
 class TaskSpec(Record):

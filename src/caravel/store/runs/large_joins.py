@@ -3,12 +3,11 @@
 This state is a hint that only the leader has. No result depends on it. See journal/prefetch.md.
 """
 
-from collections import Counter
 from dataclasses import dataclass, field
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import LARGE_JOIN_SIZE
-from caravel.protocol.tasks import OutputReference
+from caravel.protocol.tasks import OutputReference, sum_sizes_by_holder
 from caravel.protocol.worker_messages import JoinInputsCommitted
 from caravel.store.runs.context import ApplyContext
 
@@ -39,11 +38,9 @@ class LargeJoins:
             return
         outputs, inputs.outputs = inputs.outputs, []
         if task_index not in self.recipients:
-            sizes: Counter[WorkerId] = Counter()
-            for item in outputs:
-                assert item.holder is not None
-                sizes[item.holder] += item.size_per_reader
-            [(self.recipients[task_index], _)] = sizes.most_common(1)
+            [(holder, _)] = sum_sizes_by_holder(outputs).most_common(1)
+            assert holder is not None
+            self.recipients[task_index] = holder
         message = JoinInputsCommitted(self._run_id, outputs)
         self._context.outbox.append((self.recipients[task_index], message))
 

@@ -29,6 +29,23 @@ _READ_THREAD_COUNT = 8
 _READS_PER_ITERATION = 3
 
 
+class _SuspectedSources:
+    """A set whose members expire after `SUSPICION_DURATION_S`."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._deadlines: dict[WorkerId, float] = {}
+
+    def __contains__(self, source: WorkerId) -> bool:
+        deadline = self._deadlines.get(source)
+        return deadline is not None and self._loop.time() < deadline
+
+    def add_sources(self, sources: list[WorkerId]) -> None:
+        now = self._loop.time()
+        unexpired = {source: end for source, end in self._deadlines.items() if end > now}
+        self._deadlines = unexpired | dict.fromkeys(sources, now + SUSPICION_DURATION_S)
+
+
 class ConnectionPool:
     """Has up to two connections per source, so that small objects never queue behind bulk ones."""
 
@@ -39,8 +56,8 @@ class ConnectionPool:
         self._busy: dict[tuple[WorkerId, bool], SourceConnection] = {}
         self._idle: dict[tuple[WorkerId, bool], SourceConnection] = {}  # Oldest first.
         self._connect_tasks: dict[SourceConnection, asyncio.Task[None]] = {}
-        self._suspicion_deadlines: dict[WorkerId, float] = {}
-        self._short_timeout_deadlines: dict[WorkerId, float] = {}
+        self._failed_sources = _SuspectedSources(self._loop)
+        self._short_timeout_sources = _SuspectedSources(self._loop)
         self._scheduled_reads: deque[Callable[[], None]] = deque()
         self._scratch: memoryview | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -61,18 +78,14 @@ class ConnectionPool:
         connection.add_download(download)
 
     def is_suspected(self, source: WorkerId) -> bool:
-        deadline = self._suspicion_deadlines.get(source)
-        return deadline is not None and self._loop.time() < deadline
+        return source in self._failed_sources
 
     def shorten_timeouts(self, sources: list[WorkerId]) -> None:
         """For `SUSPICION_DURATION_S`, send `sources` no datagram, and wait less for their data."""
-        self._short_timeout_deadlines = self._renew_deadlines(
-            self._short_timeout_deadlines, sources
-        )
+        self._short_timeout_sources.add_sources(sources)
 
     def has_short_timeout(self, source: WorkerId) -> bool:
-        deadline = self._short_timeout_deadlines.get(source)
-        return deadline is not None and self._loop.time() < deadline
+        return source in self._short_timeout_sources
 
     def count_connections(self) -> int:
         return len(self._busy) + len(self._idle)
@@ -161,14 +174,6 @@ class ConnectionPool:
 
     def _suspect_source(self, connection: SourceConnection, reason: str) -> None:
         logger.info("cannot fetch from worker=%s: %s", connection.source, reason)
-        sources = [connection.source]
-        self._suspicion_deadlines = self._renew_deadlines(self._suspicion_deadlines, sources)
-        self.shorten_timeouts(sources)
+        self._failed_sources.add_sources([connection.source])
+        self.shorten_timeouts([connection.source])
         connection.close(Outcome.MISSING)
-
-    def _renew_deadlines(
-        self, deadlines: dict[WorkerId, float], sources: list[WorkerId]
-    ) -> dict[WorkerId, float]:
-        now = self._loop.time()
-        unexpired = {source: deadline for source, deadline in deadlines.items() if deadline > now}
-        return unexpired | dict.fromkeys(sources, now + SUSPICION_DURATION_S)

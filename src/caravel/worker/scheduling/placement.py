@@ -3,13 +3,12 @@
 import functools
 import math
 import random
-from collections import Counter
 
 from msgspec.structs import replace
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MIB
-from caravel.protocol.tasks import TaskSpec, Ticket
+from caravel.protocol.tasks import TaskSpec, Ticket, sum_sizes_by_holder
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, Delegate
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
@@ -181,9 +180,7 @@ class Placer:
             return None if spec.prefetching_worker == self._worker_id else spec.prefetching_worker
         if len(spec.inputs) < 2 or sum([item.size for item in spec.inputs]) < MIN_JOIN_SAVING_SIZE:
             return None
-        sizes: Counter[WorkerId | None] = Counter()
-        for output in spec.inputs:
-            sizes[output.holder] += output.size_per_reader
+        sizes = sum_sizes_by_holder(spec.inputs)
         [(holder, size)] = sizes.most_common(1)
         return holder if size - sizes[self._worker_id] >= MIN_JOIN_SAVING_SIZE else None
 

@@ -37,7 +37,7 @@ class Runner(Protocol):
     def prefetch_outputs(
         self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
     ) -> None:
-        """Fetch the large ones of `references` as far as memory allows, with no event."""
+        """Fetch `references` as far as memory allows, with no event."""
 
     def cancel_prefetches(self, run_id: RunId, references: list[OutputReference]) -> None:
         """The task that was to read `references` has left this worker."""
