@@ -29,8 +29,8 @@ capabilities instead. That stops a mistake, not a malicious task, which can stil
   Workers open spill files with `O_NOFOLLOW`.
 - A working directory inside the hidden one still refers to the covered directory.
 
-Refusing to start without namespaces would break every worker in a default Docker container, so that is
-a warning, and only the systemd unit requires them.
+Refusing to start without namespaces would break every worker in a default Docker container, so only
+the systemd unit requires them.
 
 ## Where namespaces are refused
 
@@ -42,8 +42,25 @@ a warning, and only the systemd unit requires them.
 | Landlock if the hidden paths are in `/var/lib` or `/run`, or isolation is `required` | Chosen. That is the layout of the systemd units and of container secrets. |
 
 `/etc` is not in the list: a rule belongs to an inode, so a replaced `resolv.conf` would be unreadable. The
-ruleset handles `REFER`, because Landlock otherwise refuses every rename between directories. A cluster in
-a project directory remains exposed on such a host.
+ruleset handles `REFER`, because Landlock otherwise refuses every rename between directories.
+
+## A cluster in a project directory on such a host
+
+Release 0.2.0 only printed a warning there, and `caravel up` not even that. The secret matters only to
+someone who does not have it, so the operator's own tasks need no isolation.
+
+| Option | Verdict |
+|---|---|
+| Move the secret to `~/.local/state`, under Landlock | Not built. Tasks could use no new entry of the home directory, and a copy of `cluster.toml` would no longer be a credential. |
+| Refuse `user issue` while an exposed worker is registered, and such workers while users exist | Not built. Only shard 0 knows the users, and a worker that is cut off from it gets tasks from other shards and from peers. |
+| Switch a worker to Landlock at the first task of a user | Not built. The operator's writes to the project directory would start to fail at a different time on each worker. |
+| The leader marks the templates of a run whose submitter has an issued credential, and an exposed executor refuses them | Chosen. The check is at the point of execution, so it has no race, and a retry keeps the mark. It adds one byte to a spec. |
+
+A directory that the user named had a second leak, on every host: `caravel shard replace` renamed a new
+file over `cluster.toml`, which detached its mount. A write in place would keep the mount but is not
+atomic. `RENAME_EXCHANGE` with a second hidden file is both. No write method covers an operator's editor,
+so the executor also checks those files before each task of a user. A task that is already running at
+that time is not covered; hiding the whole directory is.
 
 ## Check
 

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import json
 import os
+import shutil
 import sys
 from pathlib import Path
 
@@ -13,8 +14,10 @@ import pytest
 import caravel
 from caravel.cluster import task_isolation
 from caravel.cluster.task_isolation import ISOLATION_MODE_VARIABLE, prepare_task_isolation
+from caravel.cluster.users import issue_user_file
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
 from caravel.executor.isolation import build_isolated_command
+from caravel.executor.secret_exposure import EXPOSURE_VARIABLE
 from caravel.protocol.limits import MIB
 from caravel.worker.data.buffers import Buffer
 
@@ -29,6 +32,12 @@ def start_cluster(cluster, tmp_path):
 def run_task(cluster, function, *arguments):
     with cluster.connect("ada") as client:
         return client.submit(caravel.task(function).bind(*arguments)).result(timeout=60)
+
+
+def connect_issued_user(cluster, directory, role="user"):
+    user_file = directory / f"{role}.toml"
+    issue_user_file(load_cluster_config(cluster.cluster_file), "ada", role, user_file)
+    return caravel.connect(user_file)
 
 
 def list_readable_paths(cluster, paths):
@@ -69,15 +78,47 @@ def test_task_can_neither_unmount_nor_open_node_memory(start_cluster):
         assert run_task(cluster, collect_error_numbers, *arguments) == [errno.EPERM, errno.EACCES]
 
 
-@pytest.mark.parametrize(("name", "mode"), [(".caravel", "auto"), ("project", "required")])
+@pytest.mark.parametrize(
+    ("name", "mode"), [(".caravel", "auto"), ("project", "auto"), ("project", "required")]
+)
 def test_replaced_cluster_file_stays_hidden(start_cluster, tmp_path, monkeypatch, name, mode):
     monkeypatch.setenv(ISOLATION_MODE_VARIABLE, mode)
     directory = tmp_path / name
     directory.mkdir()
     monkeypatch.chdir(directory)
     with start_cluster(directory) as cluster:
+        for _ in range(3):
+            save_cluster_config(load_cluster_config(cluster.cluster_file), cluster.cluster_file)
+            paths = [*directory.glob("*cluster.toml*"), Path("cluster.toml")]
+            assert list_readable_paths(cluster, paths) == []
+
+
+def test_user_tasks_stop_when_an_editor_uncovers_the_cluster_file(start_cluster, tmp_path):
+    with start_cluster(tmp_path) as cluster, connect_issued_user(cluster, tmp_path) as client:
+        node = caravel.task(Path.read_text).bind(cluster.cluster_file)
         save_cluster_config(load_cluster_config(cluster.cluster_file), cluster.cluster_file)
-        assert list_readable_paths(cluster, [cluster.cluster_file, Path("cluster.toml")]) == []
+        assert client.submit(node).result(timeout=60) == ""
+        os.replace(shutil.copy(cluster.cluster_file, tmp_path / "edited"), cluster.cluster_file)
+        with pytest.raises(caravel.RunFailedError, match="has been replaced"):
+            client.submit(node).result(timeout=60)
+
+
+def test_worker_without_isolation_runs_only_the_operator_tasks(tmp_path, monkeypatch):
+    monkeypatch.setattr(task_isolation, "build_isolated_command", lambda *_: ["false"])
+    marker_file = tmp_path / "marker"
+    node = caravel.task(Path.write_text).bind(marker_file, "ran")
+    with caravel.LocalCluster(1, 1, replicas=1, directory=tmp_path / ".caravel") as cluster:
+        for role in ("user", "admin"):
+            with connect_issued_user(cluster, tmp_path, role) as client:
+                run = client.submit(node, user="admin" if role == "admin" else None)
+                with pytest.raises(caravel.RunFailedError, match="ISOLATION=required") as raised:
+                    run.result(timeout=60)
+                assert isinstance(raised.value.__cause__, caravel.PermissionDeniedError)
+        with cluster.connect() as client:
+            assert client.get_run(run.id).retry().wait(timeout=60) == "failed"
+            assert not marker_file.exists()
+            assert client.submit(node).result(timeout=60) == 3
+        assert run_task(cluster, Path.write_text, marker_file, "ran") == 3
 
 
 def test_task_writes_to_a_cluster_directory_that_the_user_named(start_cluster, tmp_path):
@@ -113,7 +154,8 @@ def test_refused_namespace_is_a_warning_unless_isolation_is_required(cluster, mo
     failing_command = [sys.executable, "-c", "raise SystemExit('unshare: refused')"]
     monkeypatch.setattr(task_isolation, "build_isolated_command", lambda *_: failing_command)
     isolation = prepare_task_isolation(cluster.cluster_file, cluster.directory)
-    assert isolation.environment == {} and "unshare: refused" in isolation.warning
+    assert list(isolation.environment) == [EXPOSURE_VARIABLE]
+    assert "unshare: refused" in isolation.warning
     for mode, message in [("required", "unshare: refused"), ("on", "must be one of")]:
         monkeypatch.setenv(ISOLATION_MODE_VARIABLE, mode)
         with pytest.raises(caravel.ConfigurationError, match=message):

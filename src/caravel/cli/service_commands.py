@@ -144,7 +144,9 @@ def _run_nodes(
     config = load_cluster_config(cluster_file)
     isolation = prepare_task_isolation(cluster_file, directory)
     if isolation.warning and isinstance(specs[0], WorkerSpec):
-        typer.echo(f"warning: {isolation.warning}", err=True)
+        typer.echo(
+            f"warning: these workers run only the operator's tasks: {isolation.warning}", err=True
+        )
     launcher = Launcher(directory, environment=isolation.environment)
     try:
         supervisor = Supervisor(launcher, cluster_file)

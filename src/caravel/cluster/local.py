@@ -115,7 +115,7 @@ class LocalCluster:
         """Return a client that is authenticated as `user`, or as the administrator."""
         config = load_cluster_config(self.cluster_file)
         if user is not None:
-            config.credentials = issue_credentials(config.credentials, user)
+            config.credentials = issue_credentials(config.credentials, user, is_for_issuer=True)
         return Client(config)
 
     def list_nodes(self) -> list[NodeInfo]:

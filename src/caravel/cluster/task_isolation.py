@@ -1,5 +1,6 @@
 """Selects the paths that task code must not read, and tests whether the kernel can hide them."""
 
+import contextlib
 import dataclasses
 import json
 import os
@@ -7,9 +8,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
+
 from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, list_replica_directories
 from caravel.configuration.cluster_file import DEFAULT_DIRECTORY, load_cluster_config
+from caravel.configuration.private_files import get_staging_path
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
+from caravel.executor.secret_exposure import EXPOSURE_VARIABLE, SecretExposure
 from caravel.protocol.errors import ConfigurationError
 
 ISOLATION_MODE_VARIABLE = "CARAVEL_TASK_ISOLATION"
@@ -54,15 +59,32 @@ def prepare_task_isolation(
         command = build_isolated_command(settings, [sys.executable, "-V"])
         probe = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
         if probe.returncode == 0:
-            return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings})
+            covered_files = () if uses_landlock else _list_covered_files(real_paths)
+            variables = _build_variables(SecretExposure(covered_files=covered_files))
+            return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings, **variables})
         errors.append(os.fsdecode(probe.stderr).strip())
+    landlock_remedy = (
+        "enable Landlock"
+        if can_use_landlock
+        else f"start the nodes with {ISOLATION_MODE_VARIABLE}=required to use Landlock"
+    )
     message = (
         f"cannot hide the cluster secret from task code ({'; '.join(errors)}); permit unprivileged "
-        f"user namespaces, or keep the cluster's files in {_SERVICE_DIRECTORY} and enable Landlock"
+        f"user namespaces, or {landlock_remedy}"
     )
     if mode == "required":
         raise ConfigurationError(f"{ISOLATION_MODE_VARIABLE}={mode}: {message}")
-    return TaskIsolation({}, message)
+    return TaskIsolation(_build_variables(SecretExposure(isolation_error=message)), message)
+
+
+def _build_variables(exposure: SecretExposure) -> dict[str, str]:
+    return {EXPOSURE_VARIABLE: json.dumps(msgspec.structs.asdict(exposure))}
+
+
+def _list_covered_files(real_paths: list[str]) -> tuple[str, ...]:
+    """Return those files among `real_paths` whose directories stay visible."""
+    files = filter(os.path.isfile, real_paths)
+    return tuple(path for path in files if os.path.dirname(path) not in real_paths)
 
 
 def _list_hidden_paths(cluster_file: Path, directory: Path, hides_directories: bool) -> list[Path]:
@@ -79,4 +101,8 @@ def _list_hidden_paths(cluster_file: Path, directory: Path, hides_directories: b
         if (is_dedicated or hides_directories) and not Path(sys.prefix).is_relative_to(parent):
             paths.append(parent)
         paths += list_replica_directories(parent)
+    if (staging_path := get_staging_path(cluster_file)).parent not in map(Path.resolve, paths):
+        with contextlib.suppress(OSError):  # The directory can be read-only.
+            staging_path.touch(mode=0o600)
+        paths.append(staging_path)
     return paths

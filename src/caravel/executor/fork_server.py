@@ -10,6 +10,7 @@ import sys
 import tempfile
 
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
+from caravel.executor.secret_exposure import EXPOSURE_VARIABLE
 
 SPAWN_SOCKET_NAME = "spawn"
 PRELOAD_VARIABLE = "CARAVEL_PRELOAD_MODULES"
@@ -76,7 +77,7 @@ def _build_environment() -> dict[str, str]:
     environment = {
         name: value
         for name, value in os.environ.items()
-        if not name.startswith("CARAVEL_") or name == PRELOAD_VARIABLE
+        if not name.startswith("CARAVEL_") or name in (PRELOAD_VARIABLE, EXPOSURE_VARIABLE)
     }
     thread_count = environment.get("OMP_NUM_THREADS", "1").partition(",")[0]
     for name in _THREAD_COUNT_VARIABLES:

@@ -20,8 +20,9 @@ from caravel.executor.inputs import InputReader
 from caravel.executor.interpreter_settings import settings_tracker
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
+from caravel.executor.secret_exposure import SecretExposure
 from caravel.executor.variables import variable_tracker
-from caravel.protocol.errors import SharedGeneratorError
+from caravel.protocol.errors import PermissionDeniedError, SharedGeneratorError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
@@ -47,6 +48,7 @@ class Executor:
         settings: ExecutorSettings,
         arena_descriptor: int,
         process_state: ProcessState,
+        secret_exposure: SecretExposure,
     ) -> None:
         self.pid = os.getpid()
         self.batch_descriptor = -1  # Set after the fork.
@@ -57,6 +59,7 @@ class Executor:
         self._functions = FunctionCache(self._reader.copy_data)
         self._standard_streams = sys.stdout, sys.stderr
         self._process_state = process_state
+        self._secret_exposure = secret_exposure
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
 
     def serve_forever(self) -> NoReturn:
@@ -83,6 +86,10 @@ class Executor:
 
     def run_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Execute `task`, and prepare the process for the next one."""
+        if task.requires_isolation and (exposure := self._secret_exposure.describe_exposure()):
+            error = PermissionDeniedError(f"the worker runs only the operator's tasks: {exposure}")
+            # The worker expects this process to have cached the function and read the inputs.
+            return TaskFailed(build_failure("serialization", error, ""), should_retire=True)
         if settings_tracker.context:  # An earlier task has set a context variable.
             reply = contextvars.Context().run(self.execute_task, task)
         else:

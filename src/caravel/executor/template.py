@@ -15,6 +15,7 @@ from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import configure_allocator
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
+from caravel.executor.secret_exposure import pop_secret_exposure
 from caravel.executor.variables import variable_tracker
 from caravel.executor.warm_up import build_sample_task
 from caravel.protocol.executor_messages import ExecutorGreeting, ExecutorSettings
@@ -33,6 +34,7 @@ class ExecutorTemplate:
         self._process_state = ProcessState(self._log_descriptor)
         self._sample_task = build_sample_task(b"")
         self._has_operator_gdal_cache = _GDAL_CACHE_VARIABLE in os.environ
+        self._secret_exposure = pop_secret_exposure()
         self._settings_data: bytes | None = None
 
     def apply_settings(self, data: bytes) -> None:
@@ -45,7 +47,11 @@ class ExecutorTemplate:
             os.environ[_GDAL_CACHE_VARIABLE] = str(megabytes)
         configure_allocator(settings.memory_share)
         self._executor = Executor(
-            self._connection, settings, self._arena_descriptor, self._process_state
+            self._connection,
+            settings,
+            self._arena_descriptor,
+            self._process_state,
+            self._secret_exposure,
         )
         self._settings_data = data
 

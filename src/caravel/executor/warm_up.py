@@ -16,6 +16,7 @@ from caravel.executor.environment import Environment
 from caravel.executor.global_generators import seed_tracker
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
+from caravel.executor.secret_exposure import SecretExposure
 from caravel.executor.variables import variable_tracker
 from caravel.protocol.executor_messages import (
     ExecuteTask,
@@ -79,7 +80,9 @@ def _execute_tasks(tasks: list[ExecuteTask]) -> None:
     executor_end, worker_end = socket.socketpair()
     with executor_end, worker_end, open("/proc/self/statm", "rb") as statm_file:
         state = ProcessState(sys.stderr.fileno())
-        executor = Executor(executor_end, ExecutorSettings(0), _NO_DESCRIPTOR, state)
+        executor = Executor(
+            executor_end, ExecutorSettings(0), _NO_DESCRIPTOR, state, SecretExposure()
+        )
         executor.heap.start_monitoring(statm_file.fileno())
         for task in tasks:
             worker_end.sendall(b"".join(encode_task(msgspec.structs.replace(task))))

@@ -52,6 +52,7 @@ class ExecuteTask(Message):
     should_report_start: bool = False
     expected_digest: bytes | None = None  # Set if the task recomputes a lost output.
     run_id: RunId = ""
+    requires_isolation: bool = False
 
 
 class ExecuteBatch(Message):

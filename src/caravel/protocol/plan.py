@@ -16,6 +16,7 @@ class TaskTemplate(FrozenRecord, frozen=True):
     retries: int
     timeout_s: float | None
     is_checkpoint: bool
+    requires_isolation: bool = False  # Set by the leader: the submitter lacks the cluster secret.
 
 
 class Plan(Record):

@@ -19,11 +19,11 @@ CREDENTIAL_ID_LENGTH = 16
 
 
 class Principal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """An authenticated identity. `credential_id` is the unit of revocation."""
+    """An authenticated identity."""
 
     name: str
     role: Role
-    credential_id: str
+    credential_id: str  # The unit of revocation. Empty for a holder of the cluster secret.
 
 
 # Holders of the cluster secret: every node, and an operator who uses the nodes' cluster file.
@@ -65,15 +65,17 @@ def derive_secret(cluster_secret: bytes, principal: Principal) -> bytes:
 
 
 def issue_credentials(
-    node_credentials: Credentials, name: str, role: Literal["admin", "user"] = "user"
+    node_credentials: Credentials,
+    name: str,
+    role: Literal["admin", "user"] = "user",
+    is_for_issuer: bool = False,
 ) -> Credentials:
-    """Return new credentials for the user `name`."""
+    """Return new credentials for the user `name`. With `is_for_issuer`, give them to nobody."""
     require_node_role(node_credentials, "issue credentials")
     if not isinstance(name, str):
         raise ConfigurationError(f"user name={name!r:.80} must be a str")
-    principal = Principal(
-        convert_to_exact_str(name), role, os.urandom(CREDENTIAL_ID_LENGTH // 2).hex()
-    )
+    credential_id = "" if is_for_issuer else os.urandom(CREDENTIAL_ID_LENGTH // 2).hex()
+    principal = Principal(convert_to_exact_str(name), role, credential_id)
     validate_principal(principal)
     secret = derive_secret(node_credentials.secret, principal)
     return Credentials(principal, secret, node_credentials.ca_certificate)

@@ -64,6 +64,11 @@ class RunSubmissions:
         async def prepare_operation() -> AddRun:
             self._check_python_version(request.python_version)
             plan.python_version = get_minor_version(request.python_version)
+            if principal.credential_id:
+                plan.templates = [
+                    msgspec.structs.replace(template, requires_isolation=True)
+                    for template in plan.templates
+                ]
             slot_count = self._registry.estimate_slot_count()
             operation = AddRun(header, plan, slot_count, request.receipts, key)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:

@@ -193,6 +193,7 @@ class ExecutorPool(Generic[ExecutionT]):
             template.timeout_s is not None,
             spec.expected_digest,
             spec.run_id,
+            template.requires_isolation,
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:

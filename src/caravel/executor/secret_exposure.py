@@ -1,0 +1,27 @@
+"""Decides whether this executor may run the code of a user who lacks the cluster secret."""
+
+import json
+import os
+from collections.abc import Sequence
+
+import msgspec
+
+EXPOSURE_VARIABLE = "CARAVEL_SECRET_EXPOSURE"
+
+
+class SecretExposure(msgspec.Struct, frozen=True):
+    """The ways in which task code could read the cluster secret. It is passed as JSON."""
+
+    isolation_error: str | None = None
+    # Each is hidden by its own mount, which the kernel detaches when the file is replaced.
+    covered_files: Sequence[str] = ()
+
+    def describe_exposure(self) -> str | None:
+        for path in self.covered_files:
+            if os.path.isfile(path):
+                return f"{path} has been replaced, so task code can read it; restart the nodes"
+        return self.isolation_error
+
+
+def pop_secret_exposure() -> SecretExposure:
+    return SecretExposure(**json.loads(os.environ.pop(EXPOSURE_VARIABLE, "{}")))
