@@ -1,9 +1,11 @@
 """The data server and the fetcher, over real sockets."""
 
 import asyncio
+import errno
 import os
 import shutil
 import time
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -64,7 +66,9 @@ async def test_objects_of_every_size_arrive_and_are_released(tmp_path, uses_tls,
         assert reader.counters.received_bytes == sum(SIZES)
         for node in (holder, reader):
             node.plane.release_run(RUN_ID)
-        await wait_until_async(lambda: holder.store.memory_size + reader.store.memory_size == 0)
+        await wait_until_async(
+            lambda: holder.store.memory.used_size + reader.store.memory.used_size == 0
+        )
         await wait_until_async(lambda: not list(tmp_path.glob("*/spill/*")))
 
 
@@ -101,7 +105,7 @@ async def test_datagram_of_a_released_run_is_not_stored(tmp_path, monkeypatch):
         result = reader.start_fetch([await holder.add_output(0, KIB)])
         reader.plane.release_run(RUN_ID)
         await wait_until_async(lambda: reader.counters.received_bytes == KIB)
-        assert reader.store.memory_size == 0
+        assert reader.store.memory.used_size == 0
         assert not result.done()
 
 
@@ -165,7 +169,7 @@ async def test_dead_restarted_or_absent_holder_is_missing(tmp_path, size):
         for holder_id in (holder.worker_id, old_incarnation, reader.worker_id, None):
             reference = msgspec.structs.replace(reference, holder=holder_id)
             assert await reader.start_fetch([reference]) == ([reference], None)
-        assert reader.store.memory_size == 0
+        assert reader.store.memory.used_size == 0
 
 
 @with_small_and_bulk_size
@@ -187,10 +191,7 @@ async def test_copy_or_stored_blob_replaces_a_dead_holder(tmp_path, size):
 @run_in_event_loop
 async def test_timeout_of_a_checkpoint_read_grows_with_its_size(tmp_path):
     async with start_nodes(tmp_path, 2) as (holder, reader):
-        reference = await holder.add_output(0, 12 * MIB)
-        reference.holder, reference.is_stored = None, True
-        blob_id = build_output_blob_id(RUN_ID, reference.digest)
-        reader.blob_reader.blobs[blob_id] = read_object(holder.store, build_key(reference))
+        reference = await store_checkpoint(holder, reader, 0, 12 * MIB)
         reader.blob_reader.size_per_s = MIB // 4
         await reader.fetch_and_verify([reference])
 
@@ -357,7 +358,7 @@ async def test_extent_is_not_reused_while_it_is_being_sent(tmp_path):
         await wait_until_async(lambda: holder.counters.sent_bytes, interval_s=0)
         holder.store.discard_object(build_key(reference))
         while not result.done():
-            buffer = holder.store.try_allocate(reference.size)
+            buffer = holder.store.memory.try_allocate(reference.size)
             buffer.map_view()[:] = bytes(reference.size)
             buffer.release()
             await asyncio.sleep(0)
@@ -376,7 +377,7 @@ async def test_reader_that_never_acknowledges_is_disconnected(tmp_path, monkeypa
     async with start_nodes(tmp_path, 2) as (holder, reader):
         await reader.fetch_and_verify([await holder.add_output(0, MIB)])
         holder.plane.release_run(RUN_ID)
-        await wait_until_async(lambda: holder.store.memory_size == 0)
+        await wait_until_async(lambda: holder.store.memory.used_size == 0)
 
 
 @run_in_event_loop
@@ -387,7 +388,7 @@ async def test_released_run_gets_no_callback_and_stores_nothing(tmp_path):
         result = reader.start_fetch(references)
         await wait_until_async(lambda: reader.counters.fetches, interval_s=0)
         reader.plane.release_run(RUN_ID)
-        await wait_until_async(lambda: reader.store.memory_size == 0)
+        await wait_until_async(lambda: reader.store.memory.used_size == 0)
         assert not result.done()
         await reader.fetch_and_verify(references)
 
@@ -412,3 +413,58 @@ async def test_idle_tls_connections_expire_at_both_ends(tmp_path, monkeypatch):
             await wait_until_async(lambda: not holder.plane._server.transports)
             assert reader.plane.pool.count_connections() == 0
         assert reader.counters.opened_connections == 2
+
+
+async def store_checkpoint(holder, reader, task_index, size):
+    """Return the reference of an output that only the blob storage of `reader` supplies."""
+    reference = await holder.add_output(task_index, size)
+    reference.holder, reference.is_stored = None, True
+    blob_id = build_output_blob_id(RUN_ID, reference.digest)
+    reader.blob_reader.blobs[blob_id] = read_object(holder.store, build_key(reference))
+    return reference
+
+
+@run_in_event_loop
+async def test_os_error_in_a_checkpoint_read_ends_its_fetch(tmp_path, monkeypatch):
+    async with start_nodes(tmp_path, 2, memory_limit=64 * KIB) as (holder, reader):
+        reference = await store_checkpoint(holder, reader, 0, MIB)
+        with monkeypatch.context() as patch:
+            patch.setattr(Buffer, "map_view", Mock(side_effect=OSError(errno.EMFILE, "limit")))
+            result = await asyncio.wait_for(reader.start_fetch([reference]), 60)
+        assert result == ([reference], None)
+        assert reader.store.memory.spill.size == 0
+        await reader.fetch_and_verify([reference])
+
+
+@run_in_event_loop
+async def test_checkpoint_reads_of_a_released_run_block_no_later_fetch(tmp_path, monkeypatch):
+    async with start_nodes(tmp_path, 2) as (holder, reader):
+        later_reference, *references = [
+            await store_checkpoint(holder, reader, index, 100 * KIB)
+            for index in range(1 + limits.MAX_BULK_FETCH_COUNT_PER_HOLDER)
+        ]
+        with monkeypatch.context() as patch:
+            read_forever = Mock(side_effect=lambda *_: asyncio.Future())
+            patch.setattr(reader.blob_reader, "read_blob", read_forever)
+            reader.start_fetch(references)
+            await wait_until_async(lambda: read_forever.call_count == len(references))
+        reader.plane.release_run(RUN_ID)
+        await wait_until_async(lambda: reader.store.memory.used_size == 0)
+        await reader.fetch_and_verify([later_reference])
+
+
+@run_in_event_loop
+async def test_relay_keeps_no_state_of_a_run_released_while_a_reader_waits(tmp_path):
+    async with start_nodes(tmp_path, 3) as (holder, relay, reader):
+        reference = await holder.add_output(0, 2 * MIB)
+        source = serve_partially(holder, read_object(holder.store, build_key(reference)))
+        source.has_answered = True
+        relay.start_fetch([reference])
+        await wait_until_async(lambda: hasattr(source, "transport"))
+        download = relay.plane.fetcher.get_download(build_key(reference))
+        result = reader.start_fetch([msgspec.structs.replace(reference, holder=relay.worker_id)])
+        await wait_until_async(lambda: download._progress)
+        relay.plane.release_run(RUN_ID)
+        source.transport.write(wire.encode_frame(wire.DATA, source.data))
+        await result
+        assert relay.plane._server.relay_tree._children == {}

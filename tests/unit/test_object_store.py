@@ -46,10 +46,10 @@ async def test_idle_pages_return_to_the_kernel_and_live_ones_stay(tmp_path, monk
         keys = await add_outputs(node, range(3), 3 * MIB)
         node.store.discard_object(keys[0])
         node.store.discard_object(keys[2])
-        await wait_until_async(lambda: node.store.arena.get_resident_size() <= 4 * MIB)
+        await wait_until_async(lambda: node.store.memory.arena.get_resident_size() <= 4 * MIB)
         assert compute_digest(read_object(node.store, keys[1])) == keys[1][2]
         node.plane.release_run(RUN_ID)
-        await wait_until_async(lambda: node.store.arena.get_resident_size() == 0)
+        await wait_until_async(lambda: node.store.memory.arena.get_resident_size() == 0)
 
 
 @run_in_event_loop
@@ -71,7 +71,7 @@ async def test_local_chain_reuses_two_extents(tmp_path):
         for index in range(10):
             await node.add_output(index, 2 * MIB)
             node.store.mark_consumed(RUN_ID, [index - 1])
-        assert node.store.arena.get_resident_size() == 4 * MIB
+        assert node.store.memory.arena.get_resident_size() == 4 * MIB
 
 
 @run_in_event_loop
@@ -91,7 +91,7 @@ async def test_primary_copies_survive_twenty_times_the_memory_limit(tmp_path):
         keys = await add_outputs(node, range(200), 30 * KIB)
         keys += await add_outputs(node, range(200, 260), 200 * KIB)
         keys += await add_outputs(node, [260], 3 * MIB)
-        assert node.store.peak_unevictable_size <= MIB
+        assert node.store.memory.peak_unevictable_size <= MIB
         objects = node.store.pin_objects(keys)
         assert objects[0].is_spilled
         assert await node.store.verify_spilled(objects)
@@ -108,13 +108,13 @@ async def test_pinning_is_all_or_nothing_and_never_blocks_an_allocation(tmp_path
 
         objects = store.pin_objects(keys)
         store.mark_consumed(RUN_ID, range(3))
-        buffer = await store.allocate(2 * MIB)
+        buffer = await store.memory.allocate(2 * MIB)
         assert os.stat(buffer.path).st_blocks * 512 >= 2 * MIB
 
         store.release_run(RUN_ID)
-        assert store.memory_size == 3 * MIB
+        assert store.memory.used_size == 3 * MIB
         store.unpin_objects(objects)
-        assert store.memory_size == 0
+        assert store.memory.used_size == 0
 
 
 @run_in_event_loop
@@ -122,9 +122,9 @@ async def test_copy_is_evictable_only_after_its_first_use(tmp_path):
     async with start_nodes(tmp_path, 1, memory_limit=4 * MIB) as (node,):
         store, key = node.store, (RUN_ID, 0, b"digest")
         await store.add_data(key, bytes(2 * MIB), is_primary=False)
-        assert store.try_allocate(3 * MIB) is None
+        assert store.memory.try_allocate(3 * MIB) is None
         store.unpin_objects(store.pin_objects([key]))
-        assert store.try_allocate(3 * MIB) is not None
+        assert store.memory.try_allocate(3 * MIB) is not None
         assert store.get_object(key) is None
 
 

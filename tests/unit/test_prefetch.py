@@ -42,7 +42,7 @@ async def test_prefetches_neither_spill_nor_cause_a_spill(tmp_path):
         references = [await holder.add_output(index, MIB) for index in range(20)]
         await prefetch_outputs(reader, references)
         assert count_stored_outputs(reader, references) == 6
-        assert not reader.store.is_memory_scarce()
+        assert not reader.store.memory.is_memory_scarce()
         for index in range(6):
             await reader.add_output(100 + index, MIB)
         assert count_stored_outputs(reader, references) == 2
@@ -76,7 +76,7 @@ async def test_abandoned_prefetches_leave_no_memory_and_block_no_later_one(tmp_p
             reader.plane.prefetcher.cancel_prefetches(RUN_ID, references)
         later_reference = await other_holder.add_output(100, MIB)
         await prefetch_outputs(reader, [later_reference])
-        await wait_until_async(lambda: reader.store.memory_size == MIB)
+        await wait_until_async(lambda: reader.store.memory.used_size == MIB)
         assert count_stored_outputs(reader, [later_reference]) == 1
 
 

@@ -6,6 +6,7 @@ import os
 from bisect import bisect_left, bisect_right, insort
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
+from caravel.worker.data.buffers import Buffer
 
 # Pages that stay free for one to two intervals go back to the kernel, so that other processes
 # reuse them instead of raising the machine's peak. See journal/fresh-pages.md.
@@ -16,6 +17,8 @@ _RETAINED_SHARE = 1 / 8
 _RETAINED_TICK_COUNT = 16
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = HUGE_PAGE_SIZE
+# Where fresh pages are slow, as in a VM, more threads only take the CPU from the event loop.
+_POPULATE_THREAD_COUNT = 8
 
 
 def round_to_pages(size: int) -> int:
@@ -81,6 +84,7 @@ class Arena:
         self.view = self.mapping.view
         self._allocator = ExtentAllocator(capacity)
         self._retained_region_count = _RETAINED_SHARE * capacity / _REGION_SIZE
+        self._populate_slots = asyncio.Semaphore(_POPULATE_THREAD_COUNT)
         self._tick_count = 0
         self._trim_ticks: dict[int, int] = {}  # When to trim each region that had an extent freed.
         self._trim_timer: asyncio.Handle | None = None
@@ -98,6 +102,15 @@ class Arena:
             self._trim_ticks[region] = self._tick_count + delay
         if self._trim_timer is None:
             self._start_interval()
+
+    def has_fresh_pages(self, extent: Buffer) -> bool:
+        return bool(self.mapping.list_missing_huge_pages(extent.offset, extent.size))
+
+    async def populate_extent(self, extent: Buffer) -> None:
+        """Allocate the pages of `extent` outside the event loop."""
+        async with self._populate_slots:
+            await asyncio.to_thread(self.mapping.populate_range, extent.offset, extent.size)
+        extent.has_fresh_pages = self.has_fresh_pages(extent)
 
     def get_resident_size(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512

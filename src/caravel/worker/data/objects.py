@@ -2,35 +2,17 @@
 
 from collections import OrderedDict
 
-import xxhash
-
-from caravel.protocol.identifiers import BlobId, RunId, is_blob_intact
-from caravel.protocol.limits import MIB
+from caravel.protocol.identifiers import BlobId, RunId
 from caravel.worker.data.buffers import Buffer
 
 ObjectKey = tuple[RunId, int, bytes]
 """`(run_id, task_index, digest)`."""
 
-_BLOB_TASK_INDEX = -1
-_HASH_CHUNK_SIZE = 1 * MIB
+BLOB_TASK_INDEX = -1
 
 
 def build_blob_key(run_id: RunId, blob_id: BlobId) -> ObjectKey:
-    return run_id, _BLOB_TASK_INDEX, blob_id
-
-
-def is_spill_file_intact(key: ObjectKey, buffer: Buffer) -> bool:
-    """Read all of `buffer` and compare it with the digest in `key`. Blocks on the disk."""
-    _, task_index, digest = key
-    try:
-        if task_index == _BLOB_TASK_INDEX:
-            return is_blob_intact(digest, buffer.map_view())
-        hasher = xxhash.xxh3_128()
-        for start in range(0, buffer.size, _HASH_CHUNK_SIZE):
-            hasher.update(buffer.read_range(start, min(_HASH_CHUNK_SIZE, buffer.size - start)))
-    except (OSError, ValueError):  # mmap raises ValueError for a truncated file.
-        return False
-    return hasher.digest() == digest
+    return run_id, BLOB_TASK_INDEX, blob_id
 
 
 class StoredObject:

@@ -9,7 +9,8 @@ from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.datagrams import DatagramEndpoint
-from caravel.worker.data.fetcher import BlobReader, Fetcher
+from caravel.worker.data.fetcher import Fetcher
+from caravel.worker.data.object_fetch import BlobReader
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.pool import ConnectionPool
 from caravel.worker.data.prefetcher import Prefetcher
@@ -51,10 +52,10 @@ class DataPlane:
         return {
             **{f"worker_{name}_total": value for name, value in totals.items()},
             "worker_objects": self.store.count_objects(),
-            "worker_object_memory_bytes": self.store.memory_size,
-            "worker_peak_unevictable_bytes": self.store.peak_unevictable_size,
-            "worker_arena_resident_bytes": self.store.arena.get_resident_size(),
-            "worker_spill_file_bytes": self.store.spill.size,
+            "worker_object_memory_bytes": self.store.memory.used_size,
+            "worker_peak_unevictable_bytes": self.store.memory.peak_unevictable_size,
+            "worker_arena_resident_bytes": self.store.memory.arena.get_resident_size(),
+            "worker_spill_file_bytes": self.store.memory.spill.size,
             "worker_active_fetches": self.fetcher.count_fetches(),
             "worker_data_connections": self.pool.count_connections(),
         }
@@ -64,4 +65,4 @@ class DataPlane:
         self._datagrams.close()
         self.pool.close()
         self._server.close()
-        self.store.close()
+        self.store.memory.close()

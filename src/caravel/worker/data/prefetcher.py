@@ -34,7 +34,7 @@ class Prefetcher:
         self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
     ) -> None:
         small_references = [item for item in references if not is_bulk_size(item.size)]
-        if small_references and not self._store.is_memory_scarce():
+        if small_references and not self._store.memory.is_memory_scarce():
             self._fetcher.fetch_inputs(run_id, small_references, source_hint, lambda *_: None)
         for reference in references:
             key = run_id, reference.task_index, reference.digest
@@ -66,7 +66,8 @@ class Prefetcher:
     def _start_prefetches(self) -> None:
         while self._queue and self._has_free_capacity():
             key, (reference, source_hint) = self._queue.popitem(last=False)
-            if self._store.get_object(key) is None and self._store.has_spare_memory(reference.size):
+            is_absent = self._store.get_object(key) is None
+            if is_absent and self._store.memory.has_spare_memory(reference.size):
                 self._active_sizes[key] = reference.size
                 on_done = functools.partial(self._handle_prefetch_end, key)
                 self._fetcher.prefetch_output(key, reference, source_hint, on_done)

@@ -132,6 +132,7 @@ class _ReaderConnection(asyncio.Protocol):
         download = server.get_download(request.key)
         if download is not None and not download.written_size:
             await asyncio.wait([download.get_progress_future()], timeout=request.max_wait_s)
+            download = server.get_download(request.key)  # None if the run was released meanwhile.
         content: bytes | Buffer | None = None
         if stored := server.store.get_object(request.key):
             content, download = stored.content, None
@@ -178,7 +179,7 @@ class _ReaderConnection(asyncio.Protocol):
         size = min(available_size, _DISK_CHUNK_SIZE if buffer.path else _MAX_FRAME_BODY_SIZE)
         if buffer.path:
             read = functools.partial(buffer.read_range, offset, size)
-            result = self._server.store.spill.run_in_thread(read, buffer)
+            result = self._server.store.memory.spill.run_in_thread(read, buffer)
             await self._wait_with_keepalives(result)
             body = memoryview(result.result())
         else:
@@ -196,7 +197,7 @@ class _ReaderConnection(asyncio.Protocol):
 
     async def _send_extent(self, offset: int, size: int) -> None:
         end = offset + size
-        arena_descriptor = self._server.store.arena_descriptor
+        arena_descriptor = self._server.store.memory.arena.descriptor
         while offset < end:
             if self._transport.get_write_buffer_size():  # The frame header is not sent yet.
                 await self._wait_until_writable()

@@ -59,7 +59,7 @@ class TaskRunner:
         self.blobs = BlobCache(blob_client, self._store)
         self._builder = ExecutionBuilder(self._store, self.blobs)
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
-            settings, self._store.arena_descriptor, self
+            settings, self._store.memory.arena.descriptor, self
         )
         self._coroutines = CoroutineGroups()
         self._fetch_durations: defaultdict[RunId, dict[int, float]] = defaultdict(dict)
@@ -174,13 +174,13 @@ class TaskRunner:
         self._fetch_durations.pop(run_id, None)
 
     def is_memory_scarce(self) -> bool:
-        return self._store.is_memory_scarce()
+        return self._store.memory.is_memory_scarce()
 
     def get_memory_size(self) -> int:
-        return self._store.memory_size
+        return self._store.memory.used_size
 
     def allocate_output(self, execution: PinnedExecution, size: int) -> None:
-        if buffer := self._store.try_allocate(size):
+        if buffer := self._store.memory.try_allocate(size):
             self._assign_output_buffer(execution, buffer)
         else:
             self._start_coroutine(execution.spec, self._allocate_spill_file(execution, size))
@@ -292,7 +292,7 @@ class TaskRunner:
 
     async def _allocate_spill_file(self, execution: PinnedExecution, size: int) -> None:
         try:
-            self._assign_output_buffer(execution, await self._store.allocate(size))
+            self._assign_output_buffer(execution, await self._store.memory.allocate(size))
         except StorageFullError as error:
             self._pool.abort_execution(execution, _build_storage_failure(error))
 
