@@ -15,6 +15,7 @@ from caravel.protocol.worker_messages import (
     CommitTask,
     FailAttempt,
     HoldersSuspected,
+    OutputsConsumed,
     OutputsMoved,
     RestoreOutputs,
 )
@@ -79,6 +80,18 @@ def test_reader_learns_of_a_released_holder_until_it_returns():
     run.apply_command(ClaimTasks, "w1", [])
     assert run.apply_command(ClaimTasks, "w2", [right_ticket]).specs
     assert run.context.outbox[:-1] == []
+
+
+@pytest.mark.parametrize("is_in_arena", [False, True])
+def test_holder_may_free_an_arena_output_after_its_last_reader_commits(is_in_arena):
+    run = DiamondRun()
+    output = TaskOutput(b"1", limits.MAX_HEAP_OBJECT_SIZE + is_in_arena, None, 0.0, 0.0)
+    run.apply_command(CommitTask, "w1", ROOT, output, False, 8)
+    run.commit_task("w2", LEFT)
+    assert run.context.outbox[:-1] == []
+    run.commit_task("w2", RIGHT)
+    message = OutputsConsumed(run.header.run_id, [ROOT])
+    assert (("w1", message) in run.context.outbox) == is_in_arena
 
 
 def test_first_commit_fixes_the_digest():

@@ -220,7 +220,7 @@ class ActiveRun:
             reader_counts[input_index] -= 1
             if not reader_counts[input_index]:
                 output = self.record.outputs[input_index]
-                if output and output.holder and output.size >= limits.LARGE_OUTPUT_SIZE:
+                if output and output.holder and output.size > limits.MAX_HEAP_OBJECT_SIZE:
                     message = OutputsConsumed(self.run_id, [input_index])
                     self.context.outbox.append((output.holder, message))
 
