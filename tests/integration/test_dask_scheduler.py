@@ -165,4 +165,47 @@ def test_zarr_path_is_relative_to_the_client_and_whole_chunks_need_no_lock(tmp_p
     target = zarr.open_array("map.zarr")
     assert target[:].tolist() == da.from_zarr("map.zarr").compute().tolist() == list(range(10))
     with pytest.raises(caravel.GraphError, match="lock=False"):
-        da.store(da.arange(10, chunks=3), target)
+        da.store(da.arange(4), target, regions=(slice(4),))
+
+
+def test_chunks_that_share_a_zarr_file_are_refused(tmp_path):
+    zarr = pytest.importorskip("zarr")
+    target = zarr.create_array(tmp_path / "map.zarr", shape=(2, 10), chunks=(1, 4), dtype=int)
+    for lock in (True, False):
+        with pytest.raises(caravel.GraphError, match=r"shape=\(1, 4\)"):
+            da.store(da.ones((2, 10), chunks=3), target, lock=lock)
+    with pytest.raises(caravel.GraphError, match=r"shape=\(8,\)"):
+        da.ones(16, chunks=4).to_zarr(tmp_path / "shards.zarr", shards=(8,))
+    region = (1, slice(1, 9))
+    with pytest.raises(caravel.GraphError, match="rechunk"):
+        da.store(da.ones(8, chunks=4), target, regions=region, lock=False)
+    da.store(da.ones(8, chunks=((3, 4, 1),)), target, regions=region, lock=False)
+    assert target[:].tolist() == [[0] * 10, [0, *[1] * 8, 0]]
+
+
+def test_memory_url_is_refused():
+    zarr = pytest.importorskip("zarr")
+    zarr.create_array("memory://source", data=np.arange(10), overwrite=True)
+    with pytest.raises(caravel.GraphError, match="memory://"):
+        da.from_zarr("memory://source").compute()
+    with pytest.raises(caravel.GraphError, match="memory://"):
+        dd.from_dict({"area": [1, 2]}, npartitions=2).to_parquet("memory://table")
+
+
+def test_zip_store_is_readable_but_never_reopened_for_writing(tmp_path, monkeypatch):
+    zarr = pytest.importorskip("zarr")
+    monkeypatch.chdir(tmp_path)
+    with zarr.storage.ZipStore("map.zip", mode="w") as store:
+        source = zarr.create_array(store, data=np.arange(10))
+    with pytest.raises(caravel.GraphError, match="mode='r'"):
+        da.from_zarr(source, name="source").compute()
+    with zarr.storage.ZipStore("map.zip", mode="r") as store:
+        assert da.from_zarr(zarr.open_array(store, mode="r")).sum().compute() == 45
+
+
+def test_file_manager_opens_the_file_in_the_client_directory(client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "README.md").write_text("client")
+    manager = xr.backends.CachingFileManager(open, "README.md", mode="r")
+    node = caravel.task(lambda manager: manager.acquire().read()).bind(manager)
+    assert client.submit(node).result(timeout=60) == "client"

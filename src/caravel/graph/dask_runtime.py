@@ -32,7 +32,7 @@ def run_steps(steps: list[Step], inputs: list[Any]) -> Any:
     return registers[len(steps) - 1]
 
 
-def check_store_arguments(target: object, index: object, keywords: dict[str, Any]) -> None:
+def check_store_arguments(target: object, index: Any, keywords: dict[str, Any]) -> None:
     """Refuse a `dask.array.store` whose writes would be lost, or would not exclude each other."""
     if hasattr(type(target), "__array_interface__"):
         raise _build_in_memory_target_error(target)
@@ -41,24 +41,37 @@ def check_store_arguments(target: object, index: object, keywords: dict[str, Any
             "to_netcdf of chunked data writes to one open file under a lock that covers only one "
             f"process; use to_zarr, or {_COMPUTE_FIRST_REMEDY}"
         )
-    lock = keywords.get("lock")
-    needs_lock = keywords.get("region") is not None or not _covers_zarr_chunks(target, index)
-    if needs_lock and type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES:
+    lock, region = keywords.get("lock"), keywords.get("region")
+    has_local_lock = type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES
+    is_zarr = type(target).__module__.startswith("zarr") and type(index) is tuple
+    # Zarr 2 has its own locks.
+    if is_zarr and (has_local_lock or not lock) and not getattr(target, "synchronizer", None):
+        _check_zarr_alignment(target, index, region)
+    if has_local_lock and (region is not None or not is_zarr):
         raise GraphError(
             f"dask.array.store has {lock=}, which excludes only the threads of one process; pass "
             f"lock=False if concurrent writes of chunks are safe, or {_COMPUTE_FIRST_REMEDY}"
         )
 
 
-def _covers_zarr_chunks(target: Any, index: Any) -> bool:
-    """Return whether `index` selects whole files of a Zarr array, which no other task writes."""
-    if not type(target).__module__.startswith("zarr") or type(index) is not tuple:
-        return False
+def _check_zarr_alignment(target: Any, index: tuple[slice, ...], region: Any) -> None:
+    """Refuse a chunk that starts inside a Zarr file, all of which its predecessor also rewrites."""
     sizes = getattr(target, "shards", None) or target.chunks
-    return all(
-        item.start % size == 0 and (item.stop % size == 0 or item.stop == length)
-        for item, size, length in zip(index, sizes, target.shape, strict=False)
-    )
+    region = region if type(region) is tuple else () if region is None else (region,)
+    axes = [
+        (range(length)[selection], size)
+        for length, size, selection in zip(
+            target.shape, sizes, (*region, *[slice(None)] * len(sizes)), strict=False
+        )
+        if type(selection) is slice
+    ]
+    for item, (positions, size) in zip(index, axes, strict=False):
+        is_interior = 0 < item.start < len(positions)
+        if is_interior and positions[item.start - 1] // size == positions[item.start] // size:
+            raise GraphError(
+                f"several Dask chunks would write to one Zarr chunk or shard of shape={sizes}, and "
+                "overwrite each other's data; rechunk the Dask array to multiples of that shape"
+            )
 
 
 def store_chunk(

@@ -1,11 +1,9 @@
 """Reducers for parts of a script that cloudpickle refuses or changes."""
 
 import contextvars
-import copy
 import enum
 import functools
 import operator
-import pickle
 import pkgutil
 import sys
 import types
@@ -13,6 +11,8 @@ from collections.abc import Callable
 from typing import Any
 
 import cloudpickle
+
+from caravel.serialization.storage_objects import STORAGE_REDUCERS
 
 # By type name, the objects of which each process has its own. `from random import random` and
 # `scipy.stats.norm` hold a global generator, and every copy of it would draw the same numbers.
@@ -37,15 +37,6 @@ def _reduce_process_singleton(value: object) -> Any:
 def is_process_singleton(value: object) -> bool:
     is_candidate = type(value).__name__ in _PROCESS_SINGLETONS
     return is_candidate and _reduce_process_singleton(value) is not NotImplemented
-
-
-def _reduce_zarr_store(store: Any) -> Any:
-    """Make the path absolute. In another directory, Zarr would silently read only fill values."""
-    if not type(store).__module__.startswith("zarr."):
-        return NotImplemented
-    store = copy.copy(store)
-    store.root = store.root.absolute()
-    return store.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
 
 
 def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> tuple[Any, ...]:
@@ -126,5 +117,5 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
 # For the types of packages that may not be imported.
 REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
-    "LocalStore": _reduce_zarr_store,
+    **STORAGE_REDUCERS,
 }
