@@ -230,6 +230,27 @@ async def test_wiped_replica_is_complete_only_with_every_blob(tmp_path):
             assert {blob_id: replica.read_copy(blob_id) for blob_id in blobs} == blobs
 
 
+@run_in_event_loop
+async def test_replay_reports_only_the_blobs_that_stay_referenced(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(repair, "LOSS_REPORT_DELAY_S", 0.5)
+    async with open_blob_shard(tmp_path) as shard:
+        replica = shard.replicas[0]
+        released_id, _ = await save_on_all_replicas(shard)
+        entry_count = len(shard.log)
+        shard.release_blobs([released_id])
+        await wait_until_async(lambda: shard.count_copies(released_id) == 0)
+        lost_id, _ = await save_on_all_replicas(shard)
+        replica.stop()
+        for holder in shard.replicas:
+            query_table(holder.directory, "DELETE FROM blobs")
+        await replica.start()
+        replica.apply_log(entry_count)
+        await replica.service.wait_until_complete()
+        replica.apply_log()
+        await wait_until_async(lambda: f"no replica has blob_id={lost_id.hex()}" in caplog.text)
+        assert released_id.hex() not in caplog.text
+
+
 @pytest.mark.parametrize("resolution", ["released", "lost"])
 @run_in_event_loop
 async def test_unreachable_blob_delays_completion_until_resolved(tmp_path, resolution):

@@ -22,6 +22,9 @@ logger = logging.getLogger(__name__)
 REPAIR_DELAY_S = 0.5
 """The slowest replica's copy is usually still being written when the reference is applied."""
 
+LOSS_REPORT_DELAY_S = 60.0
+"""A replica that replays the log references blobs that its peers deleted at a later entry."""
+
 SCRUB_PARTITION_INTERVAL_S = 60.0
 _SCRUB_SIZE_PER_S = 8 * MIB
 _SCRUB_BLOB_INTERVAL_S = 0.01
@@ -45,6 +48,7 @@ class BlobRepairer:
         self._on_copied = on_copied
         self._unchecked = DelayQueue(REPAIR_DELAY_S, on_overflow)
         self._suspected = DelayQueue(REPAIR_DELAY_S, on_overflow)
+        self._absent = DelayQueue(LOSS_REPORT_DELAY_S, on_overflow)
         self._active_ids: set[BlobId] = set()
 
     def add_unchecked(self, blob_ids: Collection[BlobId]) -> None:
@@ -56,7 +60,12 @@ class BlobRepairer:
         self._suspected.add_ids([blob_id])
 
     def create_coroutines(self) -> list[Coroutine[None, None, None]]:
-        return [self._repair_unchecked(), self._repair_suspected(), self._scrub_continuously()]
+        return [
+            self._repair_unchecked(),
+            self._repair_suspected(),
+            self._report_losses(),
+            self._scrub_continuously(),
+        ]
 
     async def scan_references(self) -> None:
         for blob_ids in self._iterate_reference_pages():
@@ -84,6 +93,12 @@ class BlobRepairer:
             for blob_id in await self._suspected.take_batch():
                 if await self._storage.verify_blob(blob_id) is None:
                     self._suspected.add_ids(await self._fetch_blobs([blob_id]))
+
+    async def _report_losses(self) -> None:
+        while True:
+            for blob_id in self._host.find_referenced_blobs(await self._absent.take_batch()):
+                if await self._storage.verify_blob(blob_id) is None:
+                    logger.error("no replica has blob_id=%s, which a run references", blob_id.hex())
 
     async def _scrub_continuously(self) -> None:
         # The random start covers all partitions of a replica that restarts often.
@@ -141,10 +156,7 @@ class BlobRepairer:
         if missing_count < len(links):
             return False
         # Waiting for a blob that no replica has would stall the shard and save nothing.
-        logger.warning(
-            "no replica has blob_id=%s; it is lost unless a later log entry deletes its run",
-            blob_id.hex(),
-        )
+        self._absent.add_ids([blob_id])
         return True
 
     async def _copy_blob(self, link: BlobLink, blob_id: BlobId) -> None:
