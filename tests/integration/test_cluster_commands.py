@@ -13,6 +13,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import caravel
+from caravel.cluster import leader_balance
 from caravel.cluster.inspection import find_leaders, probe_replicas
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.shard_requests import call_shard
@@ -222,7 +223,7 @@ def test_missing_cluster_file_is_a_one_line_error(shell):
     assert "cluster.toml" in line
 
 
-def test_balance_moves_leaders_to_different_hosts(shell):
+def test_balance_moves_leaders_to_different_hosts(shell, monkeypatch):
     shell.run(f"init --shard {shell.reserve_addresses(3)} --shard {shell.reserve_addresses(3)}")
     shell.run("up --workers 0 --detach")
     config = load_cluster_config(shell.cluster_file)
@@ -235,6 +236,15 @@ def test_balance_moves_leaders_to_different_hosts(shell):
     wait_until(move_leaders_to_first_host)
     rows = shell.run_json("shard balance")
     assert len({row["replica_index"] for row in rows if row["state"] == "leader"}) == 2
+
+    def count_leader_hosts():
+        reports = probe_replicas(config)
+        return len({report.host for report in reports if report.name in find_leaders(reports)})
+
+    wait_until(move_leaders_to_first_host)
+    monkeypatch.setattr(leader_balance, "PROBE_INTERVAL_S", 0.05)
+    with leader_balance.balance_leaders_periodically(config, config.shards[0][0]):
+        wait_until(lambda: count_leader_hosts() == 2)
 
 
 def test_up_and_init_take_an_object_storage_file(shell, tmp_path):

@@ -1,5 +1,6 @@
 """`caravel init`, `caravel store` and `caravel worker`: a cluster on several machines."""
 
+import contextlib
 import os
 import re
 import socket
@@ -23,6 +24,7 @@ from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
 from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
+from caravel.cluster.leader_balance import balance_leaders_periodically
 from caravel.cluster.resources import resolve_worker_host, resolve_worker_resources
 from caravel.cluster.supervisor import Supervisor
 from caravel.cluster.task_isolation import prepare_task_isolation
@@ -93,11 +95,16 @@ def run_store(
 ) -> None:
     """Run one store replica on DIRECTORY/store-SHARD-REPLICA until SIGTERM."""
     cluster_file = resolve_cluster_file(cluster)
-    load_cluster_config(cluster_file).validate_replica(shard_index, replica_index)
+    config = load_cluster_config(cluster_file)
+    config.validate_replica(shard_index, replica_index)
     directory = (directory or cluster_file.parent).absolute()
     name = get_replica_name(shard_index, replica_index)
     spec = StoreSpec(name, str(directory / name), shard_index, replica_index)
-    _run_nodes([spec], cluster_file, directory, metrics_address, as_json)
+    with contextlib.ExitStack() as services:
+        if shard_index == 0:  # Only its leader balances, so that transfers do not conflict.
+            address = config.shards[0][replica_index]
+            services.enter_context(balance_leaders_periodically(config, address))
+        _run_nodes([spec], cluster_file, directory, metrics_address, as_json)
 
 
 def run_workers(

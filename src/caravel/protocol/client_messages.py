@@ -114,6 +114,7 @@ class ReplicaStatus(Record):
     active_run_count: int
     outstanding_task_count: int
     committed_task_count: int  # Since the shard was created.
+    is_disk_full: bool = False  # As the leader, the replica would refuse new runs.
 
 
 class UserInfo(Record):

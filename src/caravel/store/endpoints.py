@@ -12,6 +12,7 @@ from caravel.protocol.client_messages import (
     Request,
 )
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
+from caravel.store.leader.admission import describe_full_disk
 from caravel.store.leader.client_gateway import send_reply
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
@@ -112,6 +113,7 @@ class ReplicaEndpoints:
             active_run_count=len(table.runs),
             outstanding_task_count=table.count_outstanding_tasks(),
             committed_task_count=table.committed_task_count,
+            is_disk_full=describe_full_disk(replica.directory) is not None,
         )
 
     def _collect_metrics(self) -> NodeMetrics:

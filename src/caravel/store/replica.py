@@ -34,11 +34,11 @@ class Replica:
     ) -> None:
         self.shard_index = shard_index
         self.replica_index = replica_index
+        self.directory = directory
         self.leader: LeaderService | None = None
         self.on_leadership_loss: Callable[[], None] = lambda: None
         self.on_leadership_gain: Callable[[], None] = lambda: None
         self._config = config
-        self._directory = directory
         self._listener = listener
         self._tasks = BackgroundTasks()
         addresses = list(config.shards[shard_index])
@@ -121,7 +121,7 @@ class Replica:
     def handle_leadership(self, is_leader: bool) -> None:
         if is_leader:
             self.leader = LeaderService(
-                self.shard_index, self._directory, self.state, self.raft, self.get_shards
+                self.shard_index, self.directory, self.state, self.raft, self.get_shards
             )
             self.on_leadership_gain()
         elif self.leader is not None:

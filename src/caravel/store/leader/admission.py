@@ -28,6 +28,18 @@ def _measure_plan(plan: Plan) -> dict[str, int]:
     return {"run_count": 1, "task_count": plan.task_count, "plan_size": plan_size}
 
 
+def describe_full_disk(directory: Path) -> str | None:
+    """Return None if the file system of `directory` has room for new runs."""
+    disk = shutil.disk_usage(directory)
+    min_free_size = min(limits.MIN_FREE_DISK_SIZE, disk.total // 10)
+    if disk.free >= min_free_size:
+        return None
+    return (
+        f"the store's disk has free_size={disk.free}, below {min_free_size=}; "
+        "free space with `caravel delete`"
+    )
+
+
 class AdmissionControl:
     """A user may hold no more of a resource than is still free.
 
@@ -83,15 +95,9 @@ class AdmissionControl:
         self._usage_by_user.setdefault(user, Counter()).update(usage)
 
     def _check_disk(self) -> None:
-        disk = shutil.disk_usage(self._directory)
-        min_free_size = min(limits.MIN_FREE_DISK_SIZE, disk.total // 10)
-        if disk.free < min_free_size:
+        if reason := describe_full_disk(self._directory):
             self.on_disk_full()
-            raise self._record_refusal(
-                f"the store's disk has free_size={disk.free}, below {min_free_size=}; "
-                "free space with `caravel delete`",
-                DISK_RETRY_AFTER_S,
-            )
+            raise self._record_refusal(reason, DISK_RETRY_AFTER_S)
         if (unwritten_size := self._get_unwritten_size()) > limits.MAX_UNWRITTEN_HISTORY_SIZE:
             raise self._record_refusal(
                 f"the store's disk is behind by {unwritten_size=}, over "
