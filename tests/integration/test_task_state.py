@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 import caravel
+from caravel.graph.compiler import compile_outputs
 
 
 @pytest.fixture(scope="module")
@@ -326,3 +327,23 @@ def test_interpreter_settings_belong_to_their_task_or_module(client, import_sour
         bind = caravel.task(function).bind
         node = bind(read_interpreter_settings, bind(change_interpreter_settings))
         assert client.submit(node).result(60) == expected
+
+
+@pytest.mark.parametrize("array_count", [1, 200])
+def test_arrays_of_many_closures_are_stored_once_and_stay_private(compute_outputs, array_count):
+    arrays = np.split(np.arange(200_000), array_count)
+
+    def build_task(index):
+        return caravel.task(lambda base, step: base + index * step + sum(map(clear_array, arrays)))
+
+    base = caravel.task(abs).bind(-1)
+    nodes = [build_task(index).bind(base, step=2) for index in range(20)]
+    assert sum(map(len, compile_outputs(nodes).stored_blobs.values())) < 2_000_000
+    assert compute_outputs(nodes) == [1 + 2 * index + sum(range(200_000)) for index in range(20)]
+
+
+def test_closures_that_share_an_array_cannot_share_a_generator(compute_outputs):
+    array, generator = np.arange(200_000), np.random.default_rng(0)
+    functions = [lambda size=size: generator.choice(array, size) for size in range(1, 21)]
+    with pytest.raises(caravel.CaravelError, match="drew from a"):
+        compute_outputs([caravel.task(function).bind() for function in functions])

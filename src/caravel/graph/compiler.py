@@ -76,6 +76,7 @@ def compile_outputs(
     functions = FunctionTable(graph, references)
     spec = _build_environment(references, variables)
     functions.add_generator_checks(spec.modules)
+    functions.share_repeated_buffers()
     add_blob = functools.cache(blobs.add_blob)
     function_blob_ids = {item: add_blob(data) for item, data in functions.list_functions()}
     class_definitions = spec.class_definitions

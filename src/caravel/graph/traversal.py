@@ -35,6 +35,14 @@ class OrderedGraph:
         check_limit("task_count", len(self.nodes), MAX_TASK_COUNT)
         check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
 
+    def prepend_argument(self, task_index: int, value: object) -> None:
+        """Give a task another first argument, which must contain no node."""
+        node = self.nodes[task_index]
+        self.arguments[task_index], _, literal_indices = self._encoder.encode_arguments(
+            (value, *node.arguments), node.keyword_names
+        )
+        self.literal_indices[task_index] = tuple(literal_indices)
+
     def _add_ancestors(self, output_node: Node[Any]) -> None:
         task_indices = self.task_indices
         stack = [self._enter_node(output_node)]
@@ -73,9 +81,15 @@ def check_limit(name: str, value: int, limit: int) -> None:
 
 
 def serialize_to_bytes(value: object, references: CodeReferences, subject: str) -> bytes:
+    return b"".join(serialize_to_segments(value, references, subject))
+
+
+def serialize_to_segments(
+    value: object, references: CodeReferences, subject: str
+) -> list[bytes | memoryview]:
     """Serialize `value`, or raise an error that names it as `subject`."""
     try:
-        return b"".join(serialize_value(value, references))
+        return serialize_value(value, references)
     except Exception as error:
         raise build_serialization_error(subject, error) from error
 
