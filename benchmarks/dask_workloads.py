@@ -79,13 +79,15 @@ def main() -> None:
         connect_client(options.engine, cluster.address) as client,
     ):
         for name in options.workloads:
-            times_s = []
+            times_s, results = [], []
             for seed in range(options.repeats + 1):
                 collection = WORKLOADS[name](seed)
                 start_time = time.perf_counter()
-                result = collection.compute(scheduler=client.get)
+                results.append(collection.compute(scheduler=client.get))
                 times_s.append(time.perf_counter() - start_time)
-            np.testing.assert_allclose(result, collection.compute(scheduler="sync"))
+            for seed, result in enumerate(results):
+                expected = WORKLOADS[name](seed).compute(scheduler="threads")
+                np.testing.assert_allclose(result, expected)
             first_s, *times_s = times_s
             print(
                 f"{options.engine} {name}: {statistics.median(times_s):.2f} s "

@@ -6,12 +6,14 @@ The records are copies of one real run, written to the stopped replicas by the s
 import argparse
 import contextlib
 import json
+import math
 import random
 import shutil
 import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import psutil
@@ -115,6 +117,18 @@ def measure_queries(client: caravel.Client, run_count: int) -> None:
     def choose_user() -> str:
         return f"analyst-{random.randrange(1, 20)}"
 
+    def check_list(filters: dict[str, Any]) -> bool:
+        runs = client.list_runs(limit=50, **filters)
+        times = [run.submitted_at for run in runs]
+        return (
+            bool(runs)
+            and times == sorted(times, reverse=True)
+            and times[0] < filters.get("submitted_before", math.inf)
+            and all(run.user == filters.get("user", run.user) for run in runs)
+            and all(run.status == filters.get("status", run.status) for run in runs)
+            and all((run.name or "").startswith(filters.get("name_prefix", "")) for run in runs)
+        )
+
     report_latency("get_run_and_status", check_status, 2000)
     for name, build_filters in {
         "newest": lambda: {},
@@ -125,11 +139,7 @@ def measure_queries(client: caravel.Client, run_count: int) -> None:
         "rare_prefix": lambda: {"name_prefix": f"crop-{random.randrange(100, 500)}"},
         "time": lambda: {"submitted_before": FIRST_SUBMISSION_TIME + random.randint(1, run_count)},
     }.items():
-        report_latency(
-            f"list_by_{name}",
-            lambda build=build_filters: client.list_runs(limit=50, **build()),
-            200,
-        )
+        report_latency(f"list_by_{name}", lambda build=build_filters: check_list(build()), 200)
 
 
 def restart_replica(cluster: caravel.LocalCluster) -> bool:

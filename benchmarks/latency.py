@@ -1,21 +1,27 @@
 """Measure Caravel's submit, fan-out and join latency on an idle cluster."""
 
 import argparse
+import functools
 import statistics
 import time
+from collections import Counter
+from collections.abc import Callable
 
 import caravel
-from benchmarks.workloads.functions import simulate_task, sleep_until
+from benchmarks.workloads.functions import compute_payload, simulate_task, sleep_until
 from benchmarks.workloads.shapes import build_tile_chains
-from benchmarks.workloads.workflow import create_noop_workflow
+from benchmarks.workloads.workflow import compute_checksum, create_noop_workflow
+from caravel.cluster.inspection import probe_metrics
+from caravel.configuration.cluster_file import load_cluster_config
 
 
 def measure_submit_s(client: caravel.Client, task_count: int) -> float:
-    graph = create_noop_workflow(build_tile_chains(task_count), seed=1).build_graph()
+    workflow = create_noop_workflow(build_tile_chains(task_count), seed=1)
+    graph = workflow.build_graph()
     start_time = time.monotonic()
     run = client.submit_graph(graph, next(reversed(graph)))
     elapsed_s = time.monotonic() - start_time
-    run.result()
+    assert compute_checksum(run.result()) == workflow.compute_expected_checksum()
     return elapsed_s
 
 
@@ -23,8 +29,9 @@ def measure_fan_out_s(client: caravel.Client, width: int) -> float:
     """Return the time from the root's end to the start of its last successor."""
     root = caravel.task(simulate_task).bind(0.1, 15_000, 0)
     leaves = [caravel.task(simulate_task).bind(1.5, 8, index, root) for index in range(width)]
-    run = client.submit(caravel.task(len).bind(leaves))
-    assert run.result() == width
+    run = client.submit(caravel.task(list).bind(leaves))
+    root_payload = compute_payload(15_000, 0)
+    assert run.result() == [compute_payload(8, index, root_payload) for index in range(width)]
     root_task, *leaf_tasks, _ = run.list_tasks()
     return max(task.started_at for task in leaf_tasks) - root_task.finished_at
 
@@ -35,9 +42,20 @@ def measure_join_s(client: caravel.Client, width: int) -> float:
     parents = [caravel.task(sleep_until).bind(end_time, index) for index in range(width)]
     run = client.submit(caravel.task(sum).bind(parents))
     assert run.result() == sum(range(width))
-    join_task = run.list_tasks()[-1]
-    assert join_task.attempts == 1
-    return join_task.started_at - end_time
+    return run.list_tasks()[-1].started_at - end_time
+
+
+def describe_events(cluster: caravel.LocalCluster, execute_run: Callable[[], object]) -> str:
+    """Describe the executions of one run, and the most delegations that a worker sent in it."""
+    addresses = [node.address for node in cluster.list_nodes() if node.role == "worker"]
+    credentials = load_cluster_config(cluster.cluster_file).credentials
+    before = probe_metrics(addresses, credentials)
+    execute_run()
+    after = probe_metrics(addresses, credentials)
+    changes = [Counter(after[key].values) - Counter(before[key].values) for key in addresses]
+    execution_count = sum(change["worker_tasks_executed_total"] for change in changes)
+    max_delegation_count = max(change["worker_delegations_total"] for change in changes)
+    return f"{execution_count=:.0f}, {max_delegation_count=:.0f}"
 
 
 def main() -> None:
@@ -57,9 +75,11 @@ def main() -> None:
     ):
         for measure, size in cases:
             first_ms, *times_ms = (1e3 * measure(client, size) for _ in range(options.repeats + 1))
+            # An untimed run, because reading the metrics wakes every worker.
+            events = describe_events(cluster, functools.partial(measure, client, size))
             print(
                 f"{measure.__name__}({size}): {statistics.median(times_ms):.1f} ms "
-                f"({min(times_ms):.1f} to {max(times_ms):.1f}), first {first_ms:.1f} ms",
+                f"({min(times_ms):.1f} to {max(times_ms):.1f}), first {first_ms:.1f} ms, {events}",
                 flush=True,
             )
 

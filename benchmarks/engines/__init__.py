@@ -43,6 +43,11 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
     parser.add_argument("--workers", type=int, default=workers)
     parser.add_argument("--slots", type=int, default=slots, help="per worker")
     parser.add_argument("--shards", type=int, help="Caravel only")
+    parser.add_argument(
+        "--work-stealing",
+        action="store_true",
+        help="Dask only: keep its work stealing and root task queue, which help with large data",
+    )
     parser.add_argument("--ray-nodes", type=int, default=1, help="Ray only")
     parser.add_argument(
         "--submission-lock", action="store_true", help="Ray only: submit one graph at a time"

@@ -23,17 +23,17 @@ SETTINGS = {
     "ADMIN__SYSTEM_MONITOR__INTERVAL": "5s",
     "ADMIN__TICK__INTERVAL": "1s",
     "COMM__TIMEOUTS__CONNECT": "120s",
-    "SCHEDULER__WORKER_SATURATION": "inf",
-    "SCHEDULER__WORK_STEALING": "False",
     "WORKER__PROFILE__ENABLED": "False",
 }
+NO_STEALING_SETTINGS = {"SCHEDULER__WORKER_SATURATION": "inf", "SCHEDULER__WORK_STEALING": "False"}
 
 
 class Cluster(EngineCluster):
     def __init__(self, options: argparse.Namespace) -> None:
         prepare_peer_environment()
         self._directory = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
-        for name, value in SETTINGS.items():
+        settings = SETTINGS if options.work_stealing else SETTINGS | NO_STEALING_SETTINGS
+        for name, value in settings.items():
             os.environ.setdefault(f"DASK_DISTRIBUTED__{name}", value)
         os.environ["DASK_LOGGING__DISTRIBUTED"] = "error"
         os.environ["DASK_TEMPORARY_DIRECTORY"] = self._directory.name

@@ -17,3 +17,6 @@ def prepare_peer_environment() -> None:
         OMP_NUM_THREADS="1",
         OPENBLAS_NUM_THREADS="1",
     )
+    # Caravel's executors keep freed heap memory for the next task, so the peers' processes do too.
+    os.environ.setdefault("MALLOC_MMAP_MAX_", "0")
+    os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", "200000000")

@@ -86,8 +86,9 @@ def submit_arrivals(
         try:
             outcome.run_id, get_output = client.submit_graph(graphs.pop(), outcome.user)
             output = get_output()
-            outcome.latency_s = time.time() - start_time - outcome.arrival_s
-            outcome.checksum, outcome.error = compute_checksum(output), None
+            latency_s = time.time() - start_time - outcome.arrival_s
+            outcome.checksum = compute_checksum(output)  # If it raises, the latency stays infinite.
+            outcome.latency_s, outcome.error = latency_s, None
         except Exception as error:
             outcome.error = f"{type(error).__name__}: {error}"[:300]
 

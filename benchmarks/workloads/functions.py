@@ -1,4 +1,4 @@
-"""Task functions. Each output depends on every byte of every input, and on their order."""
+"""Task functions. A payload depends on every byte of every input, and on their order."""
 
 import time
 
