@@ -1,0 +1,95 @@
+"""Random operations on data planes with little memory: every fetch ends, and nothing leaks."""
+
+import asyncio
+import itertools
+import random
+
+import pytest
+
+from caravel.protocol.identifiers import build_output_blob_id, compute_digest
+from caravel.protocol.limits import KIB, MIB
+from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
+from tests.support import wait_until_async
+
+SIZES = [KIB, 60 * KIB, 100 * KIB, 600 * KIB, 3 * MIB]
+
+
+async def add_outputs(nodes, generator):
+    references = []
+    for task_index in range(20):
+        holder = generator.choice(nodes)
+        reference = await holder.add_output(task_index, generator.choice(SIZES))
+        reference.reader_count = generator.choice([1, 5])
+        reference.is_stored = generator.random() < 0.3
+        data = read_object(holder.store, build_key(reference))
+        for node in nodes:
+            node.blob_reader.blobs[build_output_blob_id(RUN_ID, reference.digest)] = data
+        references.append(reference)
+    return references
+
+
+async def read_inputs(node, references, hint):
+    missing, error = await node.start_fetch(references, hint)
+    assert error is None
+    if not missing and (objects := node.store.pin_objects(map(build_key, references))):
+        try:
+            await asyncio.sleep(0.002)
+            for stored in objects:
+                content = stored.content
+                data = content if isinstance(content, bytes) else content.map_view()
+                assert compute_digest(data) == stored.key[2]
+        finally:
+            node.store.unpin_objects(objects)
+
+
+async def apply_operations(nodes, references, generator):
+    readers = {node: [] for node in nodes}
+    for _ in range(100):
+        node, hint = generator.choice(nodes), generator.choice(nodes).worker_id
+        selection = generator.choices(references, k=4)
+        match generator.randrange(20):
+            case 0:
+                for reader in readers[node]:
+                    reader.cancel()
+                node.plane.release_run(RUN_ID)
+            case 1:
+                node.plane._server.close()  # Aborts its connections, and accepts new ones.
+            case 2:
+                node.store.discard_object(build_key(selection[0]))
+            case 3:
+                node.store.mark_consumed(RUN_ID, [item.task_index for item in selection])
+            case 4 | 5:
+                node.plane.prefetcher.cancel_prefetches(RUN_ID, selection)
+            case 6 | 7 | 8:
+                node.plane.prefetcher.prefetch_outputs(RUN_ID, selection, hint)
+            case _:
+                readers[node].append(asyncio.create_task(read_inputs(node, selection, hint)))
+        await asyncio.sleep(generator.choice([0, 0, 0.001]))
+    done, pending = await asyncio.wait([*itertools.chain(*readers.values())], timeout=60)
+    assert not pending
+    for reader in done:
+        assert reader.cancelled() or reader.exception() is None
+
+
+def is_empty(node):
+    memory, fetcher = node.store.memory, node.plane.fetcher
+    return not (
+        memory.used_size
+        or memory.spill.size
+        or node.store._runs
+        or fetcher._small_window._active_counts
+        or fetcher._bulk_window._active_counts
+        or node.plane._server.relay_tree._children
+    )
+
+
+@pytest.mark.parametrize("seed", range(4))
+@run_in_event_loop
+async def test_random_operations_end_every_fetch_and_leak_nothing(tmp_path, seed):
+    generator = random.Random(seed)
+    memory_limit = [128 * KIB, 2 * MIB, 8 * MIB][seed % 3]
+    async with start_nodes(tmp_path, 6, bool(seed % 2), memory_limit) as nodes:
+        await apply_operations(nodes, await add_outputs(nodes, generator), generator)
+        for node in nodes:
+            node.plane.release_run(RUN_ID)
+        await wait_until_async(lambda: all(map(is_empty, nodes)))
