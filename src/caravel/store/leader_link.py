@@ -34,7 +34,8 @@ class LeaderLink:
     """Finds the leader, and reconnects after a close, a redirect or silence.
 
     `on_connect` fires for each new connection and must resend whatever is unanswered. Silence
-    counts from the first message sent after the last message received.
+    counts from the first message sent after the last message received. With `is_polled`, the owner
+    calls `poll_silence` about every `SEARCH_AFTER_SILENCE_S`, which saves a timer per link.
     """
 
     def __init__(
@@ -45,11 +46,12 @@ class LeaderLink:
         message_type: Any,
         on_connect: Callable[[], None],
         on_message: Callable[[Any], None],
+        is_polled: bool = False,
     ) -> None:
         self.addresses = addresses
         # Called when most replicas reject the credentials or the version. The link keeps trying.
         self.on_fatal_error: Callable[[CaravelError], None] = lambda error: None
-        self.is_polled = False  # Saves the wakeups of a timer per link.
+        self._is_polled = is_polled
         self._credentials = credentials
         self._channel = channel
         self._message_type = message_type
@@ -87,12 +89,11 @@ class LeaderLink:
             now = self._silent_since = time.monotonic()
             expects_more = now - self._exchange_started_at < MAX_COALESCED_INTERVAL_S
             self._exchange_started_at = now
-            if self._silence_timer is None and not self.is_polled:
+            if self._silence_timer is None and not self._is_polled:
                 self._schedule_silence_check(SEARCH_AFTER_SILENCE_S)
         self._connection.send(message, expects_more)
 
     def poll_silence(self) -> None:
-        """With `is_polled`, the owner calls this about every `SEARCH_AFTER_SILENCE_S`."""
         if self._silence_timer is None and self._measure_silence_s() > MIN_SWITCH_SILENCE_S:
             self._check_silence()
 

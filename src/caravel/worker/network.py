@@ -45,9 +45,9 @@ class WorkerNetwork:
                 StoreToWorker,
                 functools.partial(self._register_worker, shard_index),
                 functools.partial(self.on_store_message, shard_index),
+                is_polled=True,
             )
             link.on_fatal_error = self.on_fatal_error
-            link.is_polled = True
             self._links.append(link)
             link.start()
 

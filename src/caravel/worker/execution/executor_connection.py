@@ -2,21 +2,17 @@
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import signal
 import socket
 from collections.abc import Callable
 from typing import cast
 
-import msgspec
-
 from caravel.protocol.executor_messages import (
     ExecuteTask,
     ExecutorGreeting,
     ExecutorReply,
     ExecutorRequest,
-    ExecutorSettings,
     FunctionKey,
     encode_frame,
     encode_task,
@@ -27,7 +23,6 @@ from caravel.worker.execution.task_log import TaskLog
 
 _BACKLOG_RETRY_DELAY_S = 0.05
 _EXIT_CODE_TIMEOUT_S = 2.0
-_decode_greeting = msgspec.msgpack.Decoder(ExecutorGreeting).decode
 
 
 class ExecutorConnection(asyncio.Protocol):
@@ -102,51 +97,14 @@ class ExecutorConnection(asyncio.Protocol):
         try:
             async with asyncio.timeout(_EXIT_CODE_TIMEOUT_S):
                 with socket.socket(socket.AF_UNIX) as connection:
-                    await _connect_socket(connection, self._exit_socket_path)
+                    await connect_socket(connection, self._exit_socket_path)
                     connection.send(b"%d" % self.pid)
                     return int(await asyncio.get_running_loop().sock_recv(connection, 32))
         except (OSError, ValueError):
             return None
 
 
-async def spawn_executor(
-    fork_server_path: str, settings: ExecutorSettings, arena_descriptor: int
-) -> ExecutorConnection:
-    """Have the fork server start an executor. Raise `OSError` if it does not."""
-    with contextlib.ExitStack() as executor_ends, contextlib.ExitStack() as worker_ends:
-        connection = worker_ends.enter_context(socket.socket(socket.AF_UNIX))
-        await _connect_socket(connection, fork_server_path)
-        connection.send(msgspec.msgpack.encode(settings))
-        data = await asyncio.get_running_loop().sock_recv(connection, 1024)
-        if not data:
-            raise ConnectionResetError(f"the fork server at {fork_server_path} could not fork")
-        greeting = _decode_greeting(data)
-        log_reader, log_writer = os.pipe()
-        worker_ends.callback(os.close, log_reader)
-        executor_ends.callback(os.close, log_writer)
-        liveness_reader, liveness_writer = os.pipe()
-        worker_ends.callback(os.close, liveness_writer)
-        executor_ends.callback(os.close, liveness_reader)
-        _arm_liveness_pipe(liveness_reader, greeting.pid)
-        batch_channel = worker_ends.enter_context(contextlib.closing(BatchChannel()))
-        batch_descriptor = batch_channel.executor_end.fileno()
-        descriptors = [arena_descriptor, log_writer, liveness_reader, batch_descriptor]
-        socket.send_fds(connection, [b"\0"], descriptors)
-        worker_ends.pop_all()
-    return ExecutorConnection(connection, greeting, log_reader, liveness_writer, batch_channel)
-
-
-def _arm_liveness_pipe(reader_descriptor: int, process_group_id: int) -> None:
-    """Have the kernel kill the process group when the write end of the pipe closes.
-
-    Signal-driven I/O needs no thread and no GIL, and does not depend on the fork server.
-    """
-    fcntl.fcntl(reader_descriptor, fcntl.F_SETOWN, -process_group_id)
-    fcntl.fcntl(reader_descriptor, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(reader_descriptor, fcntl.F_SETFL, os.O_ASYNC)
-
-
-async def _connect_socket(connection: socket.socket, path: str) -> None:
+async def connect_socket(connection: socket.socket, path: str) -> None:
     # With a full backlog, a non-blocking Unix socket fails with EAGAIN and stays unconnected.
     connection.setblocking(False)
     while True:

@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 from caravel.configuration.worker_settings import WorkerSettings
-from caravel.executor.fork_server import ForkServer, start_fork_server
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
@@ -34,7 +33,8 @@ from caravel.protocol.tasks import TaskFailure
 from caravel.transport.framing import FrameError
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.executions import Execution, ExecutionListener
-from caravel.worker.execution.executor_connection import ExecutorConnection, spawn_executor
+from caravel.worker.execution.executor_connection import ExecutorConnection
+from caravel.worker.execution.executor_launcher import ExecutorLauncher
 from caravel.worker.execution.task_timer import TaskTimer
 
 logger = logging.getLogger(__name__)
@@ -56,15 +56,15 @@ class ExecutorPool(Generic[ExecutionT]):
         listener: ExecutionListener[ExecutionT],
     ) -> None:
         self._slot_count = settings.slots
-        self._fork_server_path = settings.fork_server_path
-        self._executor_settings = ExecutorSettings(settings.memory_limit // settings.slots)
-        function_count = self._executor_settings.memory_share // SLOT_MEMORY_PER_CACHED_FUNCTION
+        memory_share = settings.memory_limit // settings.slots
+        function_count = memory_share // SLOT_MEMORY_PER_CACHED_FUNCTION
         self._max_function_count = min(
             max(function_count, MIN_CACHED_FUNCTION_COUNT), MAX_CACHED_FUNCTION_COUNT
         )
-        self._arena_descriptor = arena_descriptor
+        self._launcher = ExecutorLauncher(
+            settings.fork_server_path, ExecutorSettings(memory_share), arena_descriptor
+        )
         self._listener = listener
-        self._own_fork_server: ForkServer | None = None
         self._executors: set[ExecutorConnection] = set()
         # A stack: the executor that ran last has the warmest caches and mappings.
         self._idle_executors: list[ExecutorConnection] = []
@@ -88,7 +88,7 @@ class ExecutorPool(Generic[ExecutionT]):
             executor.close()
         self._executors.clear()
         self._idle_executors.clear()
-        self._stop_own_fork_server()
+        self._launcher.stop_own_fork_server()
 
     def submit_execution(self, execution: ExecutionT) -> None:
         idle_executors = self._idle_executors
@@ -291,32 +291,13 @@ class ExecutorPool(Generic[ExecutionT]):
                 await asyncio.sleep(_SPAWN_RETRY_DELAY_S)
 
     async def _add_executor(self) -> None:
-        path = self._fork_server_path
-        try:
-            executor = await self._spawn_executor()
-        except (ConnectionRefusedError, FileNotFoundError):
-            if path == self._fork_server_path:
-                logger.warning("the fork server at %s is gone; starting another", path)
-                self._stop_own_fork_server()
-                self._own_fork_server = start_fork_server()
-                self._fork_server_path = self._own_fork_server.path
-            executor = await self._spawn_executor()
+        executor = await self._launcher.spawn_executor()
         executor.on_reply = self._handle_reply
         executor.on_close = self._handle_close
         self._executors.add(executor)
         await executor.start_reading()
         if not executor.is_killed:
             self._release_executor(executor)
-
-    async def _spawn_executor(self) -> ExecutorConnection:
-        return await spawn_executor(
-            self._fork_server_path, self._executor_settings, self._arena_descriptor
-        )
-
-    def _stop_own_fork_server(self) -> None:
-        if self._own_fork_server is not None:
-            self._own_fork_server.stop()
-            self._own_fork_server = None
 
 
 def _build_crash_failure(exit_code: int | None) -> TaskFailure:
