@@ -160,3 +160,61 @@ Three wrong guesses:
 
 `Execution` and its listener left `executor_pool.py`, and three copies of the search for a base class
 by name became `has_base_class`.
+
+# Third audit: the worker and the benchmarks
+
+A reader who wrote none of it read all of `worker/`, `benchmarks/` and `store/runs/`, most of
+`store/leader/`, and Raft's core and driver. It found no wrong result. Each of the four bugs has a
+test that failed first.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| A run waits forever | An `OSError` during the read of a checkpoint, such as `EMFILE` from mapping its spill file, was only logged. The fetch never ended. | The input counts as missing, and is read again. |
+| A cancelled run delays the checkpoint reads of other runs | Its reads kept their buffers and window slots until their timeout: 30 s plus 4 s per MiB. | The release cancels them. |
+| A relay keeps one entry of a finished run | It used a download that it had looked up before a wait, during which the run was released. | It looks the download up again. |
+| Chains of 400 kB outputs spill every step, and can fill the disk | Consumed outputs were freed only from 512 KiB on. No chain or mix benchmark has outputs between 60 kB and 1 MB. | They are freed above 64 KiB. |
+
+For the last, 8 chains of 500 steps ran on 2 workers x 4 slots, three times before and three times after,
+on a loaded machine. With a limit of 100 MB, a run spilled 1,550 MB and took 1.9 to 2.9 s; now it spills
+nothing and takes 1.2 to 1.5 s. With 4 GB, a worker's unevictable peak went from 929 MB to 3 MB.
+
+`test_data_plane_stress.py` then applied random fetches, prefetches, releases, resets and evictions to
+six data planes. In 400 seeds every fetch ended, and no extent, file or window slot remained.
+
+## The benchmarks
+
+| Finding | Change |
+|---|---|
+| The manual's Dask commands lacked the settings of [peers.md](peers.md). The matrix product took 1.00 s without them, 0.81 s with them and 0.83 s on 16 x 2, against Caravel's 0.80 s (two runs each). The other four ratios were 2.3 to 3.5 against the best of the three. | `--work-stealing`; the allocator settings are the default. |
+| Fused Dask ran 12,300 and 13,400 no-ops/s on 10 workers. The earlier 9,900 was on 8 workers and another VM. | None in the code. |
+| Dask collections checked only their last result, history lists only that they were not empty, and the fan-out only its length. | All are checked. |
+| Nothing counted T4's delegations, and `attempts == 1` cannot show that T5's join ran once. | `latency` prints both counts from the workers' metrics. |
+| An output that could not be hashed was an error with a finite latency. | Its latency is infinite. |
+| A restart is timed from the latest fault, so one that exceeds `--fault-interval` is understated. | None: the record does not name the fault that lost a task. |
+
+No code in `src/` recognizes a benchmark's graph, but three constants fit the mix. The nominal task
+duration is its mean, `WIDE_JOIN_INPUT_COUNT` is just below its widest generated join, and at scale
+1/1000 every payload fits a datagram, which no full payload does.
+
+Wrong guesses:
+
+- The ideal scheduler's queue order might flatter T8's ratios. For the four published seeds, size
+  weights from 2 to 100 change its p99 by less than 1%.
+- A deposed leader might report a newer run as finished, so that its owner forgets it. The gateway
+  reports only runs that are in its history.
+- A task's fork might keep a crashed executor's socket open. A fork handler closes it.
+
+## Design
+
+The steps of one fetch left `fetcher.py`. Memory accounting and spill verification left
+`object_store.py`, and the start of executors left `executor_pool.py`. The per-task path has the same
+calls. These stay:
+
+| What | Why |
+|---|---|
+| The mismatch timeout counts from an output's first mismatch, not per pause | It is a replicated transition. With a reset, replicas of two releases could disagree on a run's failure during a rolling restart. It affects only a nondeterministic function without a checkpoint, whose run one lost worker can fail anyway. |
+| Two thresholds for a short task | One compares a run's tasks with a commit (1 ms), the other a function with an executor's wake-up (0.2 ms). |
+| `Delegate.is_for_holder` and `has_large_data` | The first keeps all tickets on the recipient, the second moves the cuts between ranges. Both are in protocol 2. |
+| `encode_frame` beside `FrameEncoder` | It is one call per message instead of two, and `protocol/` cannot import `transport/`. |
+| `LeaderLink`'s polled mode | It saves a worker one timer per shard. It is now a constructor argument. |
+| Outputs up to 64 KiB stay until their run ends | Freeing them would add a message for nearly every task of the peak mix. |

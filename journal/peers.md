@@ -130,12 +130,13 @@ mean rate, and 602 tasks/s at 70 ms each need 42 cores. Caravel kept 32 to 35% o
 
 ## Settings, and wrong guesses
 
-- "Stealing" is `DASK_DISTRIBUTED__SCHEDULER__WORK_STEALING=True` with
-  `DASK_DISTRIBUTED__SCHEDULER__WORKER_SATURATION=1.1`. With full payloads it gave 1.70 / 4.89 against
+- "Stealing" is `--work-stealing`: Dask's defaults for work stealing and
+  worker saturation (1.1). With full payloads it gave 1.70 / 4.89 against
   1.91 / 4.99. On the scaled mix, work stealing alone raised Dask's p99 from 2.27 to 3.94 (‡).
 - Caravel's executors keep freed heap memory, so the peers got `MALLOC_MMAP_MAX_=0` and
   `MALLOC_TRIM_THRESHOLD_`: 200000000 for full payloads and the "stealing" rows, 1000000000 for the other
-  scene and single runs except unfused Dask's. Its effect was not measured separately.
+  scene and single runs except unfused Dask's. Its effect was not measured separately. The first value is
+  now the default.
 - Dask places a task where its inputs are, unless its group is twice the cluster's thread count.
   `engines/dask_graph.py` therefore names layers and marks fan-outs as data producers. It also fuses
   without the alias task that `fuse_linear_task_spec` adds. The conversion is timed.
