@@ -172,7 +172,7 @@ test that failed first.
 | A run waits forever | An `OSError` during the read of a checkpoint, such as `EMFILE` from mapping its spill file, was only logged. The fetch never ended. | The input counts as missing, and is read again. |
 | A cancelled run delays the checkpoint reads of other runs | Its reads kept their buffers and window slots until their timeout: 30 s plus 4 s per MiB. | The release cancels them. |
 | A relay keeps one entry of a finished run | It used a download that it had looked up before a wait, during which the run was released. | It looks the download up again. |
-| Chains of 400 kB outputs spill every step, and can fill the disk | Consumed outputs were freed only from 512 KiB on. No chain or mix benchmark has outputs between 60 kB and 1 MB. | They are freed above 64 KiB. |
+| Chains of 400 kB outputs spill every step, and can fill the disk | Consumed outputs were freed only from 512 KiB on. The mix draws sizes up to 60 kB or from 1 MB on, so it did not show this. | They are freed above 64 KiB. |
 
 For the last, 8 chains of 500 steps ran on 2 workers x 4 slots, three times before and three times after,
 on a loaded machine. With a limit of 100 MB, a run spilled 1,550 MB and took 1.9 to 2.9 s; now it spills
