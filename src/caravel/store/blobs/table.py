@@ -69,8 +69,13 @@ class BlobTable:
         """Return those of `blob_ids` that are stored."""
         query = "SELECT substr(key, 2), CAST(data AS BLOB) FROM blobs WHERE key IN (%s)"
         keys = list(map(_build_key, blob_ids))
+        blobs: dict[BlobId, bytes] = {}
         with self._use_connection(is_write=False) as connection:
-            return dict(connection.execute(query % ",".join("?" * len(keys)), keys))
+            max_key_count = connection.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER)
+            for start in range(0, len(keys), max_key_count):
+                batch = keys[start : start + max_key_count]
+                blobs.update(connection.execute(query % ",".join("?" * len(batch)), batch))
+        return blobs
 
     def find_missing_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
         query = f"SELECT substr(key, 2) FROM blobs WHERE key IN ({','.join('?' * len(blob_ids))})"
