@@ -4,6 +4,7 @@ import ctypes
 import errno
 import json
 import os
+import re
 import shutil
 import sys
 from pathlib import Path
@@ -190,3 +191,6 @@ def test_landlock_replaces_a_refused_namespace(cluster, tmp_path, monkeypatch, m
         assert list_readable_paths(isolated_cluster, paths) == []
         spilled_input = caravel.task(bytes).bind(4 * MIB)
         assert run_task(isolated_cluster, move_file, tmp_path / "data", spilled_input) == 4 * MIB
+        if tuple(map(int, re.findall(r"\d+", os.uname().release))) >= (6, 2):
+            with pytest.raises(caravel.RunFailedError, match="PermissionError"):
+                run_task(isolated_cluster, os.truncate, directory / "store-0-0/wal.0", 0)

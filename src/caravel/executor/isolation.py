@@ -29,9 +29,11 @@ _PR_SET_NO_NEW_PRIVS = 38
 _SYS_LANDLOCK_CREATE_RULESET = 444
 _SYS_LANDLOCK_ADD_RULE = 445
 _SYS_LANDLOCK_RESTRICT_SELF = 446
+_LANDLOCK_CREATE_RULESET_VERSION = 1
 _LANDLOCK_RULE_PATH_BENEATH = 1
 _FILE_ACCESS = 0x6  # LANDLOCK_ACCESS_FS_WRITE_FILE and _READ_FILE.
-_DIRECTORY_ACCESS = _FILE_ACCESS | 0x3FF0  # _REMOVE_*, _MAKE_* and _REFER, which needs Linux 5.19.
+_DIRECTORY_ACCESS = 0x3FF0  # _REMOVE_*, _MAKE_* and _REFER, which needs Linux 5.19.
+_TRUNCATE_ACCESS = 0x4000  # From ABI version 3 on. Landlock permits every access that is not named.
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -45,14 +47,16 @@ def isolate_process(hidden_paths: list[str], visible_directory: str, uses_landlo
 
 def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
     """Allow every other path that exists now. Landlock also denies ptrace access to the nodes."""
-    attributes = struct.pack("=Q", _DIRECTORY_ACCESS)
+    version = _call_landlock(_SYS_LANDLOCK_CREATE_RULESET, 0, 0, _LANDLOCK_CREATE_RULESET_VERSION)
+    file_access = _FILE_ACCESS | (_TRUNCATE_ACCESS if version >= 3 else 0)
+    attributes = struct.pack("=Q", file_access | _DIRECTORY_ACCESS)
     ruleset = _call_landlock(_SYS_LANDLOCK_CREATE_RULESET, attributes, len(attributes), 0)
     for path in (visible_directory, *_list_other_paths("/", hidden_paths)):
         try:
             descriptor = os.open(path, os.O_PATH | os.O_NOFOLLOW)
         except OSError:  # It has been deleted, or the account has no access anyway.
             continue
-        access = _DIRECTORY_ACCESS if os.path.isdir(descriptor) else _FILE_ACCESS
+        access = file_access | (_DIRECTORY_ACCESS if os.path.isdir(descriptor) else 0)
         rule = struct.pack("=Qi", access, descriptor)
         _call_landlock(_SYS_LANDLOCK_ADD_RULE, ruleset, _LANDLOCK_RULE_PATH_BENEATH, rule, 0)
         os.close(descriptor)
