@@ -29,3 +29,7 @@ def test_json_form_drops_no_item(value):
 def test_carriage_return_is_escaped_unless_it_ends_a_line():
     assert escape_control_characters("a,b\r\n1\r2\r\n") == "a,b\r\n1\\r2\r\n"
     assert escape_control_characters("a\r\n", is_single_line=True) == "a\\r\\n"
+
+
+def test_missing_values_of_pandas_become_null():
+    assert convert_to_builtins([pd.NA, pd.Series([pd.NaT])]) == [None, {"0": None}]

@@ -24,6 +24,8 @@ def convert_to_builtins(value: Any) -> Any:
     """Return `value` as JSON-compatible types, with named fields for positional structs."""
     if value is None or type(value) in (str, int, bool):
         return value
+    if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
+        return None
     if hasattr(type(value), "tolist"):
         value = _convert_array(value)
     if isinstance(value, float):
