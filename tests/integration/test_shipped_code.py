@@ -53,6 +53,35 @@ def test_concurrent_scripts_get_their_own_module(cluster, tmp_path):
         assert list(pool.map(run_as_user, ["ana", "ben"])) == ["{'ana'}", "{'ben'}"]
 
 
+def test_dynamic_import_does_not_ship_the_script(cluster, tmp_path):
+    source = """
+        import multiprocessing, fractions
+        assert __name__ == "__main__"
+        SCALE = fractions.Fraction(1, 2)
+        node = caravel.task(lambda: importlib.import_module("math").ceil(SCALE)).bind()
+        print(client.submit(node).result(timeout=120))
+    """
+    assert run_script(cluster, tmp_path, source) == "1"
+
+
+def test_module_that_submits_its_own_tasks_at_import_is_refused(cluster, tmp_path):
+    module_source = f"""
+        import caravel
+        @caravel.task
+        def get_number():
+            return 1
+        RUN_ID = caravel.connect({str(tmp_path / "copy.toml")!r}).submit(get_number.bind()).id
+    """
+    source = """
+        shutil.copy(sys.argv[1], pathlib.Path(__file__).with_name("copy.toml"))
+        import job
+        run = client.get_run(job.RUN_ID)
+        print(run.wait(timeout=120), run.get_info().failure)
+    """
+    output = run_script(cluster, tmp_path, source, {"job.py": textwrap.dedent(module_source)})
+    assert output.startswith("failed") and "top-level code of module 'job'" in output
+
+
 def test_lazy_imports_work_without_the_client_files(cluster, tmp_path):
     source = """
         @caravel.task

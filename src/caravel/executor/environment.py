@@ -15,7 +15,10 @@ from caravel.executor.global_generators import swap_generator_states
 from caravel.executor.interpreter_settings import InterpreterSettings, settings_tracker
 from caravel.serialization.classes import activate_classes, load_classes
 from caravel.serialization.generators import generator_tracker
-from caravel.serialization.modules.environment_spec import EnvironmentSpec
+from caravel.serialization.modules.environment_spec import (
+    EnvironmentSpec,
+    initializing_module_names,
+)
 from caravel.serialization.modules.value_merge import assign_globals, assign_objects
 from caravel.serialization.values import deserialize_value
 
@@ -154,7 +157,11 @@ class Environment:
     def _initialize_module(self, module: types.ModuleType) -> None:
         self.modules.append(module)
         if bytecode := self._spec.modules[module.__name__].bytecode:
-            exec(marshal.loads(bytecode), module.__dict__)
+            initializing_module_names.add(name := module.__name__)
+            try:
+                exec(marshal.loads(bytecode), module.__dict__)
+            finally:
+                initializing_module_names.discard(name)
         if values := self._spec.module_values.get(module.__name__):
             assign_globals(module.__dict__, deserialize_value(values))
         for name in self._spec.deleted_names.get(module.__name__, ()):

@@ -34,6 +34,9 @@ class EnvironmentSpec(Record):
     deleted_names: dict[str, list[str]] = msgspec.field(default_factory=dict)  # By module name.
 
 
+initializing_module_names: set[str] = set()
+"""The shipped modules whose top-level code this executor is running."""
+
 _decode_spec = msgspec.msgpack.Decoder(EnvironmentSpec).decode
 
 

@@ -11,13 +11,14 @@ import time
 import zlib
 from collections.abc import Hashable, Iterable
 
-from caravel.protocol.errors import SerializationError
+from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.modules.environment_spec import ShippedModule
+from caravel.serialization.modules.environment_spec import ShippedModule, initializing_module_names
 from caravel.serialization.modules.import_scan import DYNAMIC_IMPORT, list_imported_names
 from caravel.serialization.pickler import CodeReferences
 
-_UNSHIPPED_PACKAGE_NAMES = frozenset({"", "__main__", "caravel"})
+# Importing `multiprocessing` registers the script as `__mp_main__` too.
+_UNSHIPPED_PACKAGE_NAMES = frozenset({"", "__main__", "__mp_main__", "caravel"})
 _STANDARD_LIBRARY_PREFIX = os.path.dirname(os.__file__) + os.sep
 # File timestamps advance once per kernel tick, so a file this new can change unnoticed.
 _TIMESTAMP_RESOLUTION_NS = 20_000_000
@@ -33,7 +34,13 @@ def collect_local_modules(references: CodeReferences) -> dict[str, ShippedModule
     cache_entry = _get_cache_entry(root_names, tuple(sys.path))
     if not cache_entry or not cache_entry[0].is_current():
         cache_entry[:] = [_ModuleScan(root_names)]
-    return cache_entry[0].modules
+    modules = cache_entry[0].modules
+    if initializing_module_names and (names := initializing_module_names.intersection(modules)):
+        raise GraphError(
+            f"the top-level code of module {min(names)!r} submits a run that imports that module, "
+            "so every worker would submit it again; move the submission into a function"
+        )
+    return modules
 
 
 class _ModuleScan:
