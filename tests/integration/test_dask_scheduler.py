@@ -203,6 +203,20 @@ def test_zip_store_is_readable_but_never_reopened_for_writing(tmp_path, monkeypa
         assert da.from_zarr(zarr.open_array(store, mode="r")).sum().compute() == 45
 
 
+def test_loaded_dataset_has_the_same_digest_in_every_executor(client, tmp_path):
+    @caravel.task
+    def load_dataset(path):
+        locks = xr.backends.locks
+        lock = locks.combine_locks([locks.NETCDFC_LOCK, locks.HDF5_LOCK])  # As netCDF4 has.
+        return xr.open_dataset(path, engine="scipy", lock=lock).load()
+
+    expected = xr.Dataset({"depth": ("x", [1.0, 2.0])})
+    expected.to_netcdf(tmp_path / "map.nc", engine="scipy")
+    run = client.submit([load_dataset.bind(tmp_path / "map.nc") for _ in range(4)])
+    assert all(map(expected.identical, run.result(timeout=60)))
+    assert len({task.digest for task in run.list_tasks()}) == 1
+
+
 def test_file_manager_opens_the_file_in_the_client_directory(client, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "README.md").write_text("client")

@@ -18,6 +18,7 @@ from caravel.serialization.classes import (
 )
 from caravel.serialization.generators import is_generator, reduce_generator
 from caravel.serialization.reducers import (
+    OUTPUT_REDUCERS_BY_TYPE_NAME,
     REDUCERS,
     REDUCERS_BY_TYPE_NAME,
     SINGLE_DISPATCH_CODE,
@@ -89,7 +90,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle would silently replace a readable file with a copy of its text.
         if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
             raise TypeError(f"cannot pickle the file object {value!r}")
-        reducer = REDUCERS.get(type(value)) or REDUCERS_BY_TYPE_NAME.get(type(value).__name__)
+        by_name = OUTPUT_REDUCERS_BY_TYPE_NAME if self.references is None else REDUCERS_BY_TYPE_NAME
+        reducer = REDUCERS.get(type(value)) or by_name.get(type(value).__name__)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         if self.references is not None and is_generator(value):

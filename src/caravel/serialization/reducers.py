@@ -12,7 +12,7 @@ from typing import Any
 
 import cloudpickle
 
-from caravel.serialization.storage_objects import STORAGE_REDUCERS
+from caravel.serialization.storage_objects import STORAGE_REDUCERS, reduce_file_manager_without_id
 
 # By type name, the objects of which each process has its own. `from random import random` and
 # `scipy.stats.norm` hold a global generator, and every copy of it would draw the same numbers.
@@ -118,4 +118,9 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
 REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
     **STORAGE_REDUCERS,
+}
+# Arguments keep the ID, with which the tasks of an executor share one open file.
+OUTPUT_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
+    **REDUCERS_BY_TYPE_NAME,
+    "CachingFileManager": reduce_file_manager_without_id,
 }

@@ -1,12 +1,20 @@
-"""Reducers for library objects that would refer to other storage in another process."""
+"""Reducers for library objects whose pickles depend on the process that opened their storage."""
 
 import copy
 import os
 import pickle
+import pkgutil
+import sys
 from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.errors import GraphError
+
+_GLOBAL_LOCK_NAMES = (
+    ("rioxarray._io", "RASTERIO_LOCK"),
+    ("xarray.backends.locks", "HDF5_LOCK"),
+    ("xarray.backends.locks", "NETCDFC_LOCK"),
+)
 
 
 def _is_from_package(value: object, *package_names: str) -> bool:
@@ -35,16 +43,46 @@ def _reduce_zip_store(store: Any) -> Any:
 
 
 def _reduce_file_manager(manager: Any) -> Any:
-    """A lazy array must read the file that gave it its metadata, not the worker's of that name."""
+    """The data must come from the same file as the metadata that this process has read."""
     if not _is_from_package(manager, "xarray", "rioxarray"):
         return NotImplemented
     constructor, arguments, state, *_ = manager.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-    match state:
-        case (opener, (str() | os.PathLike() as path, *open_arguments), *options):
+    opener, open_arguments, *options = state
+    match open_arguments:
+        case (str() | os.PathLike() as path, *remainder):
             if not os.path.isabs(path) and os.path.exists(path):
-                path = os.path.realpath(path)
-                return constructor, arguments, (opener, (path, *open_arguments), *options)
-    return NotImplemented
+                open_arguments = (os.path.realpath(path), *remainder)
+    return constructor, arguments, (opener, open_arguments, *options)
+
+
+def reduce_file_manager_without_id(manager: Any) -> Any:
+    """Even a loaded dataset holds its manager, whose random ID would change an output's digest."""
+    if (reduction := _reduce_file_manager(manager)) is NotImplemented:
+        return reduction
+    constructor, arguments, state = reduction
+    state = tuple(None if item is manager._manager_id else item for item in state)
+    return constructor, arguments, state
+
+
+def _find_global_lock_name(lock: Any) -> str:
+    for module_name, name in _GLOBAL_LOCK_NAMES:
+        global_lock = getattr(sys.modules.get(module_name), name, None)
+        if type(global_lock) is type(lock) and vars(global_lock) == vars(lock):
+            return f"{module_name}:{name}"
+    return ""
+
+
+def _reduce_lock(lock: Any) -> Any:
+    """Use the receiver's own lock of a library, instead of a copy with a random token."""
+    name = _find_global_lock_name(lock)
+    return (pkgutil.resolve_name, (name,)) if name else NotImplemented
+
+
+def _reduce_combined_lock(lock: Any) -> Any:
+    """The order of `lock.locks` depends on their addresses."""
+    if not _is_from_package(lock, "xarray"):
+        return NotImplemented
+    return type(lock), (sorted(lock.locks, key=_find_global_lock_name),)
 
 
 def _reduce_memory_file_system(file_system: Any) -> Any:
@@ -60,8 +98,10 @@ def _reduce_memory_file_system(file_system: Any) -> Any:
 
 STORAGE_REDUCERS: dict[str, Callable[[Any], Any]] = {
     "CachingFileManager": _reduce_file_manager,
+    "CombinedLock": _reduce_combined_lock,
     "LocalStore": _reduce_local_store,
     "MemoryFileSystem": _reduce_memory_file_system,
+    "SerializableLock": _reduce_lock,
     "URIManager": _reduce_file_manager,
     "ZipStore": _reduce_zip_store,
 }
