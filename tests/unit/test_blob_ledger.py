@@ -1,6 +1,10 @@
+import random
+
+import msgspec
 import pytest
 
 from caravel.protocol.tasks import BlobReceipt
+from caravel.store.blobs import tombstones
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, CollectBlobs
 
 
@@ -60,3 +64,30 @@ def test_restored_ledger_evolves_like_the_original(ledger):
     for instance in (ledger, restored_ledger):
         instance.apply_collection(CollectBlobs([b"m"]), ())
     assert restored_ledger.encode_snapshot() == ledger.encode_snapshot()
+
+
+@pytest.mark.parametrize("hash_limit", [3, tombstones._HASH_LIMIT])
+def test_tombstones_and_snapshots_match_a_dict(monkeypatch, hash_limit):
+    """Release 0.2.0 has a dict, and shares logs and snapshots with this one."""
+    monkeypatch.setattr(tombstones, "_HASH_LIMIT", hash_limit)
+    generator, ledger = random.Random(0), BlobLedger(replica_count=1, max_tombstone_count=100)
+    blob_ids = [generator.randbytes(generator.choice([23, 33])) for _ in range(200)]
+    expected_epochs, min_gc_epoch = {}, 0
+    for gc_epoch in range(1, 200):
+        collected_ids = generator.choices(blob_ids, k=generator.randrange(40))
+        ledger.apply_collection(CollectBlobs(collected_ids), ())
+        for blob_id in collected_ids:
+            expected_epochs.pop(blob_id, None)
+            expected_epochs[blob_id] = gc_epoch
+        for blob_id in list(expected_epochs)[:-100]:
+            min_gc_epoch = expected_epochs.pop(blob_id)
+        expected_snapshot = [{}, gc_epoch, expected_epochs, min_gc_epoch]
+        assert msgspec.msgpack.decode(ledger.encode_snapshot()) == expected_snapshot
+        if gc_epoch % 50 == 0:
+            ledger.restore_snapshot(msgspec.msgpack.encode(expected_snapshot))
+        assert list(ledger.list_tombstones(0)) == list(reversed(expected_epochs))
+        for blob_id in generator.sample(blob_ids, 10):
+            min_epoch = expected_epochs.get(blob_id, min_gc_epoch)
+            for epoch in (min_epoch - 1, min_epoch):
+                receipts = [BlobReceipt(OBJECT_STORAGE_INDEX, 0, epoch)]
+                assert ledger.are_receipts_current(receipts, [blob_id]) == (epoch == min_epoch)

@@ -1,7 +1,7 @@
 """The replicated state that decides whether the receipts of an upload still hold."""
 
 from collections.abc import Collection, Sequence
-from itertools import islice, takewhile
+from itertools import takewhile
 
 import msgspec
 
@@ -9,6 +9,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_BLOB_TOMBSTONE_COUNT
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt
+from caravel.store.blobs.tombstones import TombstoneTable
 
 OBJECT_STORAGE_INDEX = -1
 """The `replica_index` of a receipt for object storage, which needs no majority."""
@@ -20,13 +21,11 @@ class CollectBlobs(Message):
     blob_ids: list[BlobId]
 
 
-class LedgerState(Record):
-    nonces: dict[int, int] = msgspec.field(default_factory=dict)
-    gc_epoch: int = 0
-    # The latest epoch that deleted each blob, in ascending order of epoch.
-    tombstones: dict[BlobId, int] = msgspec.field(default_factory=dict)
-    # The epoch of the newest discarded tombstone. An older receipt cannot be checked.
-    min_gc_epoch: int = 0
+class _LedgerSnapshot(Record):
+    nonces: dict[int, int]
+    gc_epoch: int
+    tombstones: msgspec.Raw  # A map of blob IDs to epochs.
+    min_gc_epoch: int
 
 
 class BlobLedger:
@@ -37,33 +36,26 @@ class BlobLedger:
     ) -> None:
         self._majority_count = replica_count // 2 + 1
         self._max_tombstone_count = max_tombstone_count
-        self._state = LedgerState()
-
-    @property
-    def gc_epoch(self) -> int:
-        return self._state.gc_epoch
-
-    @property
-    def min_gc_epoch(self) -> int:
-        return self._state.min_gc_epoch
+        self._nonces: dict[int, int] = {}
+        self.gc_epoch = 0
+        self._tombstones = TombstoneTable()  # The latest epoch that deleted each blob.
+        # The epoch of the newest discarded tombstone. An older receipt cannot be checked.
+        self.min_gc_epoch = 0
 
     def get_nonce(self, replica_index: int) -> int | None:
-        return self._state.nonces.get(replica_index)
+        return self._nonces.get(replica_index)
 
     def apply_nonce(self, replica_index: int, nonce: int) -> None:
-        self._state.nonces[replica_index] = nonce
+        self._nonces[replica_index] = nonce
 
     def apply_collection(self, command: CollectBlobs, referenced_ids: Collection[BlobId]) -> None:
         """Apply `command`. `referenced_ids` are those of its blobs that a run references now."""
-        state = self._state
-        state.gc_epoch += 1
+        self.gc_epoch += 1
         for blob_id in command.blob_ids:
             if blob_id not in referenced_ids:
-                state.tombstones.pop(blob_id, None)
-                state.tombstones[blob_id] = state.gc_epoch
-        excess_count = max(0, len(state.tombstones) - self._max_tombstone_count)
-        for blob_id in list(islice(state.tombstones, excess_count)):
-            state.min_gc_epoch = state.tombstones.pop(blob_id)
+                self._tombstones.add_tombstone(blob_id, self.gc_epoch)
+        while len(self._tombstones) > self._max_tombstone_count:
+            self.min_gc_epoch = self._tombstones.remove_oldest()
 
     def are_receipts_current(
         self, receipts: Sequence[BlobReceipt], blob_ids: Collection[BlobId]
@@ -71,25 +63,30 @@ class BlobLedger:
         """Return whether a log entry with `receipts` may reference `blob_ids`."""
         if not blob_ids:
             return True
-        state = self._state
-        min_epoch = max(state.tombstones.get(blob_id, state.min_gc_epoch) for blob_id in blob_ids)
+        min_epoch = max(
+            self._tombstones.get_epoch(blob_id, self.min_gc_epoch) for blob_id in blob_ids
+        )
         replica_indices = set()
         for receipt in receipts:
             if receipt.gc_epoch < min_epoch:
                 continue
             if receipt.replica_index == OBJECT_STORAGE_INDEX:
                 return True
-            if state.nonces.get(receipt.replica_index) == receipt.nonce:
+            if self._nonces.get(receipt.replica_index) == receipt.nonce:
                 replica_indices.add(receipt.replica_index)
         return len(replica_indices) >= self._majority_count
 
     def list_tombstones(self, after_epoch: int) -> dict[BlobId, int]:
         """Return the blobs that epochs later than `after_epoch` deleted, with those epochs."""
-        newest_first = reversed(self._state.tombstones.items())
+        newest_first = self._tombstones.iterate_newest_first()
         return dict(takewhile(lambda item: item[1] > after_epoch, newest_first))
 
     def encode_snapshot(self) -> bytes:
-        return msgspec.msgpack.encode(self._state)
+        tombstones = self._tombstones.encode_map()
+        snapshot = _LedgerSnapshot(self._nonces, self.gc_epoch, tombstones, self.min_gc_epoch)
+        return msgspec.msgpack.encode(snapshot)
 
     def restore_snapshot(self, data: bytes) -> None:
-        self._state = msgspec.msgpack.decode(data, type=LedgerState)
+        snapshot = msgspec.msgpack.decode(data, type=_LedgerSnapshot)
+        self._nonces, self._tombstones = snapshot.nonces, TombstoneTable(snapshot.tombstones)
+        self.gc_epoch, self.min_gc_epoch = snapshot.gc_epoch, snapshot.min_gc_epoch
