@@ -12,7 +12,7 @@ from tests.faults.harness.graphs import choose_weighted
 from tests.faults.harness.load import Load
 from tests.faults.harness.recording_client import record_call
 from tests.faults.harness.records import CLUSTER_KEY
-from tests.faults.harness.resources import ResourceSampler
+from tests.faults.harness.resources import ResourceSampler, draw_sample_interval
 
 _SAMPLE_COUNT = 360
 _MAX_RETENTION_S = 120
@@ -100,7 +100,8 @@ class _Schedule:
         return not self._stop_request.wait(max(0, deadline - time.monotonic()))
 
     def _sample_resources(self):
-        while not self._stop_request.wait(max(1, self._settings.duration_s / _SAMPLE_COUNT)):
+        max_interval_s = max(1, self._settings.duration_s / _SAMPLE_COUNT)
+        while not self._stop_request.wait(draw_sample_interval(max_interval_s)):
             self._sampler.sample_nodes(
                 (name, self._cluster.get_process(name).pid, self._cluster.get_directory(name))
                 for name in list(self._cluster.specs)

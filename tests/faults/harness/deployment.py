@@ -10,9 +10,10 @@ import psutil
 from tests.faults.harness import operations
 from tests.faults.harness.campaign import run_step
 from tests.faults.harness.cluster import run_cluster_command
-from tests.faults.harness.resources import ResourceSampler
+from tests.faults.harness.resources import ResourceSampler, draw_sample_interval
 
-_INTERVAL_S = 10
+_OPERATION_INTERVAL_S = 10
+_MAX_SAMPLE_INTERVAL_S = 4
 _RETENTION_S = 120
 
 
@@ -43,24 +44,24 @@ def repeat_operations(cluster, duration_s, drained_names):
     steps = itertools.cycle(
         [drain_worker, operations.revoke_user, balance_leaders, delete_old_runs]
     )
-    for _ in _iterate_intervals(duration_s):
+    for _ in _iterate_intervals(duration_s, lambda: _OPERATION_INTERVAL_S):
         run_step(cluster, "operation", next(steps), generator, waits_for_store=False)
 
 
 def sample_machine(data_directory, output_directory, duration_s):
     """Sample every Caravel process of this machine, and return the rows of resource growth."""
     sampler = ResourceSampler(output_directory)
-    for _ in _iterate_intervals(duration_s):
+    for _ in _iterate_intervals(duration_s, lambda: draw_sample_interval(_MAX_SAMPLE_INTERVAL_S)):
         processes = _list_processes()
         sampler.sample_nodes((name, pid, Path(data_directory, name)) for name, pid in processes)
     return sampler.summarize_growth()
 
 
-def _iterate_intervals(duration_s):
+def _iterate_intervals(duration_s, get_interval_s):
     deadline = time.monotonic() + duration_s
     while time.monotonic() < deadline:
         yield
-        time.sleep(_INTERVAL_S)
+        time.sleep(get_interval_s())
 
 
 def _list_processes():

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import csv
+import random
 import statistics
 import time
 from array import array
@@ -13,6 +14,11 @@ import psutil
 _MAX_GROWTH_RATIO = 0.1
 _GROWTH_MARGINS = {"heap_mib": 4, "shared_mib": 16, "descriptors": 8, "wal_mib": 16}
 _MIN_SAMPLE_COUNT = 8
+
+
+def draw_sample_interval(max_interval_s):
+    """A fixed interval aliases the nodes' periodic heap trimming into a slope (journal/soak.md)."""
+    return random.uniform(0, max_interval_s)
 
 
 class ResourceSampler:
