@@ -6,10 +6,12 @@ import shutil
 import threading
 import tracemalloc
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from caravel.protocol import limits
+from caravel.protocol.blob_messages import Chunk, ReadChunk
 from caravel.protocol.errors import (
     AuthenticationError,
     ClusterUnavailableError,
@@ -18,7 +20,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import BLOB_CHUNK_SIZE
-from caravel.store.blobs import collector, queues, repair, service
+from caravel.store.blobs import collector, queues, reader, repair, service
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.files import BlobFiles, PartialFile
 from caravel.store.blobs.ledger import CollectBlobs
@@ -350,6 +352,23 @@ async def test_damaged_table_is_set_aside_and_rebuilt(tmp_path, monkeypatch, int
         await wait_until_async(lambda: list(table_path.parent.glob("*.damaged-*")))
         await replica.service.wait_until_complete()
         assert {blob_id: replica.read_copy(blob_id) for blob_id in blobs} == blobs
+
+
+@run_in_event_loop
+async def test_cached_blob_expires_when_idle(monkeypatch):
+    monkeypatch.setattr(reader, "CACHE_EXPIRY_INTERVAL_S", 0.001)
+    blobs = {compute_content_blob_id(data): Chunk(4, data) for data in (b"idle", b"busy")}
+    storage = AsyncMock(**{"read_chunk.side_effect": lambda blob_id, _: blobs[blob_id]})
+    blob_reader = reader.BlobReader(storage, host=None, on_corruption=pytest.fail)
+    idle_request, busy_request = (ReadChunk(None, blob_id, 0) for blob_id in blobs)
+    for request in (idle_request, busy_request):
+        assert await blob_reader.read_chunk(request) == blob_reader.get_resident_chunk(request)
+    eviction = asyncio.create_task(blob_reader.evict_idle_blobs())
+    while idle_request.blob_id in blob_reader._cache:  # A read would renew it.
+        assert blob_reader.get_resident_chunk(busy_request)
+        await asyncio.sleep(0)
+    assert blob_reader.get_resident_chunk(busy_request)
+    eviction.cancel()
 
 
 @run_in_event_loop

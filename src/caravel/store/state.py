@@ -42,6 +42,7 @@ logger = logging.getLogger(__name__)
 
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
 MAX_RECENTLY_FINISHED_COUNT = 4096
+MAX_RECENTLY_FINISHED_AGE_S = 30.0
 
 
 class ShardSnapshot(Record):
@@ -73,7 +74,7 @@ class ShardState:
         self._context = ApplyContext(ledger.are_receipts_current)
         self._effects = BatchEffects()
         self._captures: list[RunCapture] = []
-        self._recently_finished: OrderedDict[RunId, None] = OrderedDict()  # A cache.
+        self._recently_finished: OrderedDict[RunId, float] = OrderedDict()  # A cache.
         self.restore_snapshot(ShardSnapshot(ledger.encode_snapshot()))
 
     def restore_snapshot(self, snapshot: ShardSnapshot) -> None:
@@ -150,10 +151,17 @@ class ShardState:
                 if not blob_counts[blob_id]:
                     del blob_counts[blob_id]
             self._effects.final_results.append(result)
-            self._recently_finished[result.info.id] = None
-            if len(self._recently_finished) > MAX_RECENTLY_FINISHED_COUNT:
-                self._recently_finished.popitem(last=False)
+            self._cache_finished_run(result.info.id)
         context.finished_records.clear()
+
+    def _cache_finished_run(self, run_id: RunId) -> None:
+        finish_times, now = self._recently_finished, self._context.now
+        finish_times[run_id] = now
+        while (
+            len(finish_times) > MAX_RECENTLY_FINISHED_COUNT
+            or next(iter(finish_times.values())) < now - MAX_RECENTLY_FINISHED_AGE_S
+        ):
+            finish_times.popitem(last=False)
 
     def _advance_change_index(self) -> int:
         self.change_index += 1

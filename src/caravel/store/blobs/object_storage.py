@@ -213,7 +213,7 @@ class ObjectStorage:
 
     async def _find_newest_object(self, blob_id: BlobId) -> _StoredObject | None:
         stored_object = max(await self._list_objects(blob_id), default=None)
-        if stored_object is not None:
+        if stored_object is not None and stored_object.size > BLOB_CHUNK_SIZE:
             self._recent_objects[blob_id] = stored_object
             if len(self._recent_objects) > MAX_CACHED_OBJECT_KEY_COUNT:
                 self._recent_objects.popitem(last=False)

@@ -1,5 +1,6 @@
 """Serves chunks from a cache, from plans and from storage."""
 
+import asyncio
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
@@ -9,6 +10,7 @@ from caravel.protocol.limits import MAX_BLOB_CACHE_SIZE
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.storage import BlobStorage
 
+CACHE_EXPIRY_INTERVAL_S = 10.0
 _CACHE_ENTRY_OVERHEAD_SIZE = 512
 
 
@@ -23,6 +25,7 @@ class BlobReader:
         self._host = host
         self._cache: OrderedDict[BlobId, Chunk] = OrderedDict()
         self._cache_size = 0
+        self._idle_ids: set[BlobId] = set()  # Cached, and not read in the current interval.
 
     def get_resident_chunk(self, request: ReadChunk) -> Chunk | None:
         """Return the chunk if that needs no I/O."""
@@ -30,6 +33,7 @@ class BlobReader:
             return None
         if (chunk := self._cache.get(request.blob_id)) is not None:
             self._cache.move_to_end(request.blob_id)
+            self._idle_ids.discard(request.blob_id)
             return chunk
         if request.run_id is None:
             return None
@@ -54,6 +58,13 @@ class BlobReader:
             while self._cache_size > MAX_BLOB_CACHE_SIZE:
                 self.evict_blobs([next(iter(self._cache))])
         return chunk
+
+    async def evict_idle_blobs(self) -> None:
+        """Runs are kept for weeks, so their blobs would otherwise keep the cache full."""
+        while True:
+            self._idle_ids = set(self._cache)
+            await asyncio.sleep(CACHE_EXPIRY_INTERVAL_S)
+            self.evict_blobs(self._idle_ids)
 
     def evict_blobs(self, blob_ids: Iterable[BlobId]) -> None:
         for blob_id in blob_ids:

@@ -84,6 +84,7 @@ class BlobService:
         coroutines = [
             *self._collector.create_coroutines(),
             self._sweeper.sweep_continuously(),
+            self._reader.evict_idle_blobs(),
             self._scan_periodically(),
         ]
         if self._repairer is not None:
