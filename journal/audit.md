@@ -218,3 +218,64 @@ calls. These stay:
 | `encode_frame` beside `FrameEncoder` | It is one call per message instead of two, and `protocol/` cannot import `transport/`. |
 | `LeaderLink`'s polled mode | It saves a worker one timer per shard. It is now a constructor argument. |
 | Outputs up to 64 KiB stay until their run ends | Freeing them would add a message for nearly every task of the peak mix. |
+
+# Third audit
+
+A model installed a fresh clone under an account without privileges, and submitted with an issued
+credential from another directory than that of `caravel up`. It compared 35 Dask computations with the
+`sync` and `threads` schedulers, compared the digests of 37 kinds of output over 12 tasks each, and ran
+the tutorial in a notebook kernel. The exposed secret is in [task-isolation.md](task-isolation.md).
+
+## Bugs
+
+Each has a test. Those marked (r) were found by reading.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| `to_zarr(shards=...)` succeeded and left zeros | Several Dask chunks rewrote one Zarr file. Dask's threads lose the data too, but Caravel's own error recommended `lock=False`. | Refuse a chunk boundary inside a Zarr file. |
+| A `memory://` array read as zeros, and writes vanished | fsspec pickles that file system without its files. | Refuse it. |
+| A corrupt ZIP file | Unpickling a `ZipStore` opens it again in mode `w`. | Refuse a writable one. |
+| `open_rasterio("scene.tif")` had the client's metadata and the pixels of the worker's `scene.tif` | The path stayed relative. | Pickle it as an absolute one. |
+| 12 calls of `open_rasterio(path).load()` or `open_dataset(path).load()` had 12 digests, so none could be restored | A loaded dataset keeps its file manager, with a random ID and lock tokens. | Omit the ID from outputs, and name the global locks. |
+| Every slot blocked, also after a restart | A dynamic import ships all loaded local modules, and `multiprocessing` registers the script as `__mp_main__`. Each executor ran the script, which submitted the run again. | Never ship that name. Refuse a module's submission of itself (r). |
+| Under Landlock, a task could truncate a replica's log (r) | A ruleset permits each access that it does not name. | Name it from ABI version 3 on. |
+| A batch of blob reads could exceed SQLite's parameter limit (r) | It has the reads of all connections. | Split it. |
+| `result --json` printed `"NaT"` (r), and refused `pandas.NA` | | Print `null`. |
+
+Ordering the writes to one Zarr file was the other option. It is unsafe, because a paused worker can
+repeat its read and write at any later time.
+
+The first version dropped the manager's ID from arguments too. Each task then opened the file again, and
+the sum of a netCDF file of 900 chunks took 0.53-0.67 s instead of 0.33-0.38 s. It now takes 0.34-0.35 s.
+
+The eight Zarr exclusions of `tests/dask_suite.py` all end in `GraphError`: six write to a `MemoryStore`,
+and two write parts of a shard. But those two failed only at their second write. Their first one had the
+race above, and passed because it writes zeros.
+
+## Growth
+
+Thirty graph shapes, four commands and the dashboard's endpoints ran at two sizes, a factor of 8 apart.
+These are single runs on a shared machine. Two costs grew faster than the job:
+
+| Job | Before | After |
+|---|---|---|
+| 200 closures over one 2 MB array | `submit` 1.86 s, and a client of 586 MiB | 0.07 s and 189 MiB |
+| Each task gets its own dict around one list of `Path` objects | `bind` 0.07 s for 150 tasks and paths, 4.7 s for 1,200 | Unchanged. The list as an argument of its own takes 0.6 s for 4,000. |
+
+One blob for all the closures was not built: an executor would load all of them for each task. Instead each
+closure becomes an argument of `operator.call`, which needs no new format. A large dict or list that
+many closures hold is still copied into each.
+
+## A cgroup memory limit
+
+The cluster and its client ran in an emulated Linux 6.1 guest, under a cgroup v2 limit of 512 MiB and with
+64 MiB of `/dev/shm`. Each of two workers chose a limit of 128 MiB. A join of twelve 60 MB outputs was
+right, with one attempt per task and no OOM event. A task that allocated 900 MB was killed four times, and
+its error named the signal and memory. Every node survived, and the next run completed.
+
+## No fault found
+
+- Mixed clusters: replicas, workers and clients of 0.2.0 and of this source, alternately on one directory.
+- `store-0.2.0.tar.xz` was added at 2364121. No later commit of 0.2.0 changes a record, schema or encoding.
+- The variants of a user's cluster file (29) and of the object storage file (27) behave as in the second audit.
+- The changes after 43ccbf2 around fsync and rename, `sendfile`, memfd, `mmap`, uvloop and TLS.

@@ -51,9 +51,9 @@ now waits in `queue.SimpleQueue.get`, a single C call. A stress test then showed
 of the signals sent in a call's first 100 µs were not handled until the wait ended, with either
 primitive, so the wait restarts every 0.5 s.
 
-**The cluster secret** stays readable by task code. Executors run under the worker's account, so
+**The cluster secret** stayed readable by task code. Executors run under the worker's account, so
 hiding the worker's memory gains nothing while `cluster.toml` is readable. A second account needs a
-privileged launcher and shared spill files. `docs/security.md` now states the consequence.
+privileged launcher and shared spill files. It was hidden later: see [task-isolation.md](task-isolation.md).
 
 ## Installations
 
