@@ -222,7 +222,7 @@ calls. These stay:
 # Third audit
 
 A model installed a fresh clone under an account without privileges, and submitted with an issued
-credential from another directory than that of `caravel up`. It compared 35 Dask computations with the
+credential from another directory than that of `caravel up`. It compared 33 Dask computations with the
 `sync` and `threads` schedulers, compared the digests of 37 kinds of output over 12 tasks each, and ran
 the tutorial in a notebook kernel. The exposed secret is in [task-isolation.md](task-isolation.md).
 
