@@ -338,7 +338,8 @@ def test_arrays_of_many_closures_are_stored_once_and_stay_private(compute_output
 
     base = caravel.task(abs).bind(-1)
     nodes = [build_task(index).bind(base, step=2) for index in range(20)]
-    assert sum(map(len, compile_outputs(nodes).stored_blobs.values())) < 2_000_000
+    stored_data = b"".join(compile_outputs(nodes).stored_blobs.values())
+    assert [stored_data.count(array.tobytes()) for array in arrays] == [1] * array_count
     assert compute_outputs(nodes) == [1 + 2 * index + sum(range(200_000)) for index in range(20)]
 
 
