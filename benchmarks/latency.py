@@ -13,6 +13,7 @@ from benchmarks.workloads.shapes import build_tile_chains
 from benchmarks.workloads.workflow import compute_checksum, create_noop_workflow
 from caravel.cluster.inspection import probe_metrics
 from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol.identifiers import get_worker_address
 
 
 def measure_submit_s(client: caravel.Client, task_count: int) -> float:
@@ -45,8 +46,10 @@ def measure_join_s(client: caravel.Client, width: int) -> float:
     return run.list_tasks()[-1].started_at - end_time
 
 
-def describe_events(cluster: caravel.LocalCluster, execute_run: Callable[[], object]) -> str:
-    """Describe the executions of one run, and the most delegations that a worker sent in it."""
+def describe_events(
+    cluster: caravel.LocalCluster, client: caravel.Client, execute_run: Callable[[], object]
+) -> str:
+    """Count one run's executions, and the delegations of its first task's worker and of any."""
     addresses = [node.address for node in cluster.list_nodes() if node.role == "worker"]
     credentials = load_cluster_config(cluster.cluster_file).credentials
     before = probe_metrics(addresses, credentials)
@@ -54,8 +57,11 @@ def describe_events(cluster: caravel.LocalCluster, execute_run: Callable[[], obj
     after = probe_metrics(addresses, credentials)
     changes = [Counter(after[key].values) - Counter(before[key].values) for key in addresses]
     execution_count = sum(change["worker_tasks_executed_total"] for change in changes)
-    max_delegation_count = max(change["worker_delegations_total"] for change in changes)
-    return f"{execution_count=:.0f}, {max_delegation_count=:.0f}"
+    delegation_counts = [change["worker_delegations_total"] for change in changes]
+    origin_id = client.get_run(client.list_runs(limit=1)[0].id).list_tasks()[0].worker
+    origin_delegation_count = delegation_counts[addresses.index(get_worker_address(origin_id))]
+    max_delegation_count = max(delegation_counts)
+    return f"{execution_count=:.0f}, {origin_delegation_count=:.0f}, {max_delegation_count=:.0f}"
 
 
 def main() -> None:
@@ -76,7 +82,7 @@ def main() -> None:
         for measure, size in cases:
             first_ms, *times_ms = (1e3 * measure(client, size) for _ in range(options.repeats + 1))
             # An untimed run, because reading the metrics wakes every worker.
-            events = describe_events(cluster, functools.partial(measure, client, size))
+            events = describe_events(cluster, client, functools.partial(measure, client, size))
             print(
                 f"{measure.__name__}({size}): {statistics.median(times_ms):.1f} ms "
                 f"({min(times_ms):.1f} to {max(times_ms):.1f}), first {first_ms:.1f} ms, {events}",
