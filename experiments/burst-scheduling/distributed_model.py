@@ -27,6 +27,7 @@ DEFAULTS = {
     "refresh": 0.0,  # The share of a queued task's slack that a tick updates.
     "tick_s": 0.7,
     "stage_s": 0.6,
+    "depth_slack": 0.4,
     "reserve": 0.0,  # A run with fewer remaining tasks keeps a slot for a certain successor.
     "forward": 2.0,
     "range": 32.0,  # The largest shared range. 0: a full worker queues `keep` tasks.
@@ -40,6 +41,11 @@ DEFAULTS = {
     "announce": 6.0,
     "pull_lead": 0.0,  # Tasks pulled beyond the free slots, if they are more urgent.
     "margin_s": 1.0,
+    "backlog_forward": 1.0,  # A worker with a queue counts as this many forwards.
+    "narrow": 0.0,  # The slack counts at most this many remaining tasks per ready task. 0: all.
+    "head_forward": 99.0,  # After this many forwards, a worker keeps a task that would start next.
+    "max_wait_s": 99.0,  # A task that has waited this long in one queue is forwarded again.
+    "share": 0.0,  # 1: a full worker keeps at least a fan-out's size over the worker count.
     "skip": 0.0,  # A pull by a full worker leaves this many tasks at the head of the queue.
 }
 Policy = namedtuple("Policy", DEFAULTS, defaults=DEFAULTS.values())
@@ -115,7 +121,8 @@ def simulate_slowdowns(mix, neighbors, policy):
     remaining_counts, counts = sizes.copy(), np.zeros(TICK + 1)
     slacks_s, depths, latencies_s = np.zeros(run_count), np.zeros(run_count), np.zeros(run_count)
     deadlines, fetch_times = np.zeros(task_count), np.zeros(task_count)
-    holders = np.zeros(task_count, np.int16)
+    holders, queue_times = np.zeros(task_count, np.int16), np.zeros(task_count, np.float32)
+    ready_counts, shares = np.zeros(run_count, np.int64), np.zeros(task_count, np.int8)
     tickets, ticket_count = np.zeros(3 * task_count, np.int32), 0  # -1 once claimed.
     queues, ranges, backlogs = create_lists(), create_lists(), create_lists()
     free_counts, claiming_counts = np.full(WORKER_COUNT, SLOT_COUNT), np.full(WORKER_COUNT, 0)
@@ -142,14 +149,22 @@ def simulate_slowdowns(mix, neighbors, policy):
                 run, offsets = mix.run_indices[first], mix.successor_offsets
                 tasks = mix.successors[offsets[first] : offsets[first + 1]]
                 remaining_counts[run] -= 1
+                ready_counts[run] -= 1
                 latencies_s[run] = now - mix.arrival_times[run]
                 free_counts[worker] += second
                 keep_count = third
-            slacks_s[run] = compute_slack_s(policy, remaining_counts[run], sizes[run], depths[run])
             for task in tasks:
                 pending_counts[task] -= kind == COMMIT
+                ready_counts[run] += not pending_counts[task]
+            remaining_count = remaining_counts[run]
+            if policy.narrow:
+                remaining_count = min(remaining_count, int(policy.narrow * ready_counts[run]))
+            slacks_s[run] = compute_slack_s(policy, remaining_count, sizes[run], depths[run])
+            for task in tasks:
                 if not pending_counts[task]:
-                    level_s = (1.4 * depths[run] - mix.heights[task]) * policy.stage_s
+                    shares[task] = policy.share * -(-len(tasks) // WORKER_COUNT)
+                    level = (1 + policy.depth_slack) * depths[run] - mix.heights[task]
+                    level_s = level * policy.stage_s
                     slack_s = (1 - policy.refresh) * slacks_s[run]
                     deadlines[task] = mix.arrival_times[run] + level_s + slack_s
                     tickets[stop] = task
@@ -211,6 +226,12 @@ def simulate_slowdowns(mix, neighbors, policy):
                         task = max(task, ~task)
                         key = deadlines[task] + policy.refresh * slacks_s[mix.run_indices[task]]
                         insert_item(lists, worker, key, item)
+            for rank in range(queues[2][worker]):
+                task = queues[1][worker, queues[2][worker] - 1 - rank]
+                if now - queue_times[task] > policy.max_wait_s:
+                    tickets[stop] = remove_item(queues, worker, rank)
+                    ticket_count = stop = stop + 1
+                    break
 
         while start < stop and (keep_count or tickets[start] < 0):
             task = tickets[start]
@@ -222,13 +243,16 @@ def simulate_slowdowns(mix, neighbors, policy):
                     fetch_times[task] = add_latency(now, policy.fetch_s)
                 key = deadlines[task] + policy.refresh * slacks_s[mix.run_indices[task]]
                 insert_item(queues, worker, key, task)
+                queue_times[task] = now
             start += 1
         if start < stop:
             task, size = tickets[start], stop - start
             key = deadlines[task] + policy.refresh * slacks_s[mix.run_indices[task]]
             spare_count = free_counts[worker] - claiming_counts[worker]
             spare_count += int(policy.walk_lead) - count_items_until(queues, worker, key)
-            forward_count += spare_count <= 0
+            if spare_count <= 0:
+                forward_count += int(policy.backlog_forward) if queues[2][worker] else 1
+                spare_count += forward_count > policy.head_forward
             is_full = spare_count <= 0 and (
                 forward_count > policy.forward or queues[2][worker] * policy.range > 0
             )
@@ -246,7 +270,7 @@ def simulate_slowdowns(mix, neighbors, policy):
                     push_event(events, time, SHARE, peer, start, stop, key * 1e3)
             else:
                 if is_full and not policy.range:
-                    spare_count, busy_until[worker] = int(policy.keep), now + 0.7
+                    spare_count, busy_until[worker] = max(int(policy.keep), shares[task]), now + 0.7
                 claim_count = min(max(spare_count, 0), size)
                 if claim_count:
                     claiming_counts[worker] += claim_count
@@ -318,9 +342,12 @@ def main():
         policy = Policy(**{name: float(value) for name, value in pairs})
         slowdowns, counts = simulate_slowdowns(mix, neighbors, policy)
         message_count = counts[DELEGATE] + counts[SHARE] + counts[BACKLOG] + 2 * counts[PULL]
-        return f"{format_quantiles(slowdowns)} {message_count:.2f} {counts[CLAIM]:.2f} {settings}"
+        late_sizes = np.diff(mix.run_offsets)[slowdowns > 1.5]
+        late_counts, _ = np.histogram(late_sizes, [0, 1000, 1200, 3500, 9000])
+        rates = f"{message_count:.2f} {counts[CLAIM]:.2f}"
+        return f"{format_quantiles(slowdowns)} {rates} {late_counts} {settings}"
 
-    print("p50 p90 p99 p99.9 max peer_messages claims")
+    print("p50 p90 p99 p99.9 max peer_messages claims runs_over_1.5_by_size")
     with ThreadPoolExecutor() as pool:
         print(*pool.map(describe_policy, sys.argv[2:]), sep="\n")
 

@@ -80,7 +80,7 @@ VARIANTS = {
     "default": {},
     "random": NO_PULL | FULL_MESH | {f"{PLACEMENT}.Placer.place_delegation": place_randomly},
     "tree": NO_PULL
-    | {f"{PLACEMENT}.MAX_FORWARD_COUNT": 0, f"{PLACEMENT}.MAX_FIRST_WAVE_FORWARD_COUNT": 0},
+    | {f"{PLACEMENT}.MAX_FORWARD_COUNT": 0, f"{PLACEMENT}.MAX_EXTENDED_FORWARD_COUNT": 0},
     "tree-forward": NO_PULL,
     "fifo": build_queue_order(lambda run: run.context.now),
     "oldest-run": build_queue_order(lambda run: run.record.submitted_at),

@@ -9,7 +9,7 @@ import pytest
 from caravel.protocol.peer_messages import Backlog, Pull, PullReply
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import CommandResult, Delegate, Ownership
-from caravel.worker.scheduling.placement import MAX_FORWARD_COUNT
+from caravel.worker.scheduling.placement import MAX_EXTENDED_FORWARD_COUNT, MAX_FORWARD_COUNT
 from caravel.worker.scheduling.scheduler import Scheduler
 
 RUN_ID = "00" * 14
@@ -41,12 +41,30 @@ def list_peer_messages(host, message_type):
     return [message for message in messages if isinstance(message, message_type)]
 
 
-def test_full_worker_keeps_one_task_of_a_range():
+@pytest.mark.parametrize(
+    ("run_id", "forward_count", "keep_count"),
+    [
+        ("00" * 13 + "01", MAX_FORWARD_COUNT, 1),
+        (RUN_ID, MAX_FORWARD_COUNT, 0),
+        (RUN_ID, MAX_EXTENDED_FORWARD_COUNT, 1),
+    ],
+)
+def test_full_worker_keeps_one_task_of_each_run(run_id, forward_count, keep_count):
     scheduler, host, _ = create_scheduler([10.0])
     tickets = [(5.0, index, 1) for index in range(20, 26)]
-    scheduler.handle_peer_message(PEER_ID, Delegate(RUN_ID, tickets, MAX_FORWARD_COUNT))
-    assert host.send_to_store.call_args.args[1].tickets == tickets[:1]
-    assert [message.tickets for message in list_peer_messages(host, Delegate)] == [tickets[1:]]
+    scheduler.handle_peer_message(PEER_ID, Delegate(run_id, tickets, forward_count))
+    claims = [call.args[1] for call in host.send_to_store.call_args_list]
+    assert [ticket for claim in claims for ticket in claim.tickets] == tickets[:keep_count]
+    [delegation] = list_peer_messages(host, Delegate)
+    assert delegation.tickets == tickets[keep_count:]
+
+
+def test_range_is_not_returned_to_its_sender():
+    scheduler, host, _ = create_scheduler([])
+    scheduler.add_neighbor("other:1/c")
+    for _ in range(20):
+        scheduler.handle_peer_message(PEER_ID, Delegate(RUN_ID, [(5.0, 20, 1)]))
+    assert [call.args[0] for call in host.send_to_peer.call_args_list] == ["other:1/c"] * 20
 
 
 @pytest.mark.parametrize(("deadline", "expected_count"), [(5.0, 1), (10.0, 0), (math.inf, 0)])

@@ -21,8 +21,10 @@ TREE_ARITY = 8
 MAX_FORWARD_COUNT = 8
 # A queue suggests that few workers have a free slot, so it counts as this many forwards.
 BACKLOG_FORWARD_COUNT = 3
-# A burst fills whole neighborhoods, where no pull would reach a queued task.
-MAX_FIRST_WAVE_FORWARD_COUNT = 40
+# The limit at a worker in its first wave: a burst fills whole neighborhoods, where no pull would
+# reach a queued task. Also at one that has queued its share of the run, whose last task it delays.
+MAX_EXTENDED_FORWARD_COUNT = 40
+MAX_SCANNED_ENTRY_COUNT = 32
 MIN_JOIN_SAVING_SIZE = 1 * MIB
 
 
@@ -86,7 +88,7 @@ class Placer:
         forward_count = delegation.forward_count
         if self._dispatcher.count_spare_slots() <= 0:
             forward_count += BACKLOG_FORWARD_COUNT if self._dispatcher.queue.entries else 1
-        keep_count = self._compute_keep_count(len(tickets), share_count, forward_count)
+        keep_count = self._compute_keep_count(run, delegation, share_count, forward_count)
         if delegation.is_for_holder and not self._dispatcher.is_draining:
             keep_count = len(tickets)  # Pulls then weigh each transfer.
         elif delegation.has_large_data:
@@ -99,27 +101,37 @@ class Placer:
         if surplus := tickets[keep_count:]:
             remainder = Delegate(run.run_id, surplus, forward_count, share_count, attachments)
             remainder.has_large_data = delegation.has_large_data
-            self._send_ranges(remainder)
+            self._send_ranges(remainder, sender)
 
-    def _compute_keep_count(self, ticket_count: int, share_count: int, forward_count: int) -> int:
+    def _compute_keep_count(
+        self, run: LocalRun, delegation: Delegate, share_count: int, forward_count: int
+    ) -> int:
         dispatcher = self._dispatcher
         if dispatcher.is_draining:
             return 0
         if not self._neighbors:
-            return ticket_count
+            return len(delegation.tickets)
         if share_count > dispatcher.slots.count:  # The fan-out exceeds the whole cluster.
             return share_count
         if (spare_count := dispatcher.count_spare_slots()) > 0:
             return spare_count
+        # On a full cluster, spread thinly, so that each queue is a sample of all waiting tasks.
+        keep_count = max(share_count, dispatcher.lead_count)
         forward_limit = MAX_FORWARD_COUNT
-        if dispatcher.is_in_first_wave and not dispatcher.queue.entries:
-            forward_limit = min(MAX_FIRST_WAVE_FORWARD_COUNT, self.worker_count)
-        if forward_count <= forward_limit:
-            return 0
-        # The cluster is full. Spread thinly, so that each queue is a sample of all waiting tasks.
-        return max(share_count, dispatcher.lead_count)
+        if (dispatcher.is_in_first_wave and not dispatcher.queue.entries) or (
+            forward_count > forward_limit
+            and not delegation.has_large_data
+            and self._count_waiting_tasks(run) >= keep_count
+        ):
+            forward_limit = min(MAX_EXTENDED_FORWARD_COUNT, self.worker_count)
+        return keep_count if forward_count > forward_limit else 0
 
-    def _send_ranges(self, delegation: Delegate) -> None:
+    def _count_waiting_tasks(self, run: LocalRun) -> int:
+        """Count the tasks of `run` that are being claimed or near the top of the queue."""
+        entries = self._dispatcher.queue.entries[:MAX_SCANNED_ENTRY_COUNT]
+        return len(run.claiming_indices) + sum([entry[3].run is run for entry in entries])
+
+    def _send_ranges(self, delegation: Delegate, sender: WorkerId | None = None) -> None:
         """Send contiguous ranges of the tickets, which keep siblings together, to neighbors."""
         tickets = delegation.tickets
         range_size = max(self._dispatcher.slots.count, delegation.share_count)
@@ -133,6 +145,8 @@ class Placer:
                 stop = align_cut(tickets, stop)
             if start < stop:
                 peer_id = self._neighbors[first_index - rank]
+                if peer_id == sender and range_count < len(self._neighbors):
+                    peer_id = self._neighbors[first_index - range_count]  # `sender` is full.
                 self._host.send_to_peer(peer_id, replace(delegation, tickets=tickets[start:stop]))
                 self.delegation_count += 1
                 start = stop
