@@ -10,6 +10,7 @@ import pytest
 
 import caravel
 from caravel.protocol.limits import ISOLATION_LOSS_COUNT, MAX_ISOLATED_LOSS_COUNT
+from caravel.worker.overlay import MIN_NEIGHBOR_COUNT
 from tests.faults.harness import faults, patches
 from tests.faults.harness.graphs import (
     Graph,
@@ -163,3 +164,18 @@ def test_full_payloads_under_a_tight_memory_limit(start_scenario, fault):
     scenario.release_barrier("end")
     faults.kill_leader(scenario.cluster, faults.create_fixed_generator(duration_s=0.3))
     assert scenario.assert_promises()["runs completed"] == 1
+
+
+def test_draining_workers_find_a_recipient_beyond_their_draining_neighbors(start_scenario):
+    scenario = start_scenario(workers=MIN_NEIGHBOR_COUNT + 6)
+    cluster = scenario.cluster
+    inputs = [Task([], 6_000) for _ in range(300)] + [Task([0], barrier="last")]
+    run = scenario.submit_graph(Graph([*inputs, Task(list(range(len(inputs))))]))
+    scenario.wait_for_commits(run, 300)
+    initial_workers = cluster.list_workers()
+    cluster.add_workers(1)
+    scenario.wait_for_workers()
+    cluster.signal_nodes(initial_workers, signal.SIGTERM)
+    scenario.release_barrier("last")
+    assert scenario.wait_for_run(run) == "completed"
+    assert scenario.assert_promises(expects_single_execution=True)["outputs restored"] == 0

@@ -87,7 +87,10 @@ class Executor:
     def run_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Execute `task`, and prepare the process for the next one."""
         if task.requires_isolation and (exposure := self._secret_exposure.describe_exposure()):
-            error = PermissionDeniedError(f"the worker runs only the operator's tasks: {exposure}")
+            error = PermissionDeniedError(
+                f"the worker on host={socket.gethostname()} runs only the operator's tasks: "
+                f"{exposure}"
+            )
             # The worker expects this process to have cached the function and read the inputs.
             return TaskFailed(build_failure("serialization", error, ""), should_retire=True)
         if settings_tracker.context:  # An earlier task has set a context variable.

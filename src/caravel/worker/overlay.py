@@ -38,6 +38,7 @@ class _Link:
     unsent_messages: list[PeerMessage] = field(default_factory=list)
     last_heard_at: float = 0.0
     reply_due_at: float | None = None
+    is_leaving: bool = False
 
 
 class Overlay:
@@ -58,12 +59,14 @@ class Overlay:
         listener.add_channel(PEER_CHANNEL, PeerMessage, self._accept_connection)
 
     def needs_peers(self) -> bool:
-        return len(self.neighbor_ids) < min(MIN_NEIGHBOR_COUNT, self._worker_count - 1)
+        # The worker count excludes draining workers.
+        peer_count = self._worker_count if self._is_leaving else self._worker_count - 1
+        return len(self.neighbor_ids) < min(MIN_NEIGHBOR_COUNT, peer_count)
 
     def handle_membership(self, membership: Membership) -> None:
         self._worker_count = membership.worker_count
         for peer_id in membership.peer_ids:
-            if len(self._links) >= MIN_NEIGHBOR_COUNT:
+            if sum([not link.is_leaving for link in self._links.values()]) >= MIN_NEIGHBOR_COUNT:
                 break
             if peer_id not in self._links and peer_id != self._worker_id:
                 self._open_link(peer_id)
@@ -147,6 +150,7 @@ class Overlay:
         elif isinstance(message, Hello):
             self._handle_hello(link, message.worker_id)
         elif isinstance(message, Leave):
+            link.is_leaving = True
             self._remove_neighbor(link.peer_id)
         else:
             self.on_hand_over(link.peer_id, message)

@@ -25,6 +25,9 @@ from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.stealing import WorkStealer
 from caravel.worker.scheduling.tasks import LocalRun
 
+# A draining worker without a neighbor waits this long for one, unless a shard reports no worker.
+NEIGHBOR_SEARCH_TIMEOUT_S = 5.0
+
 
 class Scheduler:
     """The runner reports to `dispatcher`. The host calls `handle_tick` each heartbeat interval."""
@@ -38,8 +41,10 @@ class Scheduler:
         generator: random.Random,
     ) -> None:
         self._worker_id = worker_id
+        self._host = host
         self._runner = runner
         self._neighbors: list[WorkerId] = []
+        self._neighbor_search_deadline = 0.0
         self._commands = CommandSender(host)
         self.dispatcher = Dispatcher(
             worker_id, slot_count, host, runner, self._commands, self._advance
@@ -109,6 +114,7 @@ class Scheduler:
     def remove_neighbor(self, peer_id: WorkerId) -> None:
         self._neighbors.remove(peer_id)
         self._stealer.remove_neighbor(peer_id)
+        self._extend_neighbor_search()
 
     def track_run(self, run_id: RunId) -> LocalRun:
         """Return the run's local state, which is kept until its shard reports it as finished."""
@@ -126,13 +132,20 @@ class Scheduler:
 
     def start_drain(self) -> None:
         self.dispatcher.is_draining = True
+        self._extend_neighbor_search()
         self.handle_tick()
 
     def is_drained(self) -> bool:
-        """Return whether exiting now loses nothing that a neighbor could take."""
+        """Return whether exiting now loses nothing that another worker could take."""
         if self._commands.pending or any(run.tasks for run in self.dispatcher.runs.values()):
             return False
-        return not self._neighbors or self._heartbeats.is_drained()
+        has_recipient = self._neighbors or (
+            self.placer.worker_count > 0 and self._host.get_time() < self._neighbor_search_deadline
+        )
+        return not has_recipient or self._heartbeats.is_drained()
+
+    def _extend_neighbor_search(self) -> None:
+        self._neighbor_search_deadline = self._host.get_time() + NEIGHBOR_SEARCH_TIMEOUT_S
 
     def _advance(self) -> None:
         dispatcher = self.dispatcher
