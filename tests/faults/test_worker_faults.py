@@ -175,7 +175,9 @@ def test_draining_workers_find_a_recipient_beyond_their_draining_neighbors(start
     initial_workers = cluster.list_workers()
     cluster.add_workers(1)
     scenario.wait_for_workers()
+    processes = list(map(cluster.get_process, initial_workers))
     cluster.signal_nodes(initial_workers, signal.SIGTERM)
+    wait_until(lambda: sum(not process.is_drained for process in processes) <= 1)
     scenario.release_barrier("last")
     assert scenario.wait_for_run(run) == "completed"
     assert scenario.assert_promises(expects_single_execution=True)["outputs restored"] == 0

@@ -54,8 +54,9 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
     assert duration_s / idle_duration_s < MAX_MEAN_LAYERS_SLOWDOWN
     compute_keep_count = Placer._compute_keep_count
 
-    def keep_small_range(placer, ticket_count, *counts):
-        keep_count = compute_keep_count(placer, ticket_count, *counts)
+    def keep_small_range(placer, run, delegation, *counts):
+        keep_count = compute_keep_count(placer, run, delegation, *counts)
+        ticket_count = len(delegation.tickets)
         return ticket_count if keep_count and ticket_count <= SLOTS_PER_WORKER else keep_count
 
     monkeypatch.setattr(Placer, "_compute_keep_count", keep_small_range)
