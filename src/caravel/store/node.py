@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import signal
 from collections.abc import Callable
@@ -11,7 +10,7 @@ from pathlib import Path
 import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
-from caravel.heap_trimming import trim_heap_periodically
+from caravel.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
 from caravel.raft.directory import initialize_raft_directory
 from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.replica import Replica, build_shard_identity
@@ -19,7 +18,6 @@ from caravel.transport.listener import Listener
 
 # Run state has no reference cycles, and each collection traverses its per-task lists.
 GC_THRESHOLD = 50_000
-_M_ARENA_MAX = -8
 
 
 def initialize_replica(
@@ -52,8 +50,7 @@ def run_store_node(
             await replica.stop()
         return replica
 
-    # With a malloc arena per thread, each thread retains its own peak (journal/soak.md).
-    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+    limit_heap_fragmentation()
     gc.set_threshold(GC_THRESHOLD)
     stopped_replica = uvloop.run(run_node())
     # Open connections can read the history for as long as the event loop runs.
