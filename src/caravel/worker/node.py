@@ -79,6 +79,7 @@ class WorkerNode:
             await self._drain_request.wait()
             await self._drain_worker()
         finally:
+            self._overlay.close()
             self._network.close()
             self._runner.close()
 
@@ -169,6 +170,8 @@ def run_worker_node(
             node = WorkerNode(config, settings, listener)
             await node.run_until_drained(lambda: on_ready(listener.address))
         finally:
+            # A late callback must not change the exit code, or the supervisor would restart it.
+            asyncio.get_running_loop().set_exception_handler(None)
             listener.close()
 
     gc.set_threshold(GC_THRESHOLD)

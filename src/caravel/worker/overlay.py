@@ -55,7 +55,7 @@ class Overlay:
         self._links: dict[WorkerId, _Link] = {}
         self._connect_tasks: set[asyncio.Task[None]] = set()
         self._worker_count = 1
-        self._is_leaving = False
+        self._is_leaving = self._is_closed = False
         listener.add_channel(PEER_CHANNEL, PeerMessage, self._accept_connection)
 
     def needs_peers(self) -> bool:
@@ -97,6 +97,12 @@ class Overlay:
         self._is_leaving = True
         for peer_id in self._links:
             self.send_message(peer_id, Leave())
+
+    def close(self) -> None:
+        """Deliver no further message, also from a connection that is still being established."""
+        self._is_closed = True
+        for link in list(self._links.values()):
+            self._close_link(link)
 
     def _open_link(self, peer_id: WorkerId) -> _Link:
         link = self._links[peer_id] = _Link(peer_id)
@@ -140,6 +146,8 @@ class Overlay:
             connection.send(Leave())
 
     def _handle_message(self, link: _Link, message: PeerMessage) -> None:
+        if self._is_closed:
+            return
         link.last_heard_at = self._loop.time()
         link.reply_due_at = None
         if isinstance(message, PlacementMessage):
