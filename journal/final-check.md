@@ -1,6 +1,96 @@
 # Final independent check
 
-Four checks, each by a model that had not written the system. The latest is first.
+Five checks, each by a model that had not written the system. The latest is first.
+
+## Check of 0.2.1: the changes from b31645e to 5f5c164
+
+On 5f5c164 no history had a violation, a traceback or an exit that no fault caused. A first pass, on
+501c13b and 64a86c5, had [four findings](#findings). None lost data or gave a wrong result.
+
+### Promises
+
+| Promise | Stated in | Evidence |
+|---|---|---|
+| P1 to P4, idempotency keys, no retry spent on a lost worker | README, reliability.md | Every history below |
+| P5 | reliability.md | The histories with partitions, and the simulator |
+| A confirmed run survives power loss, reboots and a replaced machine | reliability.md | 23 machines at peak load |
+| 0.2.0 upgrades by a rolling restart | CHANGELOG | The upgrades, with clients of both releases |
+| A drain repeats no function, also when all neighbors drain | reliability.md, CHANGELOG | 5,735 drains, the longest 2.5 s |
+| Outputs are freed above 64 KiB, and a finished run leaves no objects | memory.md | No restore without a fault, also of nondeterministic outputs. In the histories with 5 workers, each ended with 0 bytes. |
+| Outputs in object storage survive node faults and a stalled server | object-storage.md | SeaweedFS, paused 5 times |
+| Leaders spread by themselves, but not during a rolling restart | deployment.md | Two per machine 37 s after a rolling restart (501c13b), and 65 s after a replaced machine was verified |
+| An issued user's task never starts where it can read the secret | security.md | 17,960 tasks tried to read the secret files under faults and upgrades, 2,198 under Landlock. None could. **Finding 1 is the exception.** |
+| An array in many closures is uploaded once | code-and-values.md | On 501c13b, 11 kinds of graph equal their sequential result, and a shared generator is still refused. A closure that two tasks use keeps its own copy. |
+
+### Histories
+
+The harness starts nodes without the `caravel` commands, so it has neither task isolation nor leader
+balancing. The histories with 5 workers therefore ran its faults against `caravel store` and `caravel worker`,
+with an issued user's credentials. Landlock was selected by removing `CAP_SYS_ADMIN`. In them and in the
+drains, 60% of the graphs are chains, trees and layers with outputs of 65,400 to 520,000 bytes.
+
+| | Workers | Faults | Runs | Executions | Taken over / restored | Longest run |
+|---|---|---|---|---|---|---|
+| Peak load | 1,000 | 11 | 3,361 | 67,933 | 28 / 23 | 16 s |
+| Peak load with stalls | 1,000 | 13 | 1,426 | 26,918 | 24 / 21 | 42 s |
+| Peak load on 23 machines | 1,008 | 12 | 11,381 | 309,244 | 34 / 511 | 22 s |
+| Object storage, frequent snapshots | 5 | 28 | 453 | 13,051 | 47 / 193 | 14 s |
+| Landlock, partitions, a balancing probe every 0.1 s (8 transfers) | 5 | 30 | 426 | 13,272 | 364 / 823 | 19 s |
+| Partitions, `gc.collect` every 0.24 s instead of 120 s | 5 | 30 | 581 | 15,950 | 42 / 257 | 9.4 s |
+| Rolling upgrade in random order, with a fault after each node | 5 | 11 | 862 | 24,743 | 38 / 93 | 13 s |
+| Rolling upgrade with nondeterministic functions, each executed once | 5 | 0 | 688 | 19,545 | 0 / 0 | 8.3 s |
+| Payloads to 60 MB, 200 MB limit | 8 | 20 | 664 | 12,086 | 37 / 30 | 14 s |
+| Drains of 30 of 60, 57 of 60 and 29 of 30 workers at once | 30, 60 | 0 | 8,192 | 232,011 | 0 / 0 | 6.0 s |
+
+Four runs failed with `DigestMismatch`, each with a nondeterministic function that has no checkpoint, which
+is the documented limit. 3,000 `system` and 2,000 `raft` seeds of the simulator pass, from seed 900,000 on.
+On 501c13b, six histories with 5 workers (3,813 runs, 80 faults), 600 `system` seeds and a rolling upgrade
+on 8 machines with power loss (1,421 runs) had no violation either.
+
+| The mix beside them | Seed | Offered tasks/s | Correct runs | Slowdown, p50 / p99 |
+|---|---|---|---|---|
+| Peak load | 533 | 15,622 | All 1,051 | 2.02 / 4.45 |
+| With stalls | 535 | 14,116 | All 974 | 6.6 / 18.9 |
+| 23 machines, 340 s | 541 | 15,146 | All 4,606 | 1.19 / 4.58 |
+| Peak load on c5dcb77 | 531 | 15,770 | All 998 | 2.60 / 6.47 |
+| The same on b31645e | 531 | 15,770 | All 998 | 3.55 / 10.3 |
+
+The slowdown on c5dcb77 was above that of the earlier checks, so b31645e ran with the same seed. That is one
+run each: it shows no regression, and measures no gain.
+
+The 23 machines had 8 cores each and used TLS: 4 for 8 shards, 16 for workers, half of them with Landlock,
+and 3 for clients. Power was cut on one store machine, on all four with a reboot, and twice on a worker
+machine. A store machine and a worker machine were destroyed and replaced, which also lost their logs and
+execution records. There were four partitions of 8 s, two of them one-way, and two pauses of 6 s. The
+replacements delayed the schedule, so the last partition hit only the end of the load, and the second
+power loss of a worker machine came after the last submission.
+
+### Findings
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | A user's run that 0.2.0 had accepted read `cluster.toml` on a 0.2.1 worker without isolation. | The changelog states the exception. The code is unchanged. |
+| 2 | One worker of 5 that cannot hide the secret failed 300 of 435 runs of a user. The checker reports each as a violation. | The manual states it, and the error names the host. **Placement still ignores it.** |
+| 3 | The exchange of `cluster.toml` rewrites the previous inode, so a hard link to it changes at the second write. | Unchanged. None of 447,639 concurrent reads was partial. |
+| 4 | One of 987 drained workers exited with code 70, after which its supervisor would restart it. A late hand-over had started a fetch on the closed data plane. | Fixed in 5f5c164. |
+
+The 5,735 clean drains do not prove that fix: 5,853 on its parent were clean too. A shutdown that is 0.5 s
+longer did not reproduce the exit either. With hand-overs also delayed by up to 0.4 s, 46 of 2,070 drains
+exited with code 70 on the parent, and none of 1,980 on 5f5c164, which also logged no traceback.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The resource sampler draws random intervals | Accepted. No interval is longer than before, and the medians and limits are unchanged. |
+| `test_full_worker_keeps_one_task_of_a_range` expects 0 tasks for its former input | Accepted as the intended change of placement. Three cases now fix both forward limits exactly. |
+| The refused `da.store` in `test_dask_scheduler.py` has a region | Stricter. Unaligned chunks moved to a new test, with and without a lock. |
+| A refused namespace sets one environment variable instead of none | As strict. It names the variable. |
+| The closure test counts each array's copies instead of the size of all blobs | Stricter for the arrays. It no longer bounds the other blobs. |
+| The mutant's signature in `test_fair_sharing.py`, and the attributes that moved to `store.memory` | As strict |
+
+Not covered: object storage on separate machines or with a killed server, Landlock before Linux 6.2, clock
+skew, and the new Dask refusals and xarray digests, whose code and tests were only read.
 
 ## Repeated check after the last fix, 9aac46c
 
