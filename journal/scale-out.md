@@ -27,9 +27,47 @@ Processors differ between machines by up to a factor of 2.
 
 ## Current results
 
-Commit `95d1374`, with the traces, 60 s of arrivals, on seeds that no tuning used. The table is in
-[performance.md](../docs/performance.md#separate-machines). Every run was correct, and no log had a warning.
+Commit `5f5c164` on new seeds, with the set-up of the next section. The table is in
+[performance.md](../docs/performance.md#separate-machines). Every run was correct, no log had a warning, and no
+run was discarded. The warm-up runs of 10 s had p50 1.15 at both sizes, and p99 2.54 at 250 and 1.54 at 1,000.
+
+**At 1,000 workers the slowdown goal is missed on all three seeds,** on seed 233 only by 0.005 in p50. Seeds 231
+and 232 bring 16,000 and 17,800 tasks/s, or 85 and 94% of the slots' capacity. On seed 232 the ideal scheduler
+misses p99 too.
+
+To separate the seeds from a regression, release 0.2.0 (`b31645e`) then ran on the same 30 machines. Each figure
+is one run, and the commits did not alternate: all runs of `5f5c164` came first.
+
+| 1,000 workers, seeds 231, 232, 233 | `5f5c164` | `b31645e` |
+|---|---|---|
+| p50 slowdown | 1.142, 1.221, 1.105 | 1.120, 1.180, 1.115 |
+| p99 slowdown | 2.01, 2.42, 1.47 | 1.95, 2.36, 1.48 |
+| Caravel's CPU per task, ms | 2.47, 2.54, 2.41 | 2.40, 2.45, 2.40 |
+| Of that, the store | 0.52, 0.49, 0.54 | 0.45, 0.46, 0.51 |
+| Fetches on a mean critical path, ms | 55, 83, 20 | 25, 24, 18 |
+| Highest steal time of a worker machine | 20, 14, 12% | 8, 9, 12% |
+
+**Most of the miss is not a regression:** the release misses on the same seeds. The new commit is slower on the two
+busy ones, by 0.02 and 0.04 in p50, and its fetches take longer there. One worker machine had more steal time
+during those runs, and the two effects were not separated. The store uses 6 to 15% more CPU on every seed.
+The replicas' new [heap settings](soak.md) are a candidate, which was not tested.
+
+With 1 ms added each way, seed 232 went from p99 2.42 to 3.15, and its fetches from 83 to 302 ms. On the lighter
+seed 102 below, the same delay cost 0.08. Each is one run, and the cause was not isolated.
+
+## Results with one shard per 125 workers
+
+Commit `95d1374`, with the traces, 60 s of arrivals, on seeds 101, 102 and 103, which no tuning used.
+Every run was correct, and no log had a warning.
 The set-up differs from the earlier sections: twice the shards, on store machines of 8 cores (4 at 250 workers).
+
+| Workers | Machines | p50 | p99 | Ideal p99 | Caravel's CPU ms per task |
+|---|---|---|---|---|---|
+| 250 | 11 | 1.10, 1.14, 1.07 | 1.81, 2.13, 1.67 | 1.42, 1.60, 1.29 | 2.37-2.41 |
+| 1,000 | 30 | 1.07, 1.08, 1.09 | 1.45, 1.42, 1.75 | 1.10, 1.11, 1.35 | 2.26-2.32 |
+| 4,000 | 118 | 1.111, 1.084, 1.103 | 1.504, 1.36, 1.45 | 1.02, 1.00, 1.04 | 2.32-2.35 |
+| 1,000, seed 102, 1 ms added each way | 30 | 1.11 | 1.502 | 1.11 | 2.35 |
+| 4,000, the same | 118 | 1.096 | 1.38 | 1.00 | 2.29 |
 
 **CPU per task is within 7% across sizes. The slowdown goal is met in three of six runs.** At 4,000 workers two
 runs miss it by 0.011 or less. At 1,000, seed 103 has a burst that gives the ideal scheduler 1.35 and Caravel
