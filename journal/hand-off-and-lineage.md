@@ -34,3 +34,17 @@ was the reason to build them. The likely cause is that the store records one hol
 a reader on a third worker cannot find the producer's copy. They cost 26% more CPU and send a quarter
 of the outputs over the network at all times. Here each worker dies every 16 s; at one kill per 10 s
 among 1,000 workers, faults are 600 times rarer and the cost is the same. So lineage stays.
+
+## Draining all neighbors at once
+
+`test_join_faults.py` failed once in the suite: four workers drained just after two had joined, and 103 outputs
+were recomputed. A draining worker exited as soon as it had no neighbor, which was meant for a cluster's last
+worker. Its links to draining peers also counted toward the 14 that it opens, so it never looked further.
+
+It now asks for peers and waits up to 5 s for one, unless a shard reports that no worker is available. An unbounded
+wait would delay the shutdown of a cluster whose store has already stopped. A new test with 20 draining workers
+failed 6 of 6 times before the fix, and passes.
+
+With 40 copies of the two original SIGTERM cases running at once, failures fell from 66 of 200 to 8. In a further
+176, all 8 failures were of the large join, and had a worker that was suspected after 2 s of silence. Repeated
+work is then by design. What stalled that worker was not identified.

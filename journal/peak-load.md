@@ -75,3 +75,43 @@ Five of the quiet intervals were the last, so the cluster does not degrade with 
 2.47 on another seed and host, which suggested a regression. Two clusters of 380 workers then ran 600 s
 side by side with kills: `be3f8e1` had 1.088 / 2.21, and `9aac46c` 1.085 / 2.20. That pair did not saturate
 the machine, so a regression under saturation is not excluded.
+
+## A long run on a quieter host
+
+`5f5c164` ran 765 s of seed 224 with 0.8% steal time, without the per-task records: 1.13 / 2.01, and no
+election. Its 18 intervals without steal time had p99 1.37 to 2.53, rising with the offered rate. The worst
+interval had 18,469 tasks/s, 4% steal time and p99 3.48.
+
+## Shallow, wide runs
+
+In the compiled model, nearly every run above 1.5 has over 3,500 tasks. In 70 s of real seed 201, 12 of the 22
+slowest runs were the Seismology trace: 1,100 roots and one join. Its last root started 0.3 to 0.9 s after the
+first, and one worker had up to ten of them. The join started up to 1.1 s after its last input.
+
+The attempts below ran as two simultaneous clusters of 520 workers, each on 16 cores of VM A, for 40 s at 7,500
+tasks/s. Unlike the earlier pairs, both saturate their cores in a burst. At this size the ideal p99 reaches 1.9.
+
+| Attempt | Model | Real pairs, before to after |
+|---|---|---|
+| Kept: a worker that has queued its share of a run forwards further | Mean of the slowest 3%: 1.61 to 1.57; delegations per task 0.39 to 0.51, claims 0.41 to 0.37 | p99 2.08 to 2.02, 2.25 to 2.20, 1.64 to 1.60, 1.54 to 1.46, 1.46 to 1.47. Runs above 1.5: 69 to 54. The same mean and CPU. |
+| The same, counting running tasks too (`experiments/peak-load/share-of-held-tasks.patch`) | 1.56; 0.56 delegations | p99 2.23 to 2.28, 2.26 to 2.19, 1.66 to 1.61, 1.58 to 1.57; up to 3% more worker CPU |
+| Keep one task instead of the fan-out's share | Compiled: p99 1.50 to 1.45, for 15% more claims. No consistent gain with the production scheduler. | Not run |
+| No size slack for a narrow stage (`narrow-stage.patch`) | Compiled: 1.50 to 1.46 | The root waits 33 ms less and later tasks 57 ms more |
+| Forward a task again after 1 s in one queue | Compiled: 1.50 to 1.46 | Not built |
+| Executors at nice 7 instead of 12 | | Mean 1.229 to 1.242, 1.268 to 1.247; the join is no faster |
+| Workers and executors at nice 3 instead of 7 | | Mean 1.234 to 1.264 |
+| Surplus from 0.2 s of wait instead of 0.1 | | Mean 1.180 to 1.183; 2% less worker CPU |
+| The largest send buffer for an executor's socket (480 workers on VM B) | | The join's delay 0.35 to 0.32 s |
+
+The send buffer and the niceness were wrong guesses about the join. Its delay is spread over the hand-off, the
+claim and the loading of its inputs, each of which waits for a core.
+
+**The kept gain did not appear on separate machines.** There, 0.2.0 had p99 1.95, 2.36 and 1.48, and `5f5c164`
+2.01, 2.42 and 1.47. Those single runs were not alternated and include other changes. A forward takes longer
+on a network, which may cancel the gain.
+
+## Ranges that returned to their sender
+
+The origin of a 5,000-way fan-out sent 35 delegations, where T4 allows 16; that had never been counted. Each
+of its 8 recipients chose 8 of about 17 neighbors, so half of them sent a range back. With the sender excluded,
+the origin sent 11, 14 and 10. The fan-out's time is unchanged: 95 ms before, and 93 and 101 after.

@@ -150,3 +150,10 @@ mean rate, and 602 tasks/s at 70 ms each need 42 cores. Caravel kept 32 to 35% o
   in a new VM and so paid for the first touch of 90 GB. The later VMs had memory touched in advance.
 - The sequential reference held whole layers of payloads, up to 75 GB at full scale. It now keeps one
   word per payload.
+
+## Corrections from a review of the benchmarks
+
+Two published ratios had used a weaker Dask than this search found. The matrix product's 1.3 lacked the allocator
+settings, and is 1.0 to 1.1 with them. Fused Dask runs 12,200 to 13,400 no-ops per second on 10 workers, against
+9,900 on 8. With those allocator settings and on a quiet host, Ray actors also passed at 11,700 tasks/s. Fused
+Dask passed at 5,300 with p99 1.92, and was not tried higher.
