@@ -84,7 +84,7 @@ interval had 18,469 tasks/s, 4% steal time and p99 3.48.
 
 ## Shallow, wide runs
 
-In the compiled model, nearly every run above 1.5 has over 3,500 tasks. In 70 s of real seed 201, 12 of the 22
+In the compiled model, nearly every run above 1.5 has over 3,500 tasks. In 70 s of real seed 201, 15 of the 22
 slowest runs were the Seismology trace: 1,100 roots and one join. Its last root started 0.3 to 0.9 s after the
 first, and one worker had up to ten of them. The join started up to 1.1 s after its last input.
 
