@@ -33,6 +33,7 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     resolve_cluster_file,
 )
+from caravel.heap_trimming import limit_heap_fragmentation
 from caravel.transport.addresses import are_loopback_shards
 
 # Long enough to report a wrong option. A worker may wait longer for a store that is not up yet.
@@ -102,6 +103,7 @@ def run_store(
     spec = StoreSpec(name, str(directory / name), shard_index, replica_index)
     with contextlib.ExitStack() as services:
         if shard_index == 0:  # Only its leader balances, so that transfers do not conflict.
+            limit_heap_fragmentation()
             address = config.shards[0][replica_index]
             services.enter_context(balance_leaders_periodically(config, address))
         _run_nodes([spec], cluster_file, directory, metrics_address, as_json)

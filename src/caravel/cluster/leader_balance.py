@@ -1,6 +1,7 @@
 """Spreads the leaders of the shards over the store machines."""
 
 import contextlib
+import gc
 import logging
 import threading
 from collections import Counter
@@ -74,6 +75,7 @@ def balance_leaders_periodically(config: ClusterConfig, address: str) -> Iterato
                 if status.is_leader and len(status.shards) > 1:
                     current = merge_shard_map(config, status.shards)
                     _start_transfers(current, schedule.select_due_targets(probe_replicas(current)))
+                    gc.collect()  # The probes leave their TLS buffers in reference cycles.
             except (OSError, CaravelError) as error:
                 logger.debug("cannot balance the leaders: %r", error)
 
