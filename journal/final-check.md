@@ -1,6 +1,30 @@
 # Final independent check
 
-Five checks, each by a model that had not written the system. The latest is first.
+Six checks, each by a model that had not written the system. The latest is first.
+
+## Repeated check after the last fix of 0.2.1, 2ad0b2d
+
+The fix changes only the supervisor of `caravel store --shard 0`. No history had a violation or a traceback.
+
+- Four histories on `caravel store` and `caravel worker` with TLS, leader balancing, node faults and
+  partitions: 111 faults, 4,175 runs, 120,834 executions, longest run 15 s. The two with a probe every 0.1 s
+  had 19 transfers. At the default interval, three leaders on one host spread in 31 s under load.
+- 1,200 `system` and 1,000 `raft` seeds of the simulator pass, from seed 1,100,000 on.
+- `make demo`, `pip install .` and the README's example work in a fresh clone, for a user who is not root.
+- Peak load (`--shards 4 --duration 75 --seed 604 --concurrency 160 --rate 50`) was correct but slow, so the
+  same seed ran three more times, in the order below. Each time, all 991 runs of the mix were correct, and 2
+  or 3 recorded runs failed with the documented `DigestMismatch` of a nondeterministic function.
+
+| Commit | Faults | Runs | Executions | Longest run | Mix slowdown, p50 / p99 | CPU per task |
+|---|---|---|---|---|---|---|
+| 2ad0b2d | 10 | 1,986 | 39,403 | 50 s | 6.01 / 21.8 | 2.29 ms |
+| 5f5c164 | 10 | 2,091 | 41,291 | 57 s | 4.99 / 19.1 | 2.24 ms |
+| b31645e | 10 | 2,346 | 45,781 | 30 s | 4.05 / 11.9 | 2.16 ms |
+| 2ad0b2d | 11 | 3,325 | 65,412 | 21 s | 1.96 / 4.77 | 1.94 ms |
+
+One commit gave both the worst and the best run, so these runs do not rank the commits. The cause of the
+variation was not found: steal time under load was at most 2% in the second and third. The changed code does
+not execute in this test.
 
 ## Check of 0.2.1: the changes from b31645e to 5f5c164
 
