@@ -140,16 +140,81 @@ times, and killed for 30 s three times.
 NAME` found none. It now accepts that name if it stands for one worker.
 
 **The heaps are lower, and still rise.** Every sampled process passed the growth limit. Over 50 minutes a worker
-gained 2 MiB instead of 7 with disks, but 4 instead of 5 with S3. Connections to neighbors and leaders never
-expire, which may explain that. The replicas' 9 MiB after minute 20 was not attributed; their blob tombstones
-take about 45 minutes to fill. Only a longer soak can show the plateau.
+gained 2 MiB instead of 7 with disks, but 4 instead of 5 with S3. The next section has the causes.
 
 **One store machine vanished in minute 62** of the last disk soak, for an unknown reason; its memory was under
 a third full in minute 34. The load and the final reading of all runs finished on the other two. Its logs and
 its samples after minute 30 are lost.
 
 A replica that started on an empty disk logged `no replica has blob_id` 115 times in its first five seconds. That
-fits a replay of runs that later entries delete, and every undeleted result was readable.
+fits a replay of runs that later entries delete, and every undeleted result was readable. The message now
+needs a blob that is still referenced a minute later; fourteen emptied disks in the last two soaks logged none.
+
+## The remaining slope of 0.2.0
+
+`b31645e` ran the disk soak for 125 minutes, with no violation in 223,090 runs.
+Mean heap in MiB of six replicas and nine workers:
+
+| Minutes | 0-10 | 10-20 | 20-30 | 40-50 | 60-70 | 80-90 | 100-110 | 110-120 |
+|---|---|---|---|---|---|---|---|---|
+| Replica | 87.5 | 92.1 | 95.5 | 100.9 | 105.0 | 100.6 | 101.8 | 103.4 |
+| Worker | 41.4 | 42.7 | 44.5 | 46.9 | 46.8 | 48.0 | 51.4 | 52.6 |
+
+Replicas were near a plateau after 90 minutes, and workers had none. Beside it, `experiments/soak/sitecustomize.py`
+counted every object, container, allocator and TLS buffer under three loads at once, and on S3. There were five causes.
+
+**1. The sampler.** A replica's heap rises by 10 to 13 MiB between two trims, which are 10 s apart. Samples were
+10.02 s apart, so they climbed that sawtooth for 75 minutes and then fell off it, as the table shows. At random
+intervals the same replicas gave 94.6, 98.2, 101.0, 102.8, 103.9 and 104.6 MiB, per 20 minutes from minute 15. So
+the guess that this explained the whole slope was wrong. The harness now samples at random intervals.
+
+**2. Fragmentation in replicas.** Malloc's free bytes rose from 15 to 109 MiB in 40 minutes. Large buffers moved over
+ever more pages between two trims. One machine per variant, mean heap in MiB early and late in 13 minutes of three loads:
+
+| mmap threshold | Replica | Its free bytes at the end | Worker | Three replicas' CPU for six 60 MB outputs, s |
+|---|---|---|---|---|
+| Dynamic (kept for workers) | 92.1, 99.8 | 61-81 | 48.7, 47.4 | 4.1-4.2 |
+| 2 MiB, two runs | 87.3, 93.4; 94.6, 101.5 | 52-99 | 49.0, 48.6; 49.2, 49.3 | 3.8-4.0 |
+| 1,152 KiB | 94.8, 99.5 | 63-77 | 48.8, 50.2 | |
+| 256 KiB (kept for replicas) | 79.2, 83.4, the same from minute 6 | 15-16 | 44.9, 42.8 | 5.3-5.9 |
+| 128 KiB | 82.5, 85.1 | 11-13 | 39.5, 41.0 | |
+
+This has a price, since each 1 MiB chunk now gets fresh pages. `c5dcb77` and its parent, alternately: saving a 60 MB
+output took 0.36-0.37 s against 0.26-0.30, reading it 0.24-0.28 against 0.20-0.23, and the replicas used 5.9-6.1 s of
+CPU against 3.6-4.0. Raising the threshold only during long transfers was not tried. In a worker, 256 KiB more than
+doubled the CPU time of an upload, and one malloc arena changed nothing.
+
+**3. A leak in workers.** A worker's `SSLProtocol` objects rose from 55 to 75 in 36 minutes, with 60 open transports.
+The excess came with tracebacks: closed connections in reference cycles, each with its TLS buffers. The collector
+waits for 20,000 net allocations, and a worker gained about 70 blocks a minute. Nodes now collect every two minutes;
+the count then stayed at 59 to 61 from minute 20 on.
+
+**4. Blob tombstones** take about 45 minutes to fill. An expiry would change which receipts a replica accepts, so
+0.2.0 and 0.2.1 could diverge in a rolling upgrade. They are packed instead, with the same decisions and snapshots:
+
+| 32,768 tombstones | Memory | Collect 512 blobs | Encode | Restore |
+|---|---|---|---|---|
+| dict | 4.25 MiB | 0.2-0.3 ms | 0.6-4.7 ms | 4-7 ms |
+| Packed (kept) | 1.55 MiB | 4.6-5.2 ms | 0.5-0.6 ms | 24-33 ms |
+
+**5. Caches that fill slowly.** The 4,096 S3 object keys took 40 minutes, and only blobs of several chunks use them.
+Finished run IDs now expire after 30 s, and cached blobs after 10 to 20 s without a read. These were not measured
+by themselves. SQLite stayed at 5 MiB. Over 900 worker kills, a supervisor gained 0.3 MiB, its launcher 0.25 and the
+fork server 0.1, and none of them a descriptor.
+
+With all five changes, under three loads, replicas had 86.1, 85.6, 85.7 and 86.8 MiB per 10 minutes, and workers
+47.6, 48.9, 49.6 and 49.4. A worker's free bytes still rose there, from 14 to 34 MiB; trimming keeps them from being
+resident. [docs/performance.md](../docs/performance.md#soak) has the final soaks.
+
+**A new cause.** In those, the supervisor that [balances the leaders](leader-balance.md) moved between 35 and 47 MiB.
+One passed the growth limit by only 0.3 MiB. Its probes were then repeated without the pause (1,000 are 2.8 hours):
+
+| Variant | Probes | Heap after the first 180, MiB |
+|---|---|---|
+| `c5dcb77` | 1,293 | 31.6-52.7 |
+| A collection per probe | 940 | 36.9-47.2 |
+| The replicas' malloc settings | 1,150 | 25.2-29.3 |
+| Both (kept) | 816 | 24.6-25.0 |
 
 ## Truncated JSON
 
