@@ -29,7 +29,13 @@ Processors differ between machines by up to a factor of 2.
 
 Commit `5f5c164` on new seeds, with the set-up of the next section. The table is in
 [performance.md](../docs/performance.md#separate-machines). Every run was correct, no log had a warning, and no
-run was discarded. The warm-up runs of 10 s had p50 1.15 at both sizes, and p99 2.54 at 250 and 1.54 at 1,000.
+run was discarded. By size, the warm-up runs of 10 s had p50 1.15, 1.15 and 1.08, and p99 2.54, 1.54 and 1.56.
+Each run started on all machines within 1 s, without waiting for the previous run's ideal simulation. At 4,000
+workers, that simulation overlapped the first 4 s of seed 233 on one client machine.
+
+**CPU per task is within 16% across sizes. The slowdown goal is met in one of six runs,** with no margin: seed 231
+at 4,000 workers has p50 1.09998. Seed 233 misses there by 0.004 in p50. CPU per task at 4,000 is about 10% above
+the next section's, on other machines and seeds; no older commit ran beside it at that size.
 
 **At 1,000 workers the slowdown goal is missed on all three seeds,** on seed 233 only by 0.005 in p50. Seeds 231
 and 232 bring 16,000 and 17,800 tasks/s, or 85 and 94% of the slots' capacity. On seed 232 the ideal scheduler
@@ -53,7 +59,8 @@ during those runs, and the two effects were not separated. The store uses 6 to 1
 The replicas' new [heap settings](soak.md) are a candidate, which was not tested.
 
 With 1 ms added each way, seed 232 went from p99 2.42 to 3.15, and its fetches from 83 to 302 ms. On the lighter
-seed 102 below, the same delay cost 0.08. Each is one run, and the cause was not isolated.
+seed 102 below, the same delay cost 0.08, and on seed 232 at 4,000 workers 0.06. Each is one run, and the cause
+was not isolated.
 
 ## Results with one shard per 125 workers
 
