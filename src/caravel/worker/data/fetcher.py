@@ -50,7 +50,7 @@ class Fetcher:
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._fetches: dict[ObjectKey, ObjectFetch] = {}
-        # Most fetches end with one datagram from the holder, and never get a `ObjectFetch`.
+        # Most fetches end with one datagram from the holder, and never get an `ObjectFetch`.
         self._datagram_waiters: dict[ObjectKey, list[tuple[FetchWaiter, OutputReference]]] = {}
         datagrams.on_result = self._handle_datagram_result
         self._small_window = FetchWindow[ObjectFetch](
@@ -149,12 +149,14 @@ class Fetcher:
         if fetch is None:
             sources = SourceSelector(self._worker_id, reference, waiter.source_hint)
             fetch = self._fetches[key] = ObjectFetch(key, sources, self._context)
-            window = self._bulk_window if fetch.is_bulk else self._small_window
-            window.add_item(fetch.initial_holder, fetch)
+            self._get_window(fetch).add_item(fetch.initial_holder, fetch)
             self._schedule_start()
         else:
             fetch.sources.update_reference(reference)
         fetch.waiters.append((waiter, reference))
+
+    def _get_window(self, fetch: ObjectFetch) -> FetchWindow[ObjectFetch]:
+        return self._bulk_window if fetch.is_bulk else self._small_window
 
     def _schedule_start(self) -> None:
         if not self._is_start_scheduled:
@@ -172,7 +174,7 @@ class Fetcher:
                 self._schedule_start()
 
     def _handle_fetch_end(self, fetch: ObjectFetch, error: StorageFullError | None) -> None:
-        window = self._bulk_window if fetch.is_bulk else self._small_window
+        window = self._get_window(fetch)
         window.finish_item(fetch.initial_holder)
         if window.has_admissible_item():
             self._schedule_start()
