@@ -19,7 +19,7 @@ from caravel.protocol.limits import MAX_USER_NAME_SIZE
 from caravel.transport.credentials import CREDENTIAL_ID_LENGTH, Principal, Role
 
 # Increment on any incompatible change to the handshake, the framing or a message.
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 MAX_CHANNEL_SIZE = 24
 PROOF_SIZE = 32
