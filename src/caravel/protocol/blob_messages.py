@@ -23,6 +23,7 @@ class ReadChunk(Message):
     run_id: RunId | None
     blob_id: CheckedBlobId
     offset: Size
+    read_token: bytes = b""  # Required of the role "user". See `store.read_tokens`.
 
 
 class FindBlobs(Message):

@@ -22,6 +22,7 @@ class AddRun(Message):
     slot_count: int  # Of the workers that were connected to the leader.
     receipts: list[BlobReceipt]
     idempotency_key: str | None
+    graph_fingerprint: bytes = b""
 
 
 class AddRetry(Message):
@@ -30,6 +31,8 @@ class AddRetry(Message):
     # may already hold a later deletion of that run.
     archive: bytes
     slot_count: int
+    idempotency_key: str | None = None
+    graph_fingerprint: bytes = b""
 
 
 class CancelActiveRun(Message):
