@@ -51,18 +51,18 @@ class Replica:
         self.raft: RaftNode = RaftNode(
             identity, directory, replica_index, addresses, config.credentials, listener, self
         )
-        self._blobs = BlobService(
+        self.blobs = BlobService(
             config, shard_index, replica_index, directory / "blobs", ledger, _BlobHost(self)
         )
 
     async def start(self) -> None:
         await self.raft.start()
-        self._blobs.start(self._listener)
+        self.blobs.start(self._listener)
         self._tasks.start(self.state.history.write_periodically())
 
     async def stop(self) -> None:
         await self.raft.stop()
-        self._blobs.close()
+        self.blobs.close()
         await self._tasks.cancel_all()
 
     def get_shards(self) -> list[list[str]]:
@@ -86,17 +86,17 @@ class Replica:
             effects = self.state.apply_batch(index, batch, is_leader=True)
             self.leader.handle_effects(effects)
         for collection in effects.collections:
-            self._blobs.handle_collection(collection)
+            self.blobs.handle_collection(collection)
         if effects.referenced_blob_ids:
-            self._blobs.handle_referenced(effects.referenced_blob_ids)
+            self.blobs.handle_referenced(effects.referenced_blob_ids)
         if effects.released_blob_ids:
-            self._blobs.handle_released(effects.released_blob_ids)
+            self.blobs.handle_released(effects.released_blob_ids)
 
     def apply_nonce(self, index: int, replica_index: int, nonce: int) -> None:
         self.state.ledger.apply_nonce(replica_index, nonce)
 
     async def wait_until_complete(self) -> None:
-        await self._blobs.wait_until_complete()
+        await self.blobs.wait_until_complete()
 
     def save_snapshot(self, directory: Path) -> Awaitable[None]:
         # Pruning lags by one snapshot, so a transfer of the one before has exported the history.
@@ -111,7 +111,7 @@ class Replica:
 
     def load_snapshot(self, directory: Path) -> None:
         self.state.restore_snapshot(read_snapshot(directory, self.state.history))
-        self._blobs.handle_snapshot()
+        self.blobs.handle_snapshot()
 
     def reset(self) -> None:
         self.state.history.replace_file(None)

@@ -19,6 +19,8 @@ class CollectBlobs(Message):
     """A logged command that starts a GC epoch and deletes the unreferenced of `blob_ids`."""
 
     blob_ids: list[BlobId]
+    # If not 0, every earlier receipt becomes stale. The replica that chose it may have lost files.
+    revocation_id: int = 0
 
 
 class _LedgerSnapshot(Record):
@@ -39,7 +41,7 @@ class BlobLedger:
         self._nonces: dict[int, int] = {}
         self.gc_epoch = 0
         self._tombstones = TombstoneTable()  # The latest epoch that deleted each blob.
-        # The epoch of the newest discarded tombstone. An older receipt cannot be checked.
+        # The epoch of the newest revocation or discarded tombstone. Older receipts are stale.
         self.min_gc_epoch = 0
 
     def get_nonce(self, replica_index: int) -> int | None:
@@ -51,11 +53,13 @@ class BlobLedger:
     def apply_collection(self, command: CollectBlobs, referenced_ids: Collection[BlobId]) -> None:
         """Apply `command`. `referenced_ids` are those of its blobs that a run references now."""
         self.gc_epoch += 1
+        if command.revocation_id:
+            self.min_gc_epoch = self.gc_epoch
         for blob_id in command.blob_ids:
             if blob_id not in referenced_ids:
                 self._tombstones.add_tombstone(blob_id, self.gc_epoch)
         while len(self._tombstones) > self._max_tombstone_count:
-            self.min_gc_epoch = self._tombstones.remove_oldest()
+            self.min_gc_epoch = max(self.min_gc_epoch, self._tombstones.remove_oldest())
 
     def are_receipts_current(
         self, receipts: Sequence[BlobReceipt], blob_ids: Collection[BlobId]
@@ -64,7 +68,7 @@ class BlobLedger:
         if not blob_ids:
             return True
         min_epoch = max(
-            self._tombstones.get_epoch(blob_id, self.min_gc_epoch) for blob_id in blob_ids
+            self.min_gc_epoch, *(self._tombstones.get_epoch(blob_id, 0) for blob_id in blob_ids)
         )
         replica_indices = set()
         for receipt in receipts:
