@@ -1,25 +1,20 @@
 """Options of the commands that start nodes."""
 
-import re
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from caravel.configuration.cluster_file import ObjectStorageConfig, load_object_storage_config
+from caravel.protocol import resources
 from caravel.transport.addresses import split_address
-
-_SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([kmgt])(i?))?b?", re.IGNORECASE)
 
 
 def parse_byte_size(text: str) -> int:
-    """Return the bytes in a size such as "1048576", "500MB" or "1.5GiB"."""
-    match = _SIZE_PATTERN.fullmatch(text.strip())
-    if match is None:
-        raise typer.BadParameter(f"{text!r} is not a size such as 500MB or 4GiB")
-    number, prefix, binary_suffix = match.groups()
-    exponent = "kmgt".index(prefix.lower()) + 1 if prefix else 0
-    return int(float(number) * (1024 if binary_suffix else 1000) ** exponent)
+    try:
+        return resources.parse_byte_size(text)
+    except ValueError as error:
+        raise typer.BadParameter(str(error)) from None
 
 
 def parse_address(text: str) -> str:

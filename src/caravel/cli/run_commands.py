@@ -75,6 +75,7 @@ def submit_pipeline(
     finish_branches: Annotated[
         bool, typer.Option("--finish-branches", help="After a failure, run the unaffected tasks.")
     ] = False,
+    pool: Annotated[str | None, typer.Option(help="Run only on this pool's workers.")] = None,
     wait: WaitOption = False,
     timeout: TimeoutOption = None,
     cluster_file: ClusterOption = None,
@@ -93,6 +94,7 @@ def submit_pipeline(
             idempotency_key=idempotency_key,
             environment_variables=environment_variables,
             finish_branches=finish_branches,
+            pool=pool,
         )
         _report_new_run(run, wait, timeout, as_json)
 

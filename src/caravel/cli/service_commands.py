@@ -34,6 +34,7 @@ from caravel.configuration.cluster_file import (
     resolve_cluster_file,
 )
 from caravel.heap_trimming import limit_heap_fragmentation
+from caravel.protocol.resources import parse_pool_name
 from caravel.transport.addresses import are_loopback_shards
 
 # Long enough to report a wrong option. A worker may wait longer for a store that is not up yet.
@@ -113,6 +114,7 @@ def run_workers(
     count: Annotated[int, typer.Option(min=1, help="Worker processes.")] = 1,
     slots: SlotsOption = None,
     memory_limit: MemoryLimitOption = None,
+    pool: Annotated[str | None, typer.Option(help="Execute only the runs of this pool.")] = None,
     host: Annotated[
         str | None,
         typer.Option(help="Host at which peers reach this machine. Default: the store's route."),
@@ -135,7 +137,14 @@ def run_workers(
         raise typer.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
     names = [f"{name}-{index}" for index in range(count)]
     specs = [
-        WorkerSpec(name, str(directory / WORKERS_DIRECTORY_NAME / name), host, slots, memory_limit)
+        WorkerSpec(
+            name,
+            str(directory / WORKERS_DIRECTORY_NAME / name),
+            host,
+            slots,
+            memory_limit,
+            parse_pool_name(pool),
+        )
         for name in names
     ]
     _run_nodes(specs, cluster_file, directory, metrics_address, as_json)

@@ -62,8 +62,11 @@ class AsyncClient:
         environment_variables: Mapping[str, str] | None = None,
         finish_branches: bool = False,
         user: str | None = None,
+        pool: str | None = None,
     ) -> AsyncRun:
-        options = SubmitOptions(name, priority, idempotency_key, timeout, finish_branches, user)
+        options = SubmitOptions(
+            name, priority, idempotency_key, timeout, finish_branches, user, pool=pool
+        )
         graph = await asyncio.to_thread(compile_outputs, outputs, environment_variables)
         return await self.submit_compiled(graph, options)
 

@@ -75,15 +75,18 @@ class Client:
         environment_variables: Mapping[str, str] | None = None,
         finish_branches: bool = False,
         user: str | None = None,
+        pool: str | None = None,
     ) -> Run[Any]:
         """Save a run that computes `outputs`: a node, or a list, tuple or dict of nodes.
 
         A repeated `idempotency_key` returns the user's earlier run. `timeout` limits the time to
         save the run, not to compute it. With `finish_branches`, a failed task stops only the tasks
         that depend on it; `Run.get_partial_result` reads the other outputs. Only an admin may set
-        `user`.
+        `user`. The run executes only on the workers of `pool`.
         """
-        options = SubmitOptions(name, priority, idempotency_key, timeout, finish_branches, user)
+        options = SubmitOptions(
+            name, priority, idempotency_key, timeout, finish_branches, user, pool=pool
+        )
         return self._submit_compiled(compile_outputs(outputs, environment_variables), options)
 
     def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> Run[Any]:

@@ -6,6 +6,7 @@ from typing import Any, TypedDict
 
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
+from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.structs import convert_to_exact_str
 
 SUBMIT_TIMEOUT_S = 60.0
@@ -21,6 +22,7 @@ class SubmitKeywords(TypedDict, total=False):
     environment_variables: Mapping[str, str] | None
     finish_branches: bool
     user: str | None
+    pool: str | None
 
 
 @dataclasses.dataclass(slots=True)
@@ -31,11 +33,13 @@ class SubmitOptions:
     timeout: float | None = SUBMIT_TIMEOUT_S
     finish_branches: bool = False
     user: str | None = None
+    pool: str | None = None
 
     def __post_init__(self) -> None:
         self.name = validate_text("name", self.name)
         self.user = validate_text("user", self.user)
         self.idempotency_key = validate_text("idempotency_key", self.idempotency_key)
+        self.pool = parse_pool_name(self.pool)
         validate_integer("priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
         if self.idempotency_key == "":
             raise InvalidArgumentError("idempotency_key='' is empty; pass None for no key")

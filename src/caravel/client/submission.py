@@ -14,6 +14,7 @@ from caravel.protocol.errors import (
     StaleReceiptsError,
 )
 from caravel.protocol.identifiers import RunId, generate_run_id, get_shard_index
+from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 
@@ -41,6 +42,7 @@ async def submit_compiled_graph(
         python_version=PYTHON_VERSION,
         user=options.user,
         finish_branches=bool(options.finish_branches),
+        pool=options.pool or DEFAULT_POOL,
     )
     while True:
         try:

@@ -3,6 +3,7 @@
 import msgspec
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.resources import DEFAULT_POOL
 
 MAX_PACKET_SIZE = 128 * 1024
 
@@ -24,6 +25,7 @@ class WorkerSpec(_Message):
     host: str
     slots: int
     memory_limit: int
+    pool: str = DEFAULT_POOL
 
 
 NodeSpec = StoreSpec | WorkerSpec

@@ -29,6 +29,7 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
 )
 from caravel.protocol.errors import NodeStartError
+from caravel.protocol.resources import parse_pool_name
 from caravel.transport.credentials import issue_credentials
 
 _START_TIMEOUT_S = 120.0
@@ -137,17 +138,35 @@ class LocalCluster:
         else:
             self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
 
-    def add_worker(self) -> NodeInfo:
-        """Start one more worker with the settings of the others."""
-        (node,) = self._start_workers(1)
+    def add_worker(
+        self,
+        *,
+        pool: str | None = None,
+        slots: int | None = None,
+        memory_limit: float | None = None,
+    ) -> NodeInfo:
+        """Start one more worker in `pool`. `slots` and `memory_limit` default to the cluster's."""
+        (node,) = self._start_workers(1, pool, slots, memory_limit)
         self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
         return _describe_node(node, is_leader=False)
 
-    def _start_workers(self, count: int) -> list[NodeProcess]:
+    def _start_workers(
+        self,
+        count: int,
+        pool: str | None = None,
+        slots: int | None = None,
+        memory_limit: float | None = None,
+    ) -> list[NodeProcess]:
+        pool = parse_pool_name(pool)
+        resources = resolve_worker_resources(
+            count,
+            self._slots if slots is None else slots,
+            self._memory_limit if memory_limit is None else memory_limit,
+        )
         names = [f"worker-{next(self._worker_indices)}" for _ in range(count)]
         directory = self.directory / WORKERS_DIRECTORY_NAME
         specs = [
-            WorkerSpec(name, str(directory / name), LOOPBACK_HOST, self._slots, self._memory_limit)
+            WorkerSpec(name, str(directory / name), LOOPBACK_HOST, *resources, pool)
             for name in names
         ]
         return self.launcher.start_nodes(specs, load_cluster_config(self.cluster_file))

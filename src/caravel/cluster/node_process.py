@@ -72,7 +72,13 @@ def run_node(
             lower_cpu_priority(WORKER_NICENESS)
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             settings = WorkerSettings(
-                spec.name, spec.host, spec.slots, spec.memory_limit, directory, fork_server_path
+                spec.name,
+                spec.host,
+                spec.slots,
+                spec.memory_limit,
+                directory,
+                fork_server_path,
+                spec.pool,
             )
             run_worker_node(config, settings, report_ready)
     except Exception as error:

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import msgspec
 
+from caravel.protocol.resources import DEFAULT_POOL
+
 
 class WorkerSettings(msgspec.Struct, frozen=True):
     name: str
@@ -12,3 +14,4 @@ class WorkerSettings(msgspec.Struct, frozen=True):
     memory_limit: int  # Bytes.
     directory: Path  # The parent of the spill directory.
     fork_server_path: str
+    pool: str = DEFAULT_POOL

@@ -193,7 +193,14 @@ def _build_templates(
         options = item.task_options
         timeout_s = None if options.timeout is None else float(options.timeout)
         template = TaskTemplate(
-            item.name, blob_id, environment_blob_id, options.retries, timeout_s, options.checkpoint
+            item.name,
+            blob_id,
+            environment_blob_id,
+            options.retries,
+            timeout_s,
+            options.checkpoint,
+            cpu_count=options.cpus,
+            memory_size=options.parse_memory_size(),
         )
         template_indices[item] = templates.setdefault(template, len(templates))
     return list(templates), template_indices

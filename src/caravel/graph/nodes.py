@@ -124,6 +124,8 @@ def task(function: Any = None, /, **options: Unpack[TaskOptionOverrides]) -> Any
     timeout: seconds for each attempt (default None, unlimited).
     checkpoint: make the output durable, so that it is never recomputed (default False).
     name: the name in status and errors (default: the function's).
+    cpus: the slots that the task occupies, and its thread count (default 1).
+    memory: bytes, or a size such as "8GiB", that the task reserves on its worker (default None).
     """
     task_options = DEFAULT_OPTIONS.apply_overrides(options)
     if function is None:

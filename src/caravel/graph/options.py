@@ -2,11 +2,18 @@
 
 import dataclasses
 import math
+import numbers
 from collections.abc import Mapping
 from typing import Any, Self, TypedDict
 
 from caravel.protocol.errors import GraphError
-from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_RETRY_COUNT
+from caravel.protocol.limits import (
+    MAX_NAME_LENGTH,
+    MAX_RETRY_COUNT,
+    MAX_TASK_CPU_COUNT,
+    MAX_TASK_MEMORY_SIZE,
+)
+from caravel.protocol.resources import parse_byte_size
 from caravel.protocol.structs import convert_to_exact_str
 
 
@@ -15,6 +22,8 @@ class TaskOptionOverrides(TypedDict, total=False):
     timeout: float | None
     checkpoint: bool
     name: str | None
+    cpus: int
+    memory: float | str | None
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -23,6 +32,8 @@ class TaskOptions:
     timeout: float | None = None  # Seconds for each attempt.
     checkpoint: bool = False
     name: str | None = None  # None selects the function's name.
+    cpus: int = 1
+    memory: float | str | None = None  # Bytes, or a size such as "8GiB".
 
     def __post_init__(self) -> None:
         retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
@@ -37,6 +48,27 @@ class TaskOptions:
             isinstance(name, str) and 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()
         ):
             raise GraphError(f"{name=!r:.80} must be 1 to {MAX_NAME_LENGTH} printable characters")
+        if type(self.cpus) is not int or not 1 <= self.cpus <= MAX_TASK_CPU_COUNT:
+            raise GraphError(
+                f"cpus={self.cpus!r:.80} must be an int from 1 to {MAX_TASK_CPU_COUNT}"
+            )
+        self.parse_memory_size()
+
+    def parse_memory_size(self) -> int:
+        memory = self.memory
+        try:
+            size = parse_byte_size(memory) if isinstance(memory, str) else memory
+        except ValueError as error:
+            raise GraphError(f"memory={error}") from None
+        if size is None:
+            return 0
+        is_number = isinstance(size, numbers.Real) and not isinstance(size, bool)
+        if not (is_number and 0 < size <= MAX_TASK_MEMORY_SIZE):
+            raise GraphError(
+                f"{memory=!r:.80} must be a size such as '8GiB', a number of bytes "
+                f"from 1 to {MAX_TASK_MEMORY_SIZE}, or None"
+            )
+        return math.ceil(size)
 
     def apply_overrides(self, overrides: Mapping[str, Any]) -> Self:
         if unknown_names := overrides.keys() - OPTION_NAMES:

@@ -6,6 +6,7 @@ import msgspec
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.plan import Plan
+from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
 
@@ -49,6 +50,7 @@ class RunInfo(Record):
     failure: RunFailure | None
     functions: list[FunctionProgress]
     stall_reason: str | None = None  # Why an unfinished run is not moving.
+    pool: str = DEFAULT_POOL
 
 
 class TaskInfo(Record):
@@ -98,6 +100,8 @@ class WorkerInfo(Record):
     memory_size: int
     is_draining: bool
     reported_at: float = 0.0  # Unix time at which the leader received the load figures.
+    pool: str = DEFAULT_POOL
+    memory_limit: int = 0
 
 
 class ReplicaStatus(Record):
@@ -136,6 +140,7 @@ class SubmitRun(Message):
     python_version: str
     user: str | None = None  # Only an admin may submit for another user.
     finish_branches: bool = False  # After a failure, run every task that does not depend on it.
+    pool: str = DEFAULT_POOL
 
 
 class RetryRun(Message):

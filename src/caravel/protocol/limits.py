@@ -12,6 +12,8 @@ MAX_PLAN_SIZE = 30 * MIB
 MAX_NAME_LENGTH = 256
 MAX_PRIORITY = 100
 MAX_RETRY_COUNT = 100
+MAX_TASK_CPU_COUNT = 65_536
+MAX_TASK_MEMORY_SIZE = 1 << 60
 # Code and literals up to this size travel inside the plan.
 MAX_INLINE_BLOB_SIZE = 32 * KIB
 # A literal travels in its task's arguments up to the first size, shares a blob of

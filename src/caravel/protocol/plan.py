@@ -17,6 +17,8 @@ class TaskTemplate(FrozenRecord, frozen=True):
     timeout_s: float | None
     is_checkpoint: bool
     requires_isolation: bool = False  # Set by the leader: the submitter lacks the cluster secret.
+    cpu_count: int = 1  # The slots that a task occupies, and the threads that it may use.
+    memory_size: int = 0  # Bytes that a running task reserves of its worker's memory limit.
 
 
 class Plan(Record):

@@ -17,6 +17,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
 from caravel.protocol.plan import Plan
+from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
@@ -58,7 +59,12 @@ class RunSubmissions:
         require_owner(principal, user, "submit")
         plan, key = request.plan, request.idempotency_key
         header = RunHeader(
-            request.run_id, request.name, user, request.priority, request.finish_branches
+            request.run_id,
+            request.name,
+            user,
+            request.priority,
+            request.finish_branches,
+            pool=parse_pool_name(request.pool),
         )
 
         async def prepare_operation() -> AddRun:

@@ -7,6 +7,7 @@ import msgspec
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
+from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.versions import remove_format_version
@@ -21,6 +22,7 @@ class RunHeader(Record):
     user: str
     priority: int
     finish_branches: bool = False
+    pool: str = DEFAULT_POOL
 
 
 class Assignment(Record):
