@@ -1,0 +1,31 @@
+"""The stored form of a client's context. A worker reads it without unpickling anything."""
+
+from caravel.protocol.structs import FrozenRecord
+
+
+class TimeZone(FrozenRecord, frozen=True):
+    """An executor uses the first of `candidates`, values of `TZ`, that gives `utc_offsets_s`."""
+
+    candidates: tuple[str, ...]
+    utc_offsets_s: tuple[int, ...]
+
+
+class ClientContext(FrozenRecord, frozen=True):
+    """The default instance changes nothing in an executor.
+
+    Paths and variables are in the file system encoding, as they need not be valid UTF-8.
+    """
+
+    # The installed modules that the user's code imported, such as "scipy.ndimage", in import order.
+    imported_modules: tuple[str, ...] = ()
+    # Exported to the executor's environment. None deletes a variable.
+    variables: tuple[tuple[bytes, bytes | None], ...] = ()
+    # Such as `PATH`. The user's code reads these values, and libraries read the worker's.
+    machine_variables: tuple[tuple[bytes, bytes], ...] = ()
+    # Checksums of the names of the client's other variables. None permits every read.
+    private_variable_checksums: tuple[int, ...] | None = None
+    working_directory: bytes | None = None
+    umask: int | None = None
+    time_zone: TimeZone | None = None
+    # By module name, the pickled options of that library.
+    library_options: tuple[tuple[str, bytes], ...] = ()
