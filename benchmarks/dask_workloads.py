@@ -75,7 +75,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with (
-        contextlib.closing(load_engine(options.engine).Cluster(options)) as cluster,
+        contextlib.closing(load_engine(options.engine).start_cluster(options)) as cluster,
         connect_client(options.engine, cluster.address) as client,
     ):
         for name in options.workloads:

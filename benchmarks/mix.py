@@ -1,6 +1,10 @@
 """Run the Caldera mix, check every result, and report slowdown beside an ideal scheduler's.
 
-The defaults are Caldera's peak, which needs about 32 cores and 32 GB.
+The defaults are Caldera's peak rate with small payloads, which needs about 32 cores and 32 GB. To
+load the links as Caldera does, run:
+
+    benchmarks/isolated python -m benchmarks.mix --workers 128 --rate 1920 \\
+        --link-mbit 500 --scale 0.05
 """
 
 import argparse
@@ -14,58 +18,39 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.engines import add_engine_arguments, load_engine
-from benchmarks.engines.caravel_engine import FAULT_NAMES
+from benchmarks.engines.caravel_clusters import FAULT_NAMES
 from benchmarks.harness.ideal import simulate_ideal_latencies
+from benchmarks.harness.links import LinkMeter, summarize_links
 from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
 from benchmarks.harness.mix_report import (
-    FLOOD_USER,
     compute_sustained_rate,
     summarize_faults,
     summarize_outcomes,
 )
 from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
 from benchmarks.touch_memory import touch_memory
-from benchmarks.workloads.arrivals import generate_arrivals
-from benchmarks.workloads.code_versions import assign_code_versions
+from benchmarks.workloads.options import add_mix_arguments, prepare_arrivals, split_arrivals
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_engine_arguments(parser, workers=1000, slots=8)
-    parser.add_argument("--rate", type=float, default=15_000, help="offered tasks per second")
-    parser.add_argument("--flood-rate", type=float, help="further tasks per second from one user")
-    parser.add_argument("--duration", type=float, default=60, help="seconds of arrivals")
-    parser.add_argument("--scale", type=float, default=0.001, help="of the 1 to 60 MB payloads")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--clients", type=int, default=8, help="client processes")
+    add_mix_arguments(parser)
     parser.add_argument("--fault", choices=["none", *FAULT_NAMES], default="kill-worker")
     parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
-    parser.add_argument("--timeout", type=float, default=120, help="seconds after the arrivals")
     parser.add_argument(
         "--touch-memory", type=int, help="GiB to write and free before the arrivals"
     )
     parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
-    parser.add_argument(
-        "--code-versions",
-        type=int,
-        default=1,
-        help="Caravel only: each user's runs ship one of this many versions of the tasks' module",
-    )
     options = parser.parse_args()
-    if options.code_versions < 1 or (options.code_versions > 1 and options.engine != "caravel"):
-        parser.error("--code-versions must be at least 1, and exactly 1 unless --engine is caravel")
+    if options.link_mbit and options.fault not in ("none", "kill-worker"):
+        parser.error("--link-mbit supports only --fault none and kill-worker")
     if options.engine != "caravel" or options.cluster:
         options.fault = "none"
     return options
 
 
 def run_mix(options: argparse.Namespace) -> dict[str, Any]:
-    arrivals = generate_arrivals(options.seed, options.rate, options.duration, options.scale)
-    if options.flood_rate:
-        arrivals += generate_arrivals(
-            options.seed + 10**6, options.flood_rate, options.duration, options.scale, FLOOD_USER
-        )
-        arrivals.sort(key=lambda arrival: arrival.time_s)
     memory_samples_gb = [read_used_memory_gb()]
     fault_times: list[float] = []
     is_finished = threading.Event()
@@ -82,14 +67,11 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
 
     launch_time = time.time()
     with contextlib.ExitStack() as resources:
-        cluster = load_engine(options.engine).Cluster(options)
+        cluster = load_engine(options.engine).start_cluster(options)
         resources.callback(cluster.close)
         report: dict[str, Any] = {"cluster_start_s": round(time.time() - launch_time, 1)}
-        if options.code_versions > 1:
-            code_versions = assign_code_versions(arrivals, options.code_versions)
-            arrivals = resources.enter_context(code_versions)
-            report["code_version_count"] = len({arrival.module_name for arrival in arrivals})
-        shares = [arrivals[index :: options.clients] for index in range(options.clients)]
+        arrivals = resources.enter_context(prepare_arrivals(options))
+        shares = split_arrivals(arrivals, options.clients)
         clients = ClientPool(submit_arrivals, options, cluster.address, shares)
         client_roles = dict.fromkeys(clients.process_ids, "client")
         clients.receive_from_all()
@@ -102,7 +84,9 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
         threads = [threading.Thread(target=target, daemon=True) for target in targets]
         for thread in threads:
             thread.start()
-        clients.receive_from_all()
+        time.sleep(max(start_time - time.time(), 0))
+        with LinkMeter() as link_meter:
+            clients.receive_from_all()
         cpu_meter.stop(cluster.list_process_roles() | client_roles)
         is_finished.set()
         for thread in threads:
@@ -127,6 +111,12 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
     if edge_size and report["counters"] and not report["errors"]:
         transferred_size = report["counters"].get("received_bytes", 0)
         report["untransferred_edge_fraction"] = round(1 - transferred_size / edge_size, 3)
+    if options.link_mbit:
+        for role in "worker", "server":
+            links = [link for name, link in link_meter.links.items() if name.startswith(role)]
+            report[f"{role}_links"] = summarize_links(
+                links, options.link_mbit / 8, options.duration, task_count
+            )
     report["peak_memory_gb"] = round(max(memory_samples_gb) - memory_samples_gb[0], 1)
     report["cpu_us_per_task"] = cpu_meter.compute_microseconds_per_task(task_count)
     return report

@@ -25,13 +25,13 @@ from benchmarks.workloads.scene_graph import convert_nodes
 @contextlib.contextmanager
 def start_engine(options: argparse.Namespace) -> Iterator[Callable[[caravel.Node[Tile]], Tile]]:
     """Yield a function that submits a graph and returns its output."""
-    with contextlib.closing(load_engine(options.engine).Cluster(options)) as cluster:
+    with contextlib.closing(load_engine(options.engine).start_cluster(options)) as cluster:
         if options.engine == "caravel":
             with caravel.connect(cluster.address) as client:
                 yield lambda node: client.submit(node).result()
         else:
             with contextlib.closing(connect_client(options, cluster.address)) as client:
-                yield lambda node: client.submit_graph(convert_nodes(node), "analyst")[1]()
+                yield lambda node: client.compute_last_key(convert_nodes(node))
 
 
 def measure_scene(options: argparse.Namespace, scene_path: Path) -> None:

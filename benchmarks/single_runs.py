@@ -65,7 +65,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     with (
-        contextlib.closing(load_engine(options.engine).Cluster(options)) as cluster,
+        contextlib.closing(load_engine(options.engine).start_cluster(options)) as cluster,
         contextlib.closing(connect_client(options, cluster.address)) as client,
     ):
         for name in options.graphs:
@@ -77,7 +77,7 @@ def main() -> None:
             for _ in range(options.repeats + 1):
                 graph = BUILDERS[name]()
                 start_time = time.monotonic()
-                output = client.submit_graph(graph, "analyst")[1]()
+                output = client.compute_last_key(graph)
                 times_s.append(time.monotonic() - start_time)
                 if output != expected:
                     raise AssertionError(f"{name}: {output=} differs from {expected=}")

@@ -25,8 +25,8 @@ def submit_streams(
 
     def execute_run(prepared_run: tuple[Graph, int]) -> int:
         graph, expected_checksum = prepared_run
-        _, get_output = client.submit_graph(graph, f"analyst-{client_index}")
-        if compute_checksum(get_output()) != expected_checksum:
+        output = client.compute_last_key(graph, f"analyst-{client_index}")
+        if compute_checksum(output) != expected_checksum:
             raise AssertionError("the output differs from the sequential evaluation")
         return len(graph)
 
@@ -50,7 +50,7 @@ def main() -> None:
     parser.add_argument("--run-size", type=int, default=660)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    with contextlib.closing(load_engine(options.engine).Cluster(options)) as cluster:
+    with contextlib.closing(load_engine(options.engine).start_cluster(options)) as cluster:
         clients = ClientPool(submit_streams, options, cluster.address, list(range(options.clients)))
         roles = cluster.list_process_roles() | dict.fromkeys(clients.process_ids, "client")
         for repeat_index in range(options.repeats + 1):

@@ -1,14 +1,20 @@
-"""The engines under test. Each module has a `Cluster` and a `Client`."""
+"""The engines under test. Each module has `start_cluster` and a `Client`."""
 
 import argparse
 import importlib
 from collections.abc import Callable
 from types import ModuleType
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from benchmarks.workloads.workflow import Graph
 
 ENGINE_NAMES = "caravel", "dask", "dask-fused", "ray", "ray-actors"
+
+
+class Submission(NamedTuple):
+    run_id: str | None
+    wait_for_completion: Callable[[], object]
+    read_outputs: Callable[[], list[Any]]  # Also waits.
 
 
 class EngineCluster(Protocol):
@@ -24,8 +30,12 @@ class EngineCluster(Protocol):
 
 
 class EngineClient(Protocol):
-    def submit_graph(self, graph: Graph, user: str) -> tuple[str | None, Callable[[], Any]]:
-        """Return the run ID and a function that waits for the last key's value. Thread-safe."""
+    def submit_graph(self, graph: Graph, keys: list[Any], user: str) -> Submission:
+        """Start computing `keys`, which no task of `graph` reads. Thread-safe."""
+
+    def compute_last_key(self, graph: Graph, user: str = "analyst") -> Any:
+        [output] = self.submit_graph(graph, [next(reversed(graph))], user).read_outputs()
+        return output
 
     def describe_run(self, run_id: str | None) -> dict[str, Any]:
         return {}
@@ -43,6 +53,15 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
     parser.add_argument("--workers", type=int, default=workers)
     parser.add_argument("--slots", type=int, default=slots, help="per worker")
     parser.add_argument("--shards", type=int, help="Caravel only")
+    parser.add_argument(
+        "--link-mbit",
+        type=int,
+        help="give each node a network namespace with a link of this rate in each direction; "
+        "run the command through benchmarks/isolated",
+    )
+    parser.add_argument(
+        "--memory-limit-mib", type=int, default=512, help="per worker, with --link-mbit"
+    )
     parser.add_argument(
         "--work-stealing",
         action="store_true",

@@ -3,16 +3,15 @@
 import argparse
 import os
 import subprocess
-import sys
 import tempfile
-from collections.abc import Callable
 from typing import Any
 
 import distributed
 
-from benchmarks.engines import EngineClient, EngineCluster
+from benchmarks.engines import EngineClient, EngineCluster, Submission
 from benchmarks.engines.dask_graph import convert_graph
 from benchmarks.engines.isolation import prepare_peer_environment
+from benchmarks.harness.hosts import Host, create_hosts
 from benchmarks.workloads.workflow import Graph
 
 SCHEDULER_PORT = 8786
@@ -37,20 +36,26 @@ class Cluster(EngineCluster):
             os.environ.setdefault(f"DASK_DISTRIBUTED__{name}", value)
         os.environ["DASK_LOGGING__DISTRIBUTED"] = "error"
         os.environ["DASK_TEMPORARY_DIRECTORY"] = self._directory.name
-        self.address = f"tcp://127.0.0.1:{SCHEDULER_PORT}"
+        scheduler_host, *worker_hosts = create_hosts(1, options.workers, options.link_mbit)
+        self.address = f"tcp://{scheduler_host.address}:{SCHEDULER_PORT}"
         self._processes: dict[subprocess.Popen, str] = {}
-        self._start_process("scheduler", f"--port={SCHEDULER_PORT}")
+        self._start_process(scheduler_host, "scheduler", f"--port={SCHEDULER_PORT}")
         worker_arguments = f"--nthreads={options.slots}", "--no-nanny", "--memory-limit=0"
-        for _ in range(options.workers):
-            self._start_process("worker", self.address, *worker_arguments)
+        for host in worker_hosts:
+            self._start_process(host, "worker", self.address, *worker_arguments)
         with distributed.Client(self.address, timeout=120) as client:
             client.wait_for_workers(options.workers)
 
-    def _start_process(self, role: str, *arguments: str) -> None:
-        command = [sys.executable, "-m", f"distributed.cli.dask_{role}", *arguments]
-        command += ["--host=127.0.0.1", "--no-dashboard", "--dashboard-address=127.0.0.1:0"]
-        command.append(f"--preload={PRELOAD_SOURCE}")
-        self._processes[subprocess.Popen(command)] = role
+    def _start_process(self, host: Host, role: str, *arguments: str) -> None:
+        process = host.start_module(
+            f"distributed.cli.dask_{role}",
+            *arguments,
+            f"--host={host.address}",
+            "--no-dashboard",
+            "--dashboard-address=127.0.0.1:0",
+            f"--preload={PRELOAD_SOURCE}",
+        )
+        self._processes[process] = role
 
     def list_process_roles(self) -> dict[int, str]:
         return {process.pid: role for process, role in self._processes.items()}
@@ -63,14 +68,20 @@ class Cluster(EngineCluster):
         self._directory.cleanup()
 
 
+start_cluster = Cluster
+
+
 class Client(EngineClient):
     def __init__(self, options: argparse.Namespace, address: str) -> None:
         self._client = distributed.Client(address, direct_to_workers=True)
         self._fuses_chains = options.engine == "dask-fused"
 
-    def submit_graph(self, graph: Graph, user: str) -> tuple[None, Callable[[], Any]]:
-        tasks = convert_graph(graph, self._fuses_chains)
-        return None, self._client.get(tasks, next(reversed(tasks)), sync=False).result
+    def submit_graph(self, graph: Graph, keys: list[Any], user: str) -> Submission:
+        tasks, dask_keys = convert_graph(graph, keys, self._fuses_chains)
+        futures = self._client.get(tasks, dask_keys, sync=False)
+        return Submission(
+            None, lambda: distributed.wait(futures), lambda: self._client.gather(futures)
+        )
 
     def close(self) -> None:
         self._client.close()

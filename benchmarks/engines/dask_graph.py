@@ -10,8 +10,10 @@ from benchmarks.workloads.workflow import Graph
 MIN_FAN_OUT_SIZE = 2
 
 
-def convert_graph(graph: Graph, fuses_chains: bool) -> dict[Any, Task]:
-    """Return tasks in topological order, named by depth as the layers of a collection are.
+def convert_graph(
+    graph: Graph, keys: list[Any], fuses_chains: bool
+) -> tuple[dict[Any, Task], list[Any]]:
+    """Return the tasks and `keys`, named by depth as the layers of a collection are.
 
     Dask places a task on a worker that has one of its inputs, so a fan-out would stay on one
     worker until it is stolen. Marking its tasks as data producers distributes them immediately.
@@ -34,7 +36,8 @@ def convert_graph(graph: Graph, fuses_chains: bool) -> dict[Any, Task]:
         )
         chains[key] = chains.pop(input_keys[0]) if fuses_chains and sibling_count == 1 else []
         chains[key].append(task)
-    return {
+    tasks = {
         chain[-1].key: Task.fuse(*chain) if len(chain) > 1 else chain[0]
         for chain in chains.values()
     }
+    return tasks, [references[key].key for key in keys]

@@ -1,16 +1,13 @@
 """The set-up that both peers need."""
 
 import os
-import socket
-import sys
 from pathlib import Path
+
+from benchmarks.harness.hosts import require_isolated_network
 
 
 def prepare_peer_environment() -> None:
-    """Exit unless only loopback exists: by default Dask and Ray contact outside addresses."""
-    interfaces = [name for _, name in socket.if_nameindex()]
-    if interfaces != ["lo"]:
-        sys.exit(f"found {interfaces=}; run Dask and Ray through benchmarks/isolated")
+    require_isolated_network()  # By default Dask and Ray contact outside addresses.
     project_directory = Path(__file__).parents[2]
     os.environ.update(
         PYTHONPATH=f"{project_directory}:{project_directory / 'examples'}",

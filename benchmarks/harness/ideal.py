@@ -16,6 +16,7 @@ class _Run:
     successors: list[list[int]]
     pending_counts: list[int]
     deadlines: list[float]
+    unfinished_task_count: int
 
 
 def _create_run(arrival: Arrival, slot_count: int) -> _Run:
@@ -28,7 +29,7 @@ def _create_run(arrival: Arrival, slot_count: int) -> _Run:
         deadlines.append(max(map(deadlines.__getitem__, inputs), default=base) + MEAN_DURATION_S)
         for input_index in inputs:
             successors[input_index].append(index)
-    return _Run(workflow.durations_s, successors, list(map(len, shape)), deadlines)
+    return _Run(workflow.durations_s, successors, list(map(len, shape)), deadlines, len(shape))
 
 
 def simulate_ideal_latencies(arrivals: list[Arrival], slot_count: int) -> list[float]:
@@ -50,7 +51,8 @@ def simulate_ideal_latencies(arrivals: list[Arrival], slot_count: int) -> list[f
             candidates = run.successors[task_index]
             for successor in candidates:
                 run.pending_counts[successor] -= 1
-            if not candidates:
+            run.unfinished_task_count -= 1
+            if not run.unfinished_task_count:
                 latencies_s[run_index] = now_s - arrivals[run_index].time_s
                 del runs[run_index]
         for index in candidates:

@@ -14,6 +14,7 @@ from typing import Any
 
 from benchmarks.engines import EngineClient, load_engine
 from benchmarks.workloads.arrivals import Arrival
+from benchmarks.workloads.shapes import list_sinks
 from benchmarks.workloads.workflow import Graph, compute_checksum
 
 BUILD_LEAD_S = 1.0
@@ -25,7 +26,7 @@ class RunOutcome:
     arrival_s: float
     user: str
     shape_name: str
-    latency_s: float = math.inf  # From the scheduled arrival until the client has the output.
+    latency_s: float = math.inf  # From the scheduled arrival until the run is reported complete.
     error: str | None = "unfinished"
     checksum: int | None = None
     run_id: str | None = None
@@ -81,13 +82,15 @@ def submit_arrivals(
     connection.send("ready")
     start_time = connection.recv()
 
-    def execute_run(graphs: list[Graph], outcome: RunOutcome) -> None:
+    def execute_run(graphs: list[Graph], keys: list[Any], outcome: RunOutcome) -> None:
         time.sleep(max(start_time + outcome.arrival_s - time.time(), 0))
         try:
-            outcome.run_id, get_output = client.submit_graph(graphs.pop(), outcome.user)
-            output = get_output()
+            submission = client.submit_graph(graphs.pop(), keys, outcome.user)
+            outcome.run_id = submission.run_id
+            submission.wait_for_completion()
             latency_s = time.time() - start_time - outcome.arrival_s
-            outcome.checksum = compute_checksum(output)  # If it raises, the latency stays infinite.
+            # If this raises, the latency stays infinite.
+            outcome.checksum = compute_checksum(*submission.read_outputs())
             outcome.latency_s, outcome.error = latency_s, None
         except Exception as error:
             outcome.error = f"{type(error).__name__}: {error}"[:300]
@@ -95,7 +98,10 @@ def submit_arrivals(
     threads = []
     for arrival, outcome in zip(arrivals, outcomes, strict=True):
         time.sleep(max(start_time + arrival.time_s - BUILD_LEAD_S - time.time(), 0))
-        arguments = [arrival.build_workflow().build_graph(modules[arrival.module_name])], outcome
+        workflow = arrival.build_workflow()
+        graphs = [workflow.build_graph(modules[arrival.module_name])]
+        keys = list(graphs[0])
+        arguments = graphs, [keys[index] for index in list_sinks(workflow.shape)], outcome
         threads.append(threading.Thread(target=execute_run, args=arguments, daemon=True))
         threads[-1].start()
     end_time = start_time + options.duration + options.timeout

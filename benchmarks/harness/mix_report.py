@@ -5,9 +5,10 @@ from collections import Counter
 from typing import Any
 
 from benchmarks.harness.load import RunOutcome
+from benchmarks.harness.slot_usage import summarize_slot_usage
 from benchmarks.harness.statistics import summarize_samples
+from benchmarks.workloads.options import FLOOD_USER
 
-FLOOD_USER = "flooder"
 SMALL_RUN_SIZE = 100
 # A run that is active in this period after a fault counts as exposed to it.
 EXPOSURE_S = 1.0
@@ -35,6 +36,14 @@ def summarize_outcomes(
     if edge_size := sum(outcome.details.get("edge_size", 0) for outcome in completed):
         local_size = sum(outcome.details["local_edge_size"] for outcome in completed)
         report["local_edge_fraction"] = round(local_size / edge_size, 3)
+        report |= summarize_slot_usage([outcome.details for outcome in completed], slot_count)
+        report["repeated_task_count"] = sum(
+            outcome.details["repeated_task_count"] for outcome in completed
+        )
+        commit_counts: Counter[str] = Counter()
+        for outcome in completed:
+            commit_counts.update(outcome.details["commit_counts_by_ms"])
+        report["commit_ms"] = summarize_samples(map(int, commit_counts.elements()))
         completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
         report["mean_critical_path_ms"] = average_phases(completed)
         report["slowest_critical_path_ms"] = average_phases(completed[: len(completed) // 50 + 1])
@@ -42,6 +51,9 @@ def summarize_outcomes(
         report["other_users_small_run_slowdown"] = summarize_slowdowns(
             [o for o in outcomes if o.user != FLOOD_USER and o.task_count <= SMALL_RUN_SIZE]
         )
+    report["small_run_slowdown"] = summarize_slowdowns(
+        [outcome for outcome in outcomes if outcome.task_count <= SMALL_RUN_SIZE]
+    )
     report["ideal_slowdown"] = summarize_samples(
         latency_s / outcome.compute_lower_bound_s(slot_count)
         for outcome, latency_s in zip(outcomes, ideal_latencies_s, strict=True)

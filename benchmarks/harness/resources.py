@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import Counter
+from collections.abc import Iterable
 
 import psutil
 
@@ -12,28 +13,30 @@ def read_machine_cpu_s() -> float:
     return times.user + times.nice + times.system + times.irq + times.softirq
 
 
-def read_process_cpu_s(roles: dict[int, str]) -> dict[tuple[str, int], float]:
-    """Return the CPU time of each descendant. One that `roles` omits has the role `other`."""
-    samples = {}
-    for process in psutil.Process().children(recursive=True):
+def read_process_cpu_s(process_ids: Iterable[int]) -> Counter[int]:
+    cpu_times_s: Counter[int] = Counter()
+    for process_id in process_ids:
         with contextlib.suppress(psutil.Error):
-            samples[roles.get(process.pid, "other"), process.pid] = sum(process.cpu_times()[:2])
-    return samples
+            cpu_times_s[process_id] = sum(psutil.Process(process_id).cpu_times()[:2])
+    return cpu_times_s
 
 
 class CpuMeter:
+    """CPU time by role. `other` is the rest of the machine's: mainly executors and interrupts."""
+
     def __init__(self, roles: dict[int, str]) -> None:
         self._process_cpu_s = read_process_cpu_s(roles)
         self._machine_cpu_s = read_machine_cpu_s()
+        self.totals_s: Counter[str] = Counter()
 
     def compute_microseconds_per_task(self, task_count: int) -> dict[str, int]:
-        return {role: round(1e6 * cpu_s / task_count) for role, cpu_s in self._totals_s.items()}
+        return {role: round(1e6 * cpu_s / task_count) for role, cpu_s in self.totals_s.items()}
 
     def stop(self, roles: dict[int, str]) -> None:
-        self._totals_s = Counter(machine=read_machine_cpu_s() - self._machine_cpu_s)
-        start_cpu_s = {pid: cpu_s for (_, pid), cpu_s in self._process_cpu_s.items()}
-        for (role, pid), cpu_s in read_process_cpu_s(roles).items():
-            self._totals_s[role] += cpu_s - start_cpu_s.get(pid, 0.0)
+        machine_cpu_s = read_machine_cpu_s() - self._machine_cpu_s
+        for process_id, cpu_s in (read_process_cpu_s(roles) - self._process_cpu_s).items():
+            self.totals_s[roles[process_id]] += cpu_s
+        self.totals_s.update(other=machine_cpu_s - self.totals_s.total(), machine=machine_cpu_s)
 
 
 def read_used_memory_gb() -> float:

@@ -1,6 +1,7 @@
 """Task functions. A payload depends on every byte of every input, and on their order."""
 
 import time
+from collections.abc import Callable
 
 import numpy as np
 import xxhash
@@ -18,6 +19,24 @@ def simulate_task(duration_s: float, size: int, seed: int, *inputs: bytes) -> by
     payload = compute_payload(size, seed, *inputs)
     time.sleep(max(finish_time - time.monotonic(), 0.0))
     return payload
+
+
+def define_step(name: str) -> Callable[..., np.ndarray]:
+    """Return a function named `name` that is `simulate_task` with an array as its payload."""
+
+    def simulate_step(duration_s: float, size: int, seed: int, *inputs: np.ndarray) -> np.ndarray:
+        finish_time = time.monotonic() + duration_s
+        [word] = np.frombuffer(compute_payload(8, seed, *inputs), np.uint64)
+        payload = np.full(max(size // 8, 1), word)
+        time.sleep(max(finish_time - time.monotonic(), 0.0))
+        return payload
+
+    simulate_step.__name__ = simulate_step.__qualname__ = name
+    return simulate_step
+
+
+STEP_NAMES = [f"simulate_step_{depth}" for depth in range(16)]
+globals().update({name: define_step(name) for name in STEP_NAMES})
 
 
 def sleep_until(end_time: float, value: int) -> int:

@@ -3,14 +3,20 @@
 import functools
 import graphlib
 import json
+import os
+import random
 from pathlib import Path
 
 Shape = list[list[int]]
 
-TRACE_DIRECTORY = Path(__file__).parents[3] / "shared" / "data" / "wfinstances"
+TRACE_DIRECTORY = Path(
+    os.environ.get("CARAVEL_TRACES")
+    or Path(__file__).parents[3] / "shared" / "data" / "wfinstances"
+)
 MOSAIC_ARITY = 8
 WIDE_JOIN_ARITY = 500
 SHUFFLE_GROUP_SIZE = 8
+MAX_REFERENCE_COUNT = 32
 
 
 def add_layer(shape: Shape, layer_inputs: list[list[int]]) -> list[int]:
@@ -75,6 +81,44 @@ def build_hot_input(task_count: int) -> Shape:
     return add_reduction(shape, layer)
 
 
+def build_tiled_map(task_count: int) -> Shape:
+    """Every chain's last task is an output of the run."""
+    shape, layer = create_fan_out(task_count, 4)
+    add_chains(shape, layer, 3)
+    return shape
+
+
+def build_barrier(task_count: int) -> Shape:
+    """Every tile waits for a statistic of all tiles, and is then read again."""
+    shape, layer = create_fan_out(task_count, 4 + 1 / 7)
+    layer = add_chains(shape, layer, 1)
+    add_reduction(shape, add_chains(shape, layer, 1), WIDE_JOIN_ARITY)
+    statistic_index = len(shape) - 1
+    return add_reduction(shape, add_layer(shape, [[index, statistic_index] for index in layer]))
+
+
+def build_uneven_inputs(task_count: int) -> Shape:
+    """Every tile also reads one of several reference layers, of Zipf-distributed popularity."""
+    reference_count = min(task_count // 10, MAX_REFERENCE_COUNT)
+    shape, layer = create_fan_out(task_count - reference_count, 3 + 1 / 7)
+    references = add_layer(shape, [[0]] * reference_count)
+    weights = [1 / rank for rank in range(1, reference_count + 1)]
+    choices = random.Random(task_count).choices(references, weights, k=len(layer))
+    layer = add_layer(shape, [list(inputs) for inputs in zip(layer, choices, strict=True)])
+    return add_reduction(shape, add_chains(shape, layer, 1))
+
+
+def list_sinks(shape: Shape) -> list[int]:
+    return sorted(set(range(len(shape))).difference(*shape))
+
+
+def compute_depths(shape: Shape) -> list[int]:
+    depths: list[int] = []
+    for inputs in shape:
+        depths.append(max(map(depths.__getitem__, inputs), default=-1) + 1)
+    return depths
+
+
 SHAPE_WEIGHTS = {
     build_tile_chains: 35,
     build_flat_fan_out: 15,
@@ -82,6 +126,17 @@ SHAPE_WEIGHTS = {
     build_neighbor_exchange: 15,
     build_shuffle: 10,
     build_hot_input: 15,
+}
+PIPELINE_SHAPE_WEIGHTS = {
+    build_tile_chains: 20,
+    build_flat_fan_out: 10,
+    build_wide_joins: 10,
+    build_neighbor_exchange: 10,
+    build_shuffle: 10,
+    build_hot_input: 10,
+    build_tiled_map: 10,
+    build_barrier: 10,
+    build_uneven_inputs: 10,
 }
 
 

@@ -9,7 +9,7 @@ import xxhash
 
 from benchmarks.workloads import functions
 from benchmarks.workloads.functions import compute_payload
-from benchmarks.workloads.shapes import Shape
+from benchmarks.workloads.shapes import Shape, compute_depths, list_sinks
 
 Graph = dict[tuple[str, int], tuple[Any, ...]]
 
@@ -18,19 +18,26 @@ HASH_BLOCK_SIZE = 128 * 1024
 
 @dataclass(frozen=True)
 class Workflow:
-    """The last task is the output."""
+    """The tasks without a successor are the outputs."""
 
     shape: Shape
     durations_s: list[float]
     sizes: list[int]
     seed: int
+    has_steps: bool = False  # Each depth has its own function, which returns an array.
 
     def build_graph(self, module: ModuleType = functions) -> Graph:
         keys = generate_keys(len(self.shape))
+        depths = compute_depths(self.shape) if self.has_steps else None
         graph: Graph = {}
         for index, inputs in enumerate(self.shape):
             duration_s = self.durations_s[index]
-            call = (module.simulate_task, duration_s) if duration_s else (module.compute_payload,)
+            if depths:
+                call = getattr(module, functions.STEP_NAMES[depths[index]]), duration_s
+            elif duration_s:
+                call = module.simulate_task, duration_s
+            else:
+                call = (module.compute_payload,)
             input_keys = map(keys.__getitem__, inputs)
             graph[keys[index]] = (*call, self.sizes[index], self.seed + index, *input_keys)
         return graph
@@ -46,7 +53,10 @@ class Workflow:
             for input_index in inputs:
                 word = hash_repeated_word(words[input_index], self.sizes[input_index], word)
             words.append(word)
-        return hash_repeated_word(words[-1], self.sizes[-1], 0)
+        checksum = 0
+        for index in list_sinks(self.shape):
+            checksum = hash_repeated_word(words[index], self.sizes[index], checksum)
+        return checksum
 
     def compute_critical_path_s(self) -> float:
         finish_times: list[float] = []
@@ -61,8 +71,8 @@ def generate_keys(task_count: int) -> list[tuple[str, int]]:
     return [(name, index) for index in range(task_count)]
 
 
-def compute_checksum(payload: bytes) -> int:
-    return xxhash.xxh3_64_intdigest(payload)
+def compute_checksum(*payloads: bytes) -> int:
+    return int.from_bytes(compute_payload(8, 0, *payloads), "little")
 
 
 def hash_repeated_word(word: int, size: int, seed: int) -> int:

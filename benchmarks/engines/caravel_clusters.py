@@ -1,0 +1,159 @@
+"""The Caravel clusters that benchmarks run on."""
+
+import argparse
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+
+import psutil
+
+import caravel
+from benchmarks.engines import EngineCluster
+from benchmarks.harness.hosts import create_hosts
+from caravel.cluster.inspection import probe_metrics
+from caravel.cluster.layout import get_log_file
+from caravel.cluster.polling import poll_until
+from caravel.cluster.shard_requests import call_shard
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol.client_messages import ListWorkers, WorkerInfo
+from caravel.protocol.identifiers import get_worker_address
+
+FAULT_NAMES = "kill-worker", "pause-worker", "kill-leader", "pause-leader"
+FAULT_DURATION_S = 5.0
+REPLICA_COUNT = 3
+STORE_PORT = 7400
+START_TIMEOUT_S = 120
+
+
+def list_node_processes(supervisor_ids: list[int]) -> dict[int, str]:
+    """Return the role of each replica and worker whose launcher is a child of a supervisor."""
+    processes = {process.pid: process.info for process in psutil.process_iter(["name", "ppid"])}
+    launcher_ids = {pid for pid, info in processes.items() if info["ppid"] in supervisor_ids}
+    return {
+        process_id: role
+        for process_id, info in processes.items()
+        if info["ppid"] in launcher_ids
+        and (role := info["name"].partition("-")[0]) in ("store", "worker")
+    }
+
+
+class RunningCluster(EngineCluster):
+    def __init__(self, cluster_file: str) -> None:
+        self.address = cluster_file
+
+    def list_workers(self) -> list[WorkerInfo]:
+        return call_shard(load_cluster_config(self.address), 0, ListWorkers(), list[WorkerInfo])
+
+    def read_counters(self) -> dict[str, float]:
+        """Sum the metrics of all nodes. A restarted node has lost its earlier counts."""
+        config = load_cluster_config(self.address)
+        addresses = [get_worker_address(worker.id) for worker in self.list_workers()]
+        addresses += [address for shard in config.shards for address in shard]
+        totals: Counter[str] = Counter()
+        for metrics in probe_metrics(addresses, config.credentials).values():
+            totals.update(metrics.values)
+        return {
+            name.removesuffix("_total").partition("_")[2]: round(total)
+            for name, total in totals.items()
+            if total and name.endswith(("_total", "_term"))
+        }
+
+    def close(self) -> None:
+        return
+
+
+class LoopbackCluster(RunningCluster):
+    def __init__(self, options: argparse.Namespace) -> None:
+        self._cluster = caravel.LocalCluster(
+            workers=options.workers, slots=options.slots, shards=options.shards
+        )
+        super().__init__(str(self._cluster.cluster_file))
+
+    def list_process_roles(self) -> dict[int, str]:
+        store_roles = {True: "leader", False: "follower"}
+        return {
+            node.pid: node.role if node.role == "worker" else store_roles[bool(node.is_leader)]
+            for node in self._cluster.list_nodes()
+        }
+
+    def read_counters(self) -> dict[str, float]:
+        for node in self._cluster.list_nodes():
+            if not node.is_alive:
+                log_text = get_log_file(self._cluster.directory, node.name).read_text()
+                raise RuntimeError(f"node={node.name} exited; its log ends: {log_text[-1800:]}")
+        return super().read_counters()
+
+    def inject_fault(self, fault_name: str, generator: random.Random) -> float:
+        """Kill or pause a node, bring it back after `FAULT_DURATION_S`, return the fault's time."""
+        action, _, role = fault_name.partition("-")
+        nodes = self._cluster.list_nodes()
+        node = generator.choice(
+            [node for node in nodes if (node.is_leader if role == "leader" else node.role == role)]
+        )
+        fault_time = time.time()
+        os.kill(node.pid, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+        time.sleep(FAULT_DURATION_S)
+        if action == "kill":
+            self._cluster.restart_node(node.name)
+        else:
+            os.kill(node.pid, signal.SIGCONT)
+        return fault_time
+
+    def close(self) -> None:
+        self._cluster.close()
+
+
+class CappedCluster(RunningCluster):
+    """Three store hosts, each with one replica of every shard, and one host per worker."""
+
+    def __init__(self, options: argparse.Namespace) -> None:
+        self._directory = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+        cluster_directory = f"{self._directory.name}/.caravel"
+        super().__init__(f"{cluster_directory}/cluster.toml")
+        os.environ["CARAVEL_CLUSTER"] = self.address
+        hosts = create_hosts(REPLICA_COUNT, options.workers, options.link_mbit)
+        store_hosts, shard_indices = hosts[:REPLICA_COUNT], range(options.shards or 1)
+        command = [sys.executable, "-m", "caravel", "init", f"--directory={cluster_directory}"]
+        for shard_index in shard_indices:
+            addresses = [f"{host.address}:{STORE_PORT + shard_index}" for host in store_hosts]
+            command.append(f"--shard={','.join(addresses)}")
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self._supervisors = [
+            host.start_module("caravel", "store", f"--shard={shard_index}", f"--replica={index}")
+            for shard_index in shard_indices
+            for index, host in enumerate(store_hosts)
+        ]
+        worker_arguments = (
+            f"--slots={options.slots}",
+            f"--memory-limit={options.memory_limit_mib}MiB",
+        )
+        self._supervisors += [
+            host.start_module("caravel", "worker", f"--name=worker-{index}", *worker_arguments)
+            for index, host in enumerate(hosts[REPLICA_COUNT:])
+        ]
+        if not poll_until(
+            lambda: len(self.list_workers()) >= options.workers, START_TIMEOUT_S, 0.2
+        ):
+            raise TimeoutError(f"the workers did not register within timeout_s={START_TIMEOUT_S}")
+
+    def list_process_roles(self) -> dict[int, str]:
+        return list_node_processes([supervisor.pid for supervisor in self._supervisors])
+
+    def inject_fault(self, fault_name: str, generator: random.Random) -> float:
+        """Kill a worker, which its supervisor restarts."""
+        roles = self.list_process_roles()
+        worker_ids = [process_id for process_id, role in roles.items() if role == "worker"]
+        os.kill(generator.choice(worker_ids), signal.SIGKILL)
+        return time.time()
+
+    def close(self) -> None:
+        for supervisor in self._supervisors:
+            supervisor.kill()
+        for supervisor in self._supervisors:
+            supervisor.wait()
+        self._directory.cleanup()

@@ -1,0 +1,70 @@
+"""The command-line options that select a mix, and its arrivals for each client process."""
+
+import argparse
+import contextlib
+import dataclasses
+from collections import Counter
+
+from benchmarks.workloads.arrivals import USER_COUNT, Arrival, generate_arrivals
+from benchmarks.workloads.code_versions import assign_code_versions
+from benchmarks.workloads.mixes import MIXES
+
+FLOOD_USER = "flooder"
+DEFAULT_CODE_VERSION_COUNTS = {"pipelines": 8, "uniform": 1}
+
+
+def add_mix_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--mix", choices=MIXES, default="pipelines")
+    parser.add_argument("--rate", type=float, default=15_000, help="offered tasks per second")
+    parser.add_argument("--flood-rate", type=float, help="further tasks per second from one user")
+    parser.add_argument("--duration", type=float, default=60, help="seconds of arrivals")
+    parser.add_argument("--scale", type=float, default=0.001, help="of the 1 to 60 MB payloads")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--clients", type=int, default=8, help="client processes per machine")
+    parser.add_argument("--timeout", type=float, default=120, help="seconds after the arrivals")
+    parser.add_argument(
+        "--one-user-per-client", action="store_true", help=f"instead of {USER_COUNT} users"
+    )
+    parser.add_argument(
+        "--code-versions",
+        type=int,
+        help="Caravel only: each user's runs ship one of this many versions of the tasks' module",
+    )
+
+
+def prepare_arrivals(
+    options: argparse.Namespace, machine_count: int = 1
+) -> contextlib.AbstractContextManager[list[Arrival]]:
+    arrivals = generate_arrivals(
+        options.seed, options.rate, options.duration, options.scale, mix_name=options.mix
+    )
+    if options.one_user_per_client:
+        client_count = options.clients * machine_count
+        arrivals = [
+            dataclasses.replace(arrival, user=f"analyst-{index % client_count}")
+            for index, arrival in enumerate(arrivals)
+        ]
+    if options.flood_rate:
+        flood_seed = options.seed + 10**6
+        arrivals += generate_arrivals(
+            flood_seed, options.flood_rate, options.duration, options.scale, FLOOD_USER, options.mix
+        )
+        arrivals.sort(key=lambda arrival: arrival.time_s)
+    version_count = options.code_versions or DEFAULT_CODE_VERSION_COUNTS[options.mix]
+    if version_count > 1 and options.engine == "caravel":
+        return assign_code_versions(arrivals, version_count)
+    return contextlib.nullcontext(arrivals)
+
+
+def split_arrivals(arrivals: list[Arrival], client_count: int) -> list[list[Arrival]]:
+    """Give all runs of a user to one client, except the flood, which one process cannot submit."""
+    run_counts = Counter(arrival.user for arrival in arrivals if arrival.user != FLOOD_USER)
+    client_run_counts = [0] * client_count
+    client_indices = {}
+    for user, run_count in run_counts.most_common():
+        client_index = client_indices[user] = client_run_counts.index(min(client_run_counts))
+        client_run_counts[client_index] += run_count
+    shares: list[list[Arrival]] = [[] for _ in range(client_count)]
+    for index, arrival in enumerate(arrivals):
+        shares[client_indices.get(arrival.user, index % client_count)].append(arrival)
+    return shares
