@@ -14,6 +14,7 @@ class ScriptedRouter:
     """Chooses a new shard each time, and answers submissions with `errors`, then with success."""
 
     def __init__(self, errors=(), leaderless_shards=()):
+        self.client_id = b"client"
         self.blob_client = self
         self.errors = list(errors)
         self.leaderless_shards = leaderless_shards

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import math
+import os
 import random
 import time
 from typing import Any
@@ -42,6 +43,7 @@ class ShardRouter:
     """Sends requests to shard leaders. An idle router sends nothing."""
 
     def __init__(self, config: ClusterConfig) -> None:
+        self.client_id = os.urandom(16)
         self.credentials = config.credentials
         self.shards = [list(addresses) for addresses in config.shards]
         self.blob_client = BlobClient(self.shards, self.credentials)

@@ -41,6 +41,7 @@ async def submit_compiled_graph(
         idempotency_key=options.idempotency_key,
         python_version=PYTHON_VERSION,
         user=options.user,
+        client_id=router.client_id,
         finish_branches=bool(options.finish_branches),
         pool=options.pool or DEFAULT_POOL,
     )

@@ -141,6 +141,7 @@ class SubmitRun(Message):
     user: str | None = None  # Only an admin may submit for another user.
     finish_branches: bool = False  # After a failure, run every task that does not depend on it.
     pool: str = DEFAULT_POOL
+    client_id: bytes = b""  # Random, and the same for all runs of one `Client`.
 
 
 class RetryRun(Message):

@@ -19,6 +19,8 @@ class TaskTemplate(FrozenRecord, frozen=True):
     requires_isolation: bool = False  # Set by the leader: the submitter lacks the cluster secret.
     cpu_count: int = 1  # The slots that a task occupies, and the threads that it may use.
     memory_size: int = 0  # Bytes that a running task reserves of its worker's memory limit.
+    # Set by the leader. Runs share executors only if they have the same key, and never without one.
+    client_key: bytes = b""
 
 
 class Plan(Record):

@@ -1,6 +1,7 @@
 """Checks, admits and logs new runs."""
 
 import asyncio
+import hashlib
 import zlib
 from collections.abc import Awaitable, Callable
 
@@ -16,7 +17,7 @@ from caravel.protocol.errors import (
     RunStateError,
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
-from caravel.protocol.plan import Plan
+from caravel.protocol.plan import Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
@@ -70,11 +71,11 @@ class RunSubmissions:
         async def prepare_operation() -> AddRun:
             self._check_python_version(request.python_version)
             plan.python_version = get_minor_version(request.python_version)
-            if principal.credential_id:
-                plan.templates = [
-                    msgspec.structs.replace(template, requires_isolation=True)
-                    for template in plan.templates
-                ]
+            plan.templates = _replace_template_fields(
+                plan,
+                requires_isolation=bool(principal.credential_id),
+                client_key=_compute_client_key(principal, user, request.client_id),
+            )
             slot_count = self._registry.estimate_slot_count()
             operation = AddRun(header, plan, slot_count, request.receipts, key)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
@@ -93,6 +94,10 @@ class RunSubmissions:
         if build_output_blob_id(new_run_id, b"") != build_output_blob_id(run_id, b""):
             raise InvalidArgumentError(f"{new_run_id=} was not derived from {run_id=}")
         header = msgspec.structs.replace(record.header, run_id=new_run_id)
+        # A retry has its own executors: their state may be what failed the run.
+        templates = _replace_template_fields(record.plan, client_key=b"")
+        plan = msgspec.structs.replace(record.plan, templates=templates)
+        record = msgspec.structs.replace(record, plan=plan)
 
         async def prepare_operation() -> AddRetry:
             archive = await asyncio.to_thread(zlib.compress, encode_record(record), 1)
@@ -150,6 +155,16 @@ class RunSubmissions:
                 f"the client runs Python {client_version:.20} and the cluster runs Python "
                 f"{', '.join(versions)}; pickled code needs the same minor version"
             )
+
+
+def _compute_client_key(principal: Principal, user: str, client_id: bytes) -> bytes:
+    """The names are authenticated, so no choice of `client_id` gives another user's key."""
+    identity = msgspec.msgpack.encode((principal.name, user, client_id))
+    return hashlib.blake2b(identity, digest_size=16).digest() if client_id else b""
+
+
+def _replace_template_fields(plan: Plan, **fields: object) -> list[TaskTemplate]:
+    return [msgspec.structs.replace(template, **fields) for template in plan.templates]
 
 
 def _check_operation_size(operation: AddRun | AddRetry) -> int:
