@@ -109,7 +109,7 @@ class ReplicaStatus(Record):
     replica_index: int
     is_leader: bool
     leader_index: int | None
-    is_verified: bool
+    is_verified: bool  # A health check found every committed entry and blob on this replica.
     term: int
     applied_index: int
     stall_reason: str | None
@@ -119,6 +119,9 @@ class ReplicaStatus(Record):
     outstanding_task_count: int
     committed_task_count: int  # Since the shard was created.
     is_disk_full: bool = False  # As the leader, the replica would refuse new runs.
+    is_log_verified: bool = False  # The replica counts toward a quorum.
+    health_problem: str | None = None
+    lost_blob_count: int = 0  # Referenced, and on no replica.
 
 
 class UserInfo(Record):
@@ -207,6 +210,8 @@ class DrainWorker(Message):
 
 class GetReplicaStatus(Message):
     """Returns `ReplicaStatus`. Any replica answers."""
+
+    checks_health: bool = False  # Sets `is_verified`, and takes up to a second.
 
 
 class PingLeader(Message):
