@@ -1,0 +1,47 @@
+"""Applies a client's context in an executor."""
+
+import contextlib
+import importlib
+import os
+import sys
+
+from caravel.serialization.context.library_options import OptionSnapshot, TaskOptions
+from caravel.serialization.context.record import ClientContext
+from caravel.serialization.context.task_variables import TaskVariables
+from caravel.serialization.context.time_zone import apply_time_zone
+from caravel.serialization.context.working_directory import WorkingDirectory
+
+
+class ActiveContext:
+    """Construct one per process, before user code is loaded. Only process exit undoes it."""
+
+    def __init__(self, context: ClientContext) -> None:
+        self._variables = TaskVariables(context)
+        if "tempfile" in sys.modules:  # It has cached the template's `TMPDIR`.
+            vars(sys.modules["tempfile"])["tempdir"] = None
+        if context.time_zone is not None:
+            apply_time_zone(context.time_zone)
+        path = context.working_directory
+        self.working_directory = WorkingDirectory(os.getcwdb() if path is None else path)
+        self.working_directory.enter_directory()
+        self._umask = os.umask(0o077) if context.umask is None else context.umask
+        os.umask(self._umask)
+        for name in context.imported_modules:
+            # The client may use a package that its tasks do not need and that workers lack.
+            if name not in sys.modules:
+                with contextlib.suppress(Exception):
+                    importlib.import_module(name)
+        self._options = TaskOptions(context.library_options)
+        self._variables.keep_changes()
+
+    def prepare_task(self) -> None:
+        """Undo the changes of earlier tasks. Call this in the task's `contextvars.Context`."""
+        self.working_directory.enter_directory()
+        os.umask(self._umask)
+        self._variables.restore_variables()
+        self._options.snapshot.restore_options()
+
+    def keep_changes(self) -> None:
+        """Let later tasks start with the current variables and options."""
+        self._variables.keep_changes()
+        self._options.snapshot = OptionSnapshot()

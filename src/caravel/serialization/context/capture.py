@@ -1,0 +1,105 @@
+"""Captures the client's context at each `bind`. Importing this module starts the observation."""
+
+import os
+import sys
+import threading
+import time
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from caravel.serialization.context.client_variables import ClientVariables
+from caravel.serialization.context.imported_modules import ImportedModules
+from caravel.serialization.context.library_options import OptionSnapshot
+from caravel.serialization.context.observed_environ import observe_environ
+from caravel.serialization.context.record import ClientContext
+from caravel.serialization.context.time_zone import capture_time_zone
+
+# Comparing this dict is fast, where iterating over `os.environ` decodes each item.
+_process_variables: dict[object, object] = vars(os.environ)["_data"]
+
+
+class _Capture(NamedTuple):
+    """A context, and the state that it was derived from."""
+
+    context: ClientContext
+    process_state: tuple[object, ...]
+    variables: dict[object, object]
+    options: OptionSnapshot
+
+
+class _ContextTracker:
+    def __init__(self) -> None:
+        self._variables = ClientVariables()
+        self._modules = ImportedModules()
+        self._capture: _Capture | None = None
+        self._context = ClientContext()
+        self._umask = 0o077
+        self._umask_lock = threading.Lock()
+        observe_environ(self._variables)
+        sys.meta_path.insert(0, self._modules)
+
+    def capture_context(self) -> ClientContext:
+        """Return the calling thread's context: the same object as long as it is unchanged."""
+        try:
+            directory = os.getcwdb()
+        except FileNotFoundError:  # It was deleted, so relative paths fail here as well.
+            directory = b""
+        # `os.umask` cannot only read. Writing the last known value changes nothing.
+        with self._umask_lock:
+            if (umask := os.umask(self._umask)) != self._umask:
+                os.umask(umask)
+                self._umask = umask
+        process_state = (directory, umask, time.tzname, time.timezone, len(sys.modules))
+        capture = self._capture
+        if (
+            capture is not None
+            and capture.process_state == process_state
+            and capture.variables == _process_variables
+            and not self._variables.is_stale
+            and not capture.options.list_changed_libraries()
+        ):
+            return capture.context
+        self._capture = None
+        variables, options = _process_variables.copy(), OptionSnapshot()
+        exported, machine_variables, checksums = self._variables.classify_variables()
+        context = ClientContext(
+            imported_modules=self._modules.list_installed_modules(),
+            variables=tuple(exported.items()),
+            machine_variables=tuple(machine_variables.items()),
+            private_variable_checksums=tuple(checksums),
+            working_directory=directory,
+            umask=umask,
+            time_zone=capture_time_zone(),
+            library_options=tuple(options.serialize_options(checksums)),
+        )
+        if context == (previous_context := self._context):
+            context = previous_context
+        self._context = context
+        if options.is_complete:
+            self._capture = _Capture(context, process_state, variables, options)
+        return context
+
+    def register_shipped_code(self, data: bytes, module_names: Iterable[str]) -> None:
+        """Add the variables and modules that newly serialized code refers to."""
+        self._variables.register_code(data)
+        if self._modules.add_modules(module_names):
+            self._capture = None
+
+
+def override_variables(context: ClientContext, variables: Mapping[str, str]) -> ClientContext:
+    """Apply the `environment_variables` option of a submission."""
+    if not variables:
+        return context
+    overrides = {os.fsencode(name): os.fsencode(value) for name, value in variables.items()}
+    return msgspec.structs.replace(
+        context,
+        variables=tuple(sorted((dict(context.variables) | overrides).items())),
+        time_zone=None if "TZ" in variables else context.time_zone,
+    )
+
+
+_tracker = _ContextTracker()
+capture_context = _tracker.capture_context
+register_shipped_code = _tracker.register_shipped_code

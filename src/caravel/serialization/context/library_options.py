@@ -1,0 +1,164 @@
+"""Compares, serializes and applies the options in `OPTION_TABLE`."""
+
+import contextlib
+import functools
+import importlib.machinery
+import importlib.util
+import os
+import pickle
+import sys
+from collections.abc import Callable, Collection, Iterable
+from types import FunctionType, MethodType, ModuleType
+from typing import Any
+
+import cloudpickle
+
+from caravel.protocol.errors import SerializationError
+from caravel.serialization.context.client_variables import compute_name_checksum
+from caravel.serialization.context.option_table import OPTION_TABLE
+
+
+class OptionSnapshot:
+    """The options of the loaded libraries at construction."""
+
+    def __init__(self) -> None:
+        self.is_complete = True  # False if a library was still being imported.
+        self._options: dict[str, Any] = {}
+        self._entries: list[tuple[str, Callable[[Any], Any], ModuleType, Any]] = []
+        for name in OPTION_TABLE:
+            if (module := sys.modules.get(name)) is None:
+                continue
+            if getattr(getattr(module, "__spec__", None), "_initializing", False):
+                self.is_complete = False
+            else:
+                self.add_library(name, module)
+
+    def add_library(self, name: str, module: ModuleType) -> None:
+        access = OPTION_TABLE[name]
+        try:
+            options = self._options[name] = _copy_containers(access.read(module))
+        except AttributeError:  # A local module or a stub has the library's name.
+            return
+        entry = name, access.read, module, options
+        if access.probe is not None:
+            with contextlib.suppress(AttributeError):  # Private state differs between versions.
+                entry = name, access.probe, module, _copy_containers(access.probe(module))
+        self._entries.append(entry)
+
+    def list_changed_libraries(self) -> list[tuple[str, ModuleType]]:
+        changed_libraries = []
+        for name, probe_state, module, state in self._entries:
+            try:
+                if probe_state(module) == state:
+                    continue
+            except ValueError:  # An option was replaced by an array.
+                pass
+            changed_libraries.append((name, module))
+        return changed_libraries
+
+    def restore_options(self) -> None:
+        for name, module in self.list_changed_libraries():
+            OPTION_TABLE[name].write(module, _copy_containers(self._options[name]))
+
+    def serialize_options(self, private_checksums: Collection[int]) -> list[tuple[str, bytes]]:
+        items = []
+        for name, _, module, _ in self._entries:
+            access, options = OPTION_TABLE[name], self._options[name]
+            if access.export is not None:
+                options = access.export(module)
+            # None is a value of `PIL.Image.MAX_IMAGE_PIXELS`.
+            if options != access.default or (options is None and access.export is None):
+                options = _prepare_value(options, name, private_checksums)
+                items.append((name, cloudpickle.dumps(options)))
+        return items
+
+
+class TaskOptions:
+    """Applies the client's options in an executor, to each library as soon as it is imported."""
+
+    def __init__(self, serialized_options: Iterable[tuple[str, bytes]]) -> None:
+        self._serialized_options = dict(serialized_options)
+        self._searched_names: set[str] = set()
+        for name in OPTION_TABLE:
+            if name in sys.modules:
+                self._apply_options(name, sys.modules[name])
+        self.snapshot = OptionSnapshot()
+        sys.meta_path.insert(0, self)
+
+    def find_spec(
+        self, name: str, path: object = None, target: object = None
+    ) -> importlib.machinery.ModuleSpec | None:
+        if name not in OPTION_TABLE or name in self._searched_names or name in sys.modules:
+            return None
+        self._searched_names.add(name)
+        try:
+            spec = importlib.util.find_spec(name)
+        finally:
+            self._searched_names.discard(name)
+        if spec is not None and isinstance(spec.loader, importlib.machinery.SourceFileLoader):
+            execute_module = spec.loader.exec_module
+
+            def execute_and_configure(module: ModuleType) -> None:
+                execute_module(module)
+                self._apply_options(name, module)
+                self.snapshot.add_library(name, module)
+
+            spec.loader.exec_module = execute_and_configure  # type: ignore[method-assign]
+        return spec
+
+    def _apply_options(self, name: str, module: ModuleType) -> None:
+        if name not in self._serialized_options:
+            return
+        try:
+            OPTION_TABLE[name].write(module, pickle.loads(self._serialized_options[name]))
+        except Exception as error:
+            raise SerializationError(
+                f"cannot apply the client's options of {name}: {type(error).__name__}: {error}"
+            ) from error
+
+
+def _copy_containers(value: Any) -> Any:
+    """Other values keep their identity, which makes a comparison fast."""
+    if type(value) is dict:
+        return {key: _copy_containers(item) for key, item in list(value.items())}
+    if type(value) is list:
+        return list(map(_copy_containers, value))
+    return value
+
+
+def _prepare_value(value: Any, option_name: str, private_checksums: Collection[int]) -> Any:
+    if type(value) is dict:
+        return {
+            key: _prepare_value(item, f"{option_name}.{key}", private_checksums)
+            for key, item in value.items()
+            if not _is_private_variable(key, item, private_checksums)
+        }
+    if value is None or isinstance(value, str | int | float):
+        return value
+    try:
+        data = cloudpickle.dumps(value)
+    except Exception as error:
+        raise SerializationError(
+            f"cannot serialize the library option {option_name}: {error}; set it inside the task"
+        ) from error
+    if isinstance(value, FunctionType | MethodType):
+        # A formatter or a callback can be in a local module, which is loaded later or not at all.
+        return functools.partial(_call_pickled_function, data)
+    return value
+
+
+def _is_private_variable(name: object, value: object, private_checksums: Collection[int]) -> bool:
+    """Rasterio copies credentials from the environment into its options."""
+    return (
+        isinstance(name, str)
+        and isinstance(value, str)
+        and compute_name_checksum(os.fsencode(name)) in private_checksums
+        and os.environ.get(name) == value
+    )
+
+
+_load_function = functools.lru_cache(pickle.loads)
+
+
+def _call_pickled_function(data: bytes, /, *args: Any, **kwargs: Any) -> Any:
+    return _load_function(data)(*args, **kwargs)

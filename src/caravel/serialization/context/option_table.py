@@ -1,0 +1,265 @@
+"""The process-wide options of libraries that travel with a task, by the module that holds them."""
+
+import operator
+import os
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from caravel.serialization.context.gdal_options import read_gdal_options, write_gdal_options
+
+Options = dict[str, Any]
+
+
+class OptionAccess(NamedTuple):
+    """Each function takes the module. `read` or `probe` runs at every bind and task."""
+
+    read: Callable[[Any], Any]
+    write: Callable[[Any, Any], object]
+    export: Callable[[Any], Any] | None = None  # Returns what travels, if `read` does not.
+    # This value does not travel, so that a lazy import of the module leaves the context unchanged.
+    default: object = None
+    # A faster value that changes whenever that of `read` does, from the library's private state.
+    probe: Callable[[Any], Any] | None = None
+
+
+class _NamedCategory(type):
+    """Matches a warning class by name, so that a filter imports neither a library nor user code."""
+
+    def __subclasscheck__(cls, subclass: type) -> bool:
+        return any(_get_class_name(base) == cls.__name__ for base in subclass.__mro__)
+
+
+def _get_class_name(category: type) -> str:
+    if isinstance(category, _NamedCategory):
+        return category.__name__
+    return f"{category.__module__}.{category.__name__}"
+
+
+def _export_warning_filters(module: Any) -> list[tuple[Any, ...]]:
+    return [
+        (action, message, item if item.__module__ == "builtins" else _get_class_name(item), *rest)
+        for action, message, category, *rest in module.filters
+        for item in (category if isinstance(category, tuple) else [category])
+    ]
+
+
+def _write_warning_filters(module: Any, filters: list[tuple[Any, ...]]) -> None:
+    module.resetwarnings()  # Also invalidates the registries of warnings already shown.
+    for action, message, category, *rest in filters:
+        if isinstance(category, str):
+            category = _NamedCategory(category, (Warning,), {})
+        module.filters.append((action, message, category, *rest))
+
+
+def _write_interpreter_limits(sys: Any, limits: tuple[int, int]) -> None:
+    recursion_limit, max_digit_count = limits
+    sys.setrecursionlimit(recursion_limit)
+    sys.set_int_max_str_digits(max_digit_count)
+
+
+def _write_logging_options(logging: Any, options: list[Any]) -> None:
+    level, disabled_level, logging.root.handlers[:] = options
+    logging.root.setLevel(level)
+    logging.disable(disabled_level)
+
+
+# Python itself sets `LC_CTYPE` from the environment, to a locale that a worker may lack.
+_DEFAULT_LOCALE = dict.fromkeys(("LC_COLLATE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"), "C")
+
+
+def _write_locale(locale: Any, options: Options) -> None:
+    for name, value in options.items():
+        try:
+            locale.setlocale(getattr(locale, name), value)
+        except locale.Error:
+            raise ValueError(f"{name}={value!r}: install that locale on every worker") from None
+
+
+_get_decimal_limits = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
+
+
+def _read_decimal_context(context: Any) -> tuple[Any, ...]:
+    """Return the arguments of `decimal.Context`, without the flags that arithmetic sets."""
+    return *_get_decimal_limits(context), None, context.traps.copy()
+
+
+def _export_decimal_context(decimal: Any) -> object:
+    traps = [decimal.InvalidOperation, decimal.DivisionByZero, decimal.Overflow]
+    default = decimal.Context(28, decimal.ROUND_HALF_EVEN, -999_999, 999_999, 1, 0, [], traps)
+    options = _read_decimal_context(decimal.getcontext())
+    return None if options == _read_decimal_context(default) else options
+
+
+def _export_temporary_directory(tempfile: Any) -> object:
+    """`gettempdir` caches its result in `tempdir`, and that is no choice of the user's."""
+    defaults = ("/tmp", "/var/tmp", *map(os.environ.get, ("TMPDIR", "TEMP", "TMP")))
+    is_default = tempfile.tempdir in [os.path.abspath(path) for path in defaults if path]
+    return None if is_default else tempfile.tempdir
+
+
+def _write_numpy_options(numpy: Any, options: Options) -> None:
+    numpy.seterr(**options["errors"])
+    numpy.seterrcall(options["callback"])
+    numpy.set_printoptions(**options["print"])
+
+
+def _flatten_options(options: Options, prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for name, value in options.items():
+        if isinstance(value, dict):
+            yield from _flatten_options(value, f"{prefix}{name}.")
+        else:
+            yield prefix + name, value
+
+
+def _select_changes(current: Options, options: Options) -> Options:
+    """Leave out equal values, whose option may be deprecated, and names of other versions."""
+    return {name: value for name, value in options.items() if current.get(name, value) != value}
+
+
+def _read_pandas_options(pandas: Any) -> Any:
+    return pandas._config.config._global_config
+
+
+def _write_pandas_options(pandas: Any, options: Options) -> None:
+    current = dict(_flatten_options(_read_pandas_options(pandas)))
+    with warnings.catch_warnings(action="ignore"):  # The client has seen the deprecations.
+        for name, value in _select_changes(current, dict(_flatten_options(options))).items():
+            pandas.set_option(name, value)
+
+
+def _write_xarray_options(xarray: Any, options: Options) -> None:
+    with warnings.catch_warnings(action="ignore"):
+        xarray.set_options(**_select_changes(xarray.get_options(), options))
+
+
+# These select or configure a scheduler or a deployment, which a task must not use.
+_DASK_CLIENT_KEYS = frozenset(
+    {"scheduler", "pool", "num_workers", "num-workers", "temporary-directory", "distributed"}
+    | {"cloudprovider", "coiled", "gateway", "jobqueue", "kubernetes", "labextension", "yarn"}
+)
+
+
+def _export_dask_config(dask: Any) -> Options:
+    return {key: item for key, item in dask.config.config.items() if key not in _DASK_CLIENT_KEYS}
+
+
+def _write_dask_config(dask: Any, options: Options) -> None:
+    _replace_items(dask.config.config, dask.config.merge(*dask.config.defaults, options))
+
+
+def _replace_items(target: Options, options: Options) -> None:
+    target.clear()
+    target.update(options)
+
+
+def _export_plot_options(matplotlib: Any) -> Options:
+    options = dict(dict.items(matplotlib.rcParams))
+    for name in ("backend", "backend_fallback", "interactive"):  # A worker has no display.
+        options.pop(name, None)
+    return _select_changes(matplotlib.rcParamsDefault, options)
+
+
+def _write_plot_options(matplotlib: Any, options: Options) -> None:
+    options.pop("backend", None)  # `pyplot` keeps the one that it has selected.
+    dict.update(matplotlib.rcParams, options)  # The values are already validated.
+
+
+def _write_torch_options(torch: Any, options: tuple[Any, bool, bool]) -> None:
+    default_dtype, is_grad_enabled, is_deterministic = options
+    torch.set_default_dtype(default_dtype)
+    torch.set_grad_enabled(is_grad_enabled)
+    if is_deterministic != torch.are_deterministic_algorithms_enabled():
+        torch.use_deterministic_algorithms(is_deterministic)  # This imports the compiler.
+
+
+def _access_attribute(name: str) -> OptionAccess:
+    return OptionAccess(
+        lambda module: getattr(module, name), lambda module, value: setattr(module, name, value)
+    )
+
+
+OPTION_TABLE: dict[str, OptionAccess] = {
+    "sys": OptionAccess(
+        lambda sys: (sys.getrecursionlimit(), sys.get_int_max_str_digits()),
+        _write_interpreter_limits,
+    ),
+    "calendar": OptionAccess(
+        lambda calendar: calendar.firstweekday(),
+        lambda calendar, weekday: calendar.setfirstweekday(weekday),
+        default=0,
+    ),
+    "csv": OptionAccess(
+        lambda csv: csv.field_size_limit(),
+        lambda csv, limit: csv.field_size_limit(limit),
+        default=131_072,
+    ),
+    "decimal": OptionAccess(
+        lambda decimal: _read_decimal_context(decimal.getcontext()),
+        lambda decimal, options: decimal.setcontext(decimal.Context(*options)),
+        _export_decimal_context,
+    ),
+    "locale": OptionAccess(
+        lambda locale: {"LC_ALL": locale.setlocale(locale.LC_ALL)},
+        _write_locale,
+        lambda locale: {name: locale.setlocale(getattr(locale, name)) for name in _DEFAULT_LOCALE},
+        _DEFAULT_LOCALE,
+        lambda locale: locale._setlocale(locale.LC_ALL),
+    ),
+    # The client's handlers write to its own streams, so this entry only undoes a task's changes.
+    "logging": OptionAccess(
+        lambda logging: [logging.root.level, logging.root.manager.disable, logging.root.handlers],
+        _write_logging_options,
+        lambda logging: None,
+    ),
+    "tempfile": _access_attribute("tempdir")._replace(export=_export_temporary_directory),
+    "numpy": OptionAccess(
+        lambda numpy: {
+            "errors": numpy.geterr(),
+            "callback": numpy.geterrcall(),
+            "print": numpy.get_printoptions(),
+        },
+        _write_numpy_options,
+        probe=lambda numpy: [
+            numpy._core.umath._extobj_contextvar.get(),
+            numpy._core.printoptions.format_options.get(),
+        ],
+    ),
+    "pandas": OptionAccess(_read_pandas_options, _write_pandas_options),
+    "xarray": OptionAccess(lambda xarray: xarray.core.options.OPTIONS, _write_xarray_options),
+    "dask": OptionAccess(lambda dask: dask.config.config, _write_dask_config, _export_dask_config),
+    "rasterio": OptionAccess(read_gdal_options, write_gdal_options),
+    "sklearn": OptionAccess(
+        lambda sklearn: sklearn.get_config(),
+        lambda sklearn, options: sklearn.set_config(
+            **_select_changes(sklearn.get_config(), options)
+        ),
+    ),
+    "fsspec.config": OptionAccess(
+        lambda config: config.conf,
+        lambda config, options: _replace_items(config.conf, options),
+        default={},
+    ),
+    "zarr.core.config": OptionAccess(
+        lambda module: module.config.config, lambda module, options: module.config.update(options)
+    ),
+    "matplotlib": OptionAccess(
+        lambda matplotlib: dict(dict.items(matplotlib.rcParams)),
+        _write_plot_options,
+        _export_plot_options,
+        probe=lambda matplotlib: list(dict.values(matplotlib.rcParams)),
+    ),
+    "PIL.Image": _access_attribute("MAX_IMAGE_PIXELS"),
+    "PIL.ImageFile": _access_attribute("LOAD_TRUNCATED_IMAGES"),
+    "torch": OptionAccess(
+        lambda torch: (
+            torch.get_default_dtype(),
+            torch.is_grad_enabled(),
+            torch.are_deterministic_algorithms_enabled(),
+        ),
+        _write_torch_options,
+    ),
+    "warnings": OptionAccess(
+        lambda module: module.filters, _write_warning_filters, _export_warning_filters
+    ),
+}

@@ -1,0 +1,64 @@
+"""Tells the user's own code from that of libraries, the standard library and Caravel."""
+
+import functools
+import os
+import sys
+from types import FrameType
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.modules.local_modules import is_local_path
+
+_CARAVEL_DIRECTORY = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
+_SCRIPTS_DIRECTORY = os.path.join(sys.prefix, "bin", "")
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def is_user_file(path: str) -> bool:
+    """`path` is a `co_filename`, which can also name a notebook cell or `<string>`."""
+    if path.startswith(("<frozen ", _CARAVEL_DIRECTORY, _SCRIPTS_DIRECTORY)):
+        return False
+    return path.startswith("<") or is_local_path(path)
+
+
+def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
+    """Whether the nearest caller outside this package and `transparent_packages` is user code."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None:
+        if is_user_file(frame.f_code.co_filename):
+            return True
+        module_name = frame.f_globals.get("__name__") or ""
+        if (
+            module_name.partition(".")[0] not in transparent_packages
+            and module_name.rpartition(".")[0] != __package__
+        ):
+            return False
+        frame = frame.f_back
+    return False
+
+
+def is_requested_by_user() -> bool:
+    """Whether user code started the current call, not Caravel or the import of a library."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None and frame.f_globals.get("__package__") == __package__:
+        frame = frame.f_back
+    while frame is not None:
+        path = frame.f_code.co_filename
+        if is_user_file(path):
+            # A library's top level may run generated code, whose file name is `<string>`.
+            if not path.startswith("<") or frame.f_globals.get("__name__") == "__main__":
+                return True
+        elif frame.f_code.co_name == "<module>" or path.startswith(_CARAVEL_DIRECTORY):
+            return False
+        frame = frame.f_back
+    return False
+
+
+def is_importing_library() -> bool:
+    """Whether the innermost top-level code that this thread runs is a library's."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None:
+        if frame.f_code.co_name == "<module>":
+            path = frame.f_code.co_filename
+            return frame.f_globals.get("__name__") != "__main__" and not is_user_file(path)
+        frame = frame.f_back
+    return False
