@@ -13,8 +13,8 @@ from benchmarks.workloads.mixes import MIXES, interpolate_logarithmically
 from benchmarks.workloads.workflow import Workflow
 
 USER_COUNT = 900
-RUN_SIZE_RANGE = 30, 6000
-MEAN_RUN_SIZE = (6000 - 30) / math.log(6000 / 30)
+MIN_RUN_SIZE = 30
+MAX_RUN_SIZE = 6000
 
 
 @dataclass(frozen=True)
@@ -33,26 +33,31 @@ def generate_arrivals(
     payload_scale: float,
     user: str | None = None,
     mix_name: str = "uniform",
+    user_count: int = USER_COUNT,
+    max_run_size: int = MAX_RUN_SIZE,
 ) -> list[Arrival]:
     generator = random.Random(seed)
     shape_weights, build_workflow = MIXES[mix_name]
-    user_weights = list(itertools.accumulate(1 / rank for rank in range(1, USER_COUNT + 1)))
+    user_weights = list(itertools.accumulate(1 / rank for rank in range(1, user_count + 1)))
     trace_paths = sorted(shapes.TRACE_DIRECTORY.glob("*.json"))
     if not trace_paths:
         logging.warning(
             "trace_directory=%s has no traces; the mix has generated shapes only and a lower p99",
             shapes.TRACE_DIRECTORY,
         )
+    mean_run_size = (max_run_size - MIN_RUN_SIZE) / math.log(max_run_size / MIN_RUN_SIZE)
     arrivals, time_s = [], 0.0
-    while (time_s := time_s + generator.expovariate(task_rate / MEAN_RUN_SIZE)) < duration_s:
-        task_count = round(interpolate_logarithmically(RUN_SIZE_RANGE, generator.random()))
+    while (time_s := time_s + generator.expovariate(task_rate / mean_run_size)) < duration_s:
+        task_count = round(
+            interpolate_logarithmically((MIN_RUN_SIZE, max_run_size), generator.random())
+        )
         [source] = generator.choices(*zip(*shape_weights.items(), strict=True))
         name = source.__name__.removeprefix("build_")
         # A trace replaces half of the runs of about its size.
         for path in trace_paths if generator.random() < 0.5 else ():
             if 0.8 < len(shapes.load_trace(path)[0]) / task_count < 1.25:
                 source, name = path, path.name.partition("-")[0]
-        [user_index] = generator.choices(range(USER_COUNT), cum_weights=user_weights)
+        [user_index] = generator.choices(range(user_count), cum_weights=user_weights)
         run_seed = generator.getrandbits(48)
         builder = functools.partial(build_workflow, source, task_count, payload_scale, run_seed)
         arrivals.append(Arrival(time_s, user or f"analyst-{user_index}", name, builder))

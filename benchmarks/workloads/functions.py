@@ -21,14 +21,16 @@ def simulate_task(duration_s: float, size: int, seed: int, *inputs: bytes) -> by
     return payload
 
 
-def define_step(name: str) -> Callable[..., np.ndarray]:
+def define_step(
+    name: str, consume_time: Callable[[float], None] = time.sleep
+) -> Callable[..., np.ndarray]:
     """Return a function named `name` that is `simulate_task` with an array as its payload."""
 
     def simulate_step(duration_s: float, size: int, seed: int, *inputs: np.ndarray) -> np.ndarray:
         finish_time = time.monotonic() + duration_s
         [word] = np.frombuffer(compute_payload(8, seed, *inputs), np.uint64)
         payload = np.full(max(size // 8, 1), word)
-        time.sleep(max(finish_time - time.monotonic(), 0.0))
+        consume_time(max(finish_time - time.monotonic(), 0.0))
         return payload
 
     simulate_step.__name__ = simulate_step.__qualname__ = name

@@ -5,7 +5,7 @@ import contextlib
 import dataclasses
 from collections import Counter
 
-from benchmarks.workloads.arrivals import USER_COUNT, Arrival, generate_arrivals
+from benchmarks.workloads.arrivals import MAX_RUN_SIZE, USER_COUNT, Arrival, generate_arrivals
 from benchmarks.workloads.code_versions import assign_code_versions
 from benchmarks.workloads.mixes import MIXES
 
@@ -22,8 +22,13 @@ def add_mix_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--clients", type=int, default=8, help="client processes per machine")
     parser.add_argument("--timeout", type=float, default=120, help="seconds after the arrivals")
+    parser.add_argument("--max-run-size", type=int, default=MAX_RUN_SIZE, help="tasks")
+    parser.add_argument("--users", type=int, default=USER_COUNT, help="Zipf-distributed")
+    parser.add_argument("--one-user-per-client", action="store_true", help="instead of --users")
     parser.add_argument(
-        "--one-user-per-client", action="store_true", help=f"instead of {USER_COUNT} users"
+        "--cpu-bound",
+        action="store_true",
+        help="Caravel only: steps call rasterio, xarray and scikit-learn instead of sleeping",
     )
     parser.add_argument(
         "--code-versions",
@@ -36,7 +41,14 @@ def prepare_arrivals(
     options: argparse.Namespace, machine_count: int = 1
 ) -> contextlib.AbstractContextManager[list[Arrival]]:
     arrivals = generate_arrivals(
-        options.seed, options.rate, options.duration, options.scale, mix_name=options.mix
+        options.seed,
+        options.rate,
+        options.duration,
+        options.scale,
+        None,
+        options.mix,
+        options.users,
+        options.max_run_size,
     )
     if options.one_user_per_client:
         client_count = options.clients * machine_count
@@ -51,8 +63,10 @@ def prepare_arrivals(
         )
         arrivals.sort(key=lambda arrival: arrival.time_s)
     version_count = options.code_versions or DEFAULT_CODE_VERSION_COUNTS[options.mix]
+    if options.cpu_bound:
+        return assign_code_versions(arrivals, version_count, "library_functions")
     if version_count > 1 and options.engine == "caravel":
-        return assign_code_versions(arrivals, version_count)
+        return assign_code_versions(arrivals, version_count, "functions")
     return contextlib.nullcontext(arrivals)
 
 
