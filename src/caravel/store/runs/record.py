@@ -23,6 +23,7 @@ class RunHeader(Record):
     priority: int
     finish_branches: bool = False
     pool: str = DEFAULT_POOL
+    is_shared: bool = False
 
 
 class Assignment(Record):
