@@ -46,11 +46,13 @@ class SimulatedWorker:
 
     def _handle_message(self, message: messages.StoreToWorker) -> None:
         if isinstance(message, messages.Delegate):
-            self._send_command(messages.ClaimTasks, message.run_id, message.tickets)
+            self._send_command(
+                messages.ClaimTasks, message.run_id, [ticket[1:] for ticket in message.tickets]
+            )
         elif isinstance(message, messages.CommandResult):
             for spec in message.specs:
                 self._send_command(
-                    messages.CommitTask, spec.run_id, spec.task_index, OUTPUT, False, 1
+                    messages.CommitTask, spec.run_id, spec.task_index, spec.epoch, OUTPUT, False, 1
                 )
 
     def _send_command(self, command_type: type, *fields: object) -> None:

@@ -71,10 +71,8 @@ def ignore_claim_epochs():
     claim_tasks = TaskOwnership.claim_tasks
 
     def claim_at_any_epoch(ownership, command):
-        tickets = [
-            (deadline, index, ownership._epochs[index]) for deadline, index, _ in command.tickets
-        ]
-        return claim_tasks(ownership, replace(command, tickets=tickets))
+        tasks = [(index, ownership._epochs[index]) for index, _ in command.tasks]
+        return claim_tasks(ownership, replace(command, tasks=tasks))
 
     return patch.object(TaskOwnership, "claim_tasks", claim_at_any_epoch)
 

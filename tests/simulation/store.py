@@ -4,6 +4,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
@@ -60,7 +61,7 @@ class StoreApplication:
     def __init__(self, replica, system):
         self._replica, self._system, self._clock = replica, system, replica.clock
         self._history = FakeHistory()
-        self._ledger = BlobLedger(len(replica.shard.replicas), system.max_tombstone_count)
+        self._ledger = BlobLedger(len(replica.shard.replicas))
         self.state = ShardState(self._history, self._ledger)
         self.gateway = None
         self._connections = []
@@ -76,15 +77,19 @@ class StoreApplication:
 
     def apply_entry(self, index, payload):
         if self.gateway is None:
-            effects = self.state.apply_batch(index, decode_batch(payload), is_leader=False)
+            effects = self._apply_batch(index, decode_batch(payload), is_leader=False)
         else:
             batch = self._batcher.proposed_batches.popleft()
             assert batch == decode_batch(payload), "safety: a leader applied another's proposal"
-            effects = self.state.apply_batch(index, batch, is_leader=True)
+            effects = self._apply_batch(index, batch, is_leader=True)
             self._handle_effects(effects)
         if effects.collections:
             self._schedule_sweep()
         self._system.checker.check_entry(index, self, effects)
+
+    def _apply_batch(self, index, batch, is_leader):
+        rules = replace(batch.rules, max_blob_tombstone_count=self._system.max_tombstone_count)
+        return self.state.apply_batch(index, replace(batch, rules=rules), is_leader)
 
     def _handle_effects(self, effects):
         self._batcher.propose_batches()

@@ -207,7 +207,7 @@ class Worker:
 
     def send_to_store(self, shard_index, message):
         if isinstance(message, ClaimTasks) and message.is_isolated:
-            self.isolated_claims[message.request_id] = message.run_id, message.tickets[0][1]
+            self.isolated_claims[message.request_id] = message.run_id, message.tasks[0][0]
         if self._connection is not None:
             self._connection.send(message)
 

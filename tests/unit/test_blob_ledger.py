@@ -10,7 +10,7 @@ from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, Collect
 
 @pytest.fixture
 def ledger():
-    ledger = BlobLedger(replica_count=3, max_tombstone_count=2)
+    ledger = BlobLedger(replica_count=3)
     for index in range(3):
         ledger.apply_nonce(index, 100 + index)
     return ledger
@@ -34,7 +34,9 @@ def test_new_nonce_invalidates_the_receipt_of_that_replica(ledger):
 
 
 def test_epoch_invalidates_receipts_only_for_the_blobs_that_it_deletes(ledger):
-    ledger.apply_collection(CollectBlobs([b"deleted", b"referenced"]), {b"referenced"})
+    ledger.apply_collection(
+        CollectBlobs([b"deleted", b"referenced"]), {b"referenced"}, max_tombstone_count=2
+    )
     assert ledger.are_receipts_current(build_receipts(0, 0), [b"other", b"referenced"])
     assert not ledger.are_receipts_current(build_receipts(0, 1), [b"other", b"deleted"])
     assert ledger.are_receipts_current(build_receipts(1, 1), [b"deleted"])
@@ -42,7 +44,7 @@ def test_epoch_invalidates_receipts_only_for_the_blobs_that_it_deletes(ledger):
 
 def test_receipt_older_than_a_discarded_tombstone_is_stale(ledger):
     for blob_id in (b"a", b"b", b"a", b"c"):
-        ledger.apply_collection(CollectBlobs([blob_id]), ())
+        ledger.apply_collection(CollectBlobs([blob_id]), (), max_tombstone_count=2)
     assert ledger.list_tombstones(0) == {b"a": 3, b"c": 4}
     assert ledger.list_tombstones(3) == {b"c": 4}
     assert not ledger.are_receipts_current(build_receipts(1, 1), [b"b"])
@@ -52,17 +54,17 @@ def test_receipt_older_than_a_discarded_tombstone_is_stale(ledger):
 def test_one_object_storage_receipt_suffices_until_its_blob_is_deleted(ledger):
     receipts = [BlobReceipt(OBJECT_STORAGE_INDEX, 0, 0)]
     assert ledger.are_receipts_current(receipts, [b"a"])
-    ledger.apply_collection(CollectBlobs([b"a"]), ())
+    ledger.apply_collection(CollectBlobs([b"a"]), (), max_tombstone_count=2)
     assert not ledger.are_receipts_current(receipts, [b"a"])
 
 
 def test_restored_ledger_evolves_like_the_original(ledger):
     for blob_id in (b"z", b"a"):
-        ledger.apply_collection(CollectBlobs([blob_id]), ())
-    restored_ledger = BlobLedger(replica_count=3, max_tombstone_count=2)
+        ledger.apply_collection(CollectBlobs([blob_id]), (), max_tombstone_count=2)
+    restored_ledger = BlobLedger(replica_count=3)
     restored_ledger.restore_snapshot(ledger.encode_snapshot())
     for instance in (ledger, restored_ledger):
-        instance.apply_collection(CollectBlobs([b"m"]), ())
+        instance.apply_collection(CollectBlobs([b"m"]), (), max_tombstone_count=2)
     assert restored_ledger.encode_snapshot() == ledger.encode_snapshot()
 
 
@@ -70,12 +72,12 @@ def test_restored_ledger_evolves_like_the_original(ledger):
 def test_tombstones_and_snapshots_match_a_dict(monkeypatch, hash_limit):
     """Release 0.2.0 has a dict, and shares logs and snapshots with this one."""
     monkeypatch.setattr(tombstones, "_HASH_LIMIT", hash_limit)
-    generator, ledger = random.Random(0), BlobLedger(replica_count=1, max_tombstone_count=100)
+    generator, ledger = random.Random(0), BlobLedger(replica_count=1)
     blob_ids = [generator.randbytes(generator.choice([23, 33])) for _ in range(200)]
     expected_epochs, min_gc_epoch = {}, 0
     for gc_epoch in range(1, 200):
         collected_ids = generator.choices(blob_ids, k=generator.randrange(40))
-        ledger.apply_collection(CollectBlobs(collected_ids), ())
+        ledger.apply_collection(CollectBlobs(collected_ids), (), max_tombstone_count=100)
         for blob_id in collected_ids:
             expected_epochs.pop(blob_id, None)
             expected_epochs[blob_id] = gc_epoch

@@ -54,7 +54,7 @@ def test_full_worker_keeps_one_task_of_each_run(run_id, forward_count, keep_coun
     tickets = [(5.0, index, 1) for index in range(20, 26)]
     scheduler.handle_peer_message(PEER_ID, Delegate(run_id, tickets, forward_count))
     claims = [call.args[1] for call in host.send_to_store.call_args_list]
-    assert [ticket for claim in claims for ticket in claim.tickets] == tickets[:keep_count]
+    assert [(5.0, *task) for claim in claims for task in claim.tasks] == tickets[:keep_count]
     [delegation] = list_peer_messages(host, Delegate)
     assert delegation.tickets == tickets[keep_count:]
 

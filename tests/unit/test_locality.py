@@ -71,5 +71,6 @@ def test_fan_out_of_large_data_is_cut_between_joins():
     scheduler.handle_peer_message(PEER_ID, Delegate(RUN_ID, tickets, has_large_data=True))
     messages = [call.args[1] for call in host.send_to_peer.call_args_list]
     assert all(message.has_large_data for message in messages)
-    ranges = [message.tickets for message in [host.send_to_store.call_args.args[1], *messages]]
-    assert ranges == [tickets[start : start + 8] for start in range(0, 32, 8)]
+    assert host.send_to_store.call_args.args[1].tasks == [ticket[1:] for ticket in tickets[:8]]
+    ranges = [message.tickets for message in messages]
+    assert ranges == [tickets[start : start + 8] for start in range(8, 32, 8)]

@@ -30,7 +30,9 @@ def commit_tiles_and_mean(tile_size):
     commits = [(f"holder-{index % 2}", 2 * index + 1, tile_size) for index in range(TILE_COUNT)]
     for worker_id, task_index, size in [*commits, ("committer", 0, KIB)]:
         output = TaskOutput(b"", size, None, 0.0, 0.0)
-        table.apply_command(CommitTask(worker_id, task_index, RUN_ID, task_index, output, False, 1))
+        table.apply_command(
+            CommitTask(worker_id, task_index, RUN_ID, task_index, None, output, False, 1)
+        )
     return context.outbox[-1][1]
 
 
@@ -50,7 +52,7 @@ def test_each_holder_claims_all_readers_of_its_tiles():
     holder, host = create_scheduler("holder-0")
     holder.handle_peer_message("committer", delegations["holder-0"])
     claim = host.send_to_store.call_args.args[1]
-    assert [ticket[1] for ticket in claim.tickets] == list(range(2, 2 * TILE_COUNT, 4))
+    assert [task_index for task_index, _ in claim.tasks] == list(range(2, 2 * TILE_COUNT, 4))
 
 
 @pytest.mark.parametrize(("tile_size", "expected_count"), [(60 * KIB, 1), (MIB, TILE_COUNT)])

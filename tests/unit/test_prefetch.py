@@ -92,7 +92,9 @@ def commit_input(table, worker_id, task_index, size):
     """Return the recipient and the input indices of each announcement that the commit causes."""
     table.context.outbox.clear()
     output = TaskOutput(b"", size, None, 0.0, 0.0)
-    table.apply_command(CommitTask(worker_id, task_index, RUN_ID, task_index, output, False, 1))
+    table.apply_command(
+        CommitTask(worker_id, task_index, RUN_ID, task_index, None, output, False, 1)
+    )
     return [
         (recipient, [item.task_index for item in message.outputs])
         for recipient, message in table.context.outbox

@@ -50,10 +50,10 @@ class DiamondRun:
 
     def commit_task(self, worker_id, task_index, digest=b"1", is_restore=False, receipts=RECEIPTS):
         output = TaskOutput(digest, 10_000, None, 0.0, 0.0, receipts)
-        return self.apply_command(CommitTask, worker_id, task_index, output, is_restore, 8)
+        return self.apply_command(CommitTask, worker_id, task_index, None, output, is_restore, 8, 0)
 
     def list_unowned_tickets(self):
-        return self.table.list_unowned_tickets(self.header.run_id)
+        return [ticket[1:] for ticket in self.table.list_unowned_tickets(self.header.run_id)]
 
 
 def list_indices(result):
@@ -86,7 +86,7 @@ def test_reader_learns_of_a_released_holder_until_it_returns():
 def test_holder_may_free_an_arena_output_after_its_last_reader_commits(is_in_arena):
     run = DiamondRun()
     output = TaskOutput(b"1", limits.MAX_HEAP_OBJECT_SIZE + is_in_arena, None, 0.0, 0.0)
-    run.apply_command(CommitTask, "w1", ROOT, output, False, 8)
+    run.apply_command(CommitTask, "w1", ROOT, None, output, False, 8)
     run.commit_task("w2", LEFT)
     assert run.context.outbox[:-1] == []
     run.commit_task("w2", RIGHT)
@@ -151,7 +151,7 @@ def test_simultaneous_mismatches_fail_a_run_only_after_the_timeout():
         assert not run.record.status.is_final
         run.context.now = 100.0 + elapsed_s
         run.apply_command(RestoreOutputs, f"reader-{index}", [(ROOT, 0)])
-        run.apply_command(CommitTask, f"reader-{index}", ROOT, output, True, 8, timeout_s)
+        run.apply_command(CommitTask, f"reader-{index}", ROOT, None, output, True, 8, timeout_s)
     assert run.record.status is RunStatus.FAILED
 
 
@@ -160,7 +160,7 @@ def test_wrong_suspicion_does_not_fail_a_nondeterministic_run():
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT)
     run.table.release_worker("w2")
-    assert [ticket[1] for ticket in run.list_unowned_tickets()] == [LEFT]
+    assert [ticket[0] for ticket in run.list_unowned_tickets()] == [LEFT]
     run.commit_task("w1", LEFT, b"other", is_restore=True)
     run.commit_task("w1", RIGHT)
     run.commit_task("w1", JOIN)
@@ -231,7 +231,7 @@ def test_retry_starts_after_the_checkpoints():
     run.table.cancel_run(run.header.run_id, "user")
     run.header = replace(run.header, run_id=generate_retry_run_id(run.header.run_id))
     run.table.add_run(run.header, run.record.plan, 8, run.record)
-    assert [ticket[1] for ticket in run.list_unowned_tickets()] == [RIGHT]
+    assert [ticket[0] for ticket in run.list_unowned_tickets()] == [RIGHT]
 
 
 def test_snapshot_preserves_counters_and_owners():
@@ -240,7 +240,7 @@ def test_snapshot_preserves_counters_and_owners():
     run.commit_task("w2", LEFT)
     run.table = RunTable(run.context, run.table.create_snapshot())
     run.table.release_worker("w1")
-    assert [ticket[1] for ticket in run.list_unowned_tickets()] == [RIGHT]
+    assert [ticket[0] for ticket in run.list_unowned_tickets()] == [RIGHT]
     assert list_indices(run.commit_task("w2", RIGHT)) == [JOIN]
 
 

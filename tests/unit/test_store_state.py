@@ -60,7 +60,7 @@ def build_add_retry(run_id, new_run_id):
 
 def build_commit(run_id, task_index=0):
     output = TaskOutput(bytes(16), 1, b"x", 0.0, 0.0)
-    return CommitTask("worker", 1, run_id, task_index, output, False, 1)
+    return CommitTask("worker", 1, run_id, task_index, None, output, False, 1)
 
 
 def apply_operations(state, *operations):
@@ -118,9 +118,14 @@ def test_revocation_survives_a_delayed_grant(state):
     assert state.is_revoked("01")
 
 
-def test_task_index_out_of_range_does_not_stop_the_batch(state):
+@pytest.mark.parametrize("task_index", [1, 99, -1, -99])
+def test_task_index_out_of_range_does_not_stop_the_batch(state, task_index):
     apply_operations(state, build_add_run(RUN_IDS[0]))
-    commands = [build_commit(RUN_IDS[0], task_index=99), build_commit(RUN_IDS[0])]
+    commands = [
+        build_commit(RUN_IDS[0], task_index),
+        ClaimTasks("worker", 2, RUN_IDS[0], [(0, 1), (task_index, 1)]),
+        build_commit(RUN_IDS[0]),
+    ]
     effects = state.apply_batch(2, Batch(2.0, commands), True)
     assert [result.info.status for result in effects.final_results] == ["completed"]
 
@@ -136,7 +141,7 @@ def generate_command(generator):
     ]
     commands = [ClientCommand(0, operation) for operation in operations]
     collection = CollectBlobs(generator.sample(BLOB_IDS, 4))
-    claim = ClaimTasks("worker", 1, run_id, [(0.0, 0, 1)])
+    claim = ClaimTasks("worker", 1, run_id, [(0, 1)])
     commands += [build_commit(run_id), collection, claim, ReleaseWorker("worker")]
     return generator.choice(commands)
 

@@ -88,6 +88,13 @@ MAX_RUN_LOG_SIZE = 4 * MIB
 
 # --- Recovery ---
 
+# The delay doubles with each retry, up to this maximum or the task's own `retry_delay`.
+DEFAULT_RETRY_DELAY_MS = 100
+MAX_RETRY_DELAY_MS = 30_000
+MAX_TASK_RETRY_DELAY_S = 86_400
+MAX_EXCLUDED_WORKER_COUNT = 32  # In one spec. The store refuses the claims of further ones.
+# After this many lost owners, a worker tells the store when it starts the task.
+START_CLAIM_LOSS_COUNT = 2
 # A task fails its run when it has killed this many executors.
 MAX_EXECUTOR_CRASH_COUNT = 4
 # After this many lost owners a task runs alone on its worker, which separates a task that kills

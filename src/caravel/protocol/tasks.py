@@ -70,6 +70,9 @@ class TaskSpec(Record):
     max_inline_size: int = MAX_INLINE_OUTPUT_SIZE  # An output up to this size is in its commit.
     is_in_narrow_stage: bool = False  # Its run has few ready tasks, so its delay delays the run.
     prefetching_worker: WorkerId | None = None  # The recipient of its `JoinInputsCommitted`.
+    # The worker claims the task again as it starts it, so the store knows what ran at a loss.
+    must_claim_start: bool = False
+    excluded_worker_ids: tuple[WorkerId, ...] = ()  # They failed or declined it. A placement hint.
 
 
 class TaskOutput(Record):
@@ -86,12 +89,23 @@ class TaskOutput(Record):
 
 
 FailureKind = Literal[
-    "exception", "timeout", "crash", "serialization", "worker_loss", "digest_mismatch", "cancelled"
+    "exception",
+    "timeout",
+    "crash",
+    "serialization",
+    "worker_loss",
+    "digest_mismatch",
+    "cancelled",
+    "declined",  # The function has not started, and this worker cannot run it.
+    "worker_fault",  # The worker's machine failed the attempt, for example with a full disk.
 ]
 
 
 class TaskFailure(Record):
-    """`exception` and `timeout` spend a retry, `crash` has its own bound, the rest are final."""
+    """`exception` and `timeout` spend a retry. `crash` and `worker_fault` share their own bound.
+
+    `declined` fails a run only once every worker has declined. The other kinds are final.
+    """
 
     kind: FailureKind
     type_name: str

@@ -2,6 +2,7 @@
 
 from caravel.protocol.client_messages import Redirect
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.structs import Message
 from caravel.protocol.tasks import (
     Attachment,
@@ -27,16 +28,18 @@ class CommitTask(TaskCommand):
     """Commit a first execution or, with `is_restore`, a re-execution."""
 
     task_index: int
+    epoch: int | None  # At which the execution started. None, as in format 1, matches any epoch.
     output: TaskOutput
     is_restore: bool
     spec_count: int  # How many of the ready successors the worker can start at once.
     # Part of the command, so that a replay fails a run at the same entry in every release.
-    mismatch_timeout_s: int = 0
+    mismatch_timeout_s: int = RESTORE_MISMATCH_TIMEOUT_S
 
 
 class ClaimTasks(TaskCommand):
-    tickets: list[Ticket]
+    tasks: list[tuple[int, int]]  # (task_index, epoch)
     is_isolated: bool = False  # The worker is about to run the task alone.
+    is_starting: bool = False  # See `TaskSpec.must_claim_start`.
 
 
 class FailAttempt(TaskCommand):
@@ -150,6 +153,7 @@ class Delegate(Message):
     attachments: list[Attachment] = []
     is_for_holder: bool = False  # The recipient has most of the tasks' inputs, so it queues them.
     has_large_data: bool = False  # Ranges are then cut between the inputs of two joins.
+    is_pinned: bool = False  # Other workers may be unsuitable, so the recipient forwards nothing.
 
 
 StoreToWorker = (

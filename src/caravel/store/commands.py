@@ -12,8 +12,9 @@ from caravel.protocol.versions import remove_format_version
 from caravel.protocol.worker_messages import AnyTaskCommand
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.runs.record import RunHeader
+from caravel.store.runs.rules import CURRENT_RULES, VERSION_1_RULES, ApplyRules
 
-BATCH_FORMAT_VERSION = 1
+BATCH_FORMAT_VERSION = 2
 
 
 class AddRun(Message):
@@ -59,6 +60,7 @@ Command = AnyTaskCommand | ClientCommand | ReleaseWorker | CollectBlobs
 class Batch(Record):
     proposed_at: float  # The leader's Unix time, which every replica uses as the current time.
     commands: list[Command]
+    rules: ApplyRules = CURRENT_RULES
 
 
 _encoder = msgspec.msgpack.Encoder()
@@ -70,4 +72,18 @@ def encode_batch(batch: Batch) -> bytes:
 
 
 def decode_batch(payload: bytes) -> Batch:
+    if payload[0] == 1:
+        return _decode_format_1(memoryview(payload)[1:])
     return _decoder.decode(remove_format_version(payload, BATCH_FORMAT_VERSION, "a log entry"))
+
+
+def _decode_format_1(data: memoryview) -> Batch:
+    proposed_at, commands = msgspec.msgpack.decode(data)
+    # A task command is [tag, worker_id, request_id, run_id, ...].
+    for command in commands:
+        if command[0] == "ClaimTasks":
+            command[4] = [(task_index, epoch) for _, task_index, epoch in command[4]]
+        elif command[0] == "CommitTask":
+            output, is_restore, spec_count, *mismatch_timeout_s = command[5:]
+            command[5:] = None, output, is_restore, spec_count, *(mismatch_timeout_s or [0])
+    return Batch(proposed_at, msgspec.convert(commands, list[Command]), VERSION_1_RULES)

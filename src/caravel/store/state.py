@@ -2,7 +2,6 @@
 
 import dataclasses
 import heapq
-import logging
 import zlib
 from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Sequence
@@ -19,7 +18,7 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.errors import RunNotFoundError, RunStateError, StaleReceiptsError
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.structs import Record
-from caravel.protocol.worker_messages import CommandResult, StoreToWorker, TaskCommand
+from caravel.protocol.worker_messages import StoreToWorker, TaskCommand
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
     AddRetry,
@@ -37,8 +36,6 @@ from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
 from caravel.store.runs.reports import build_run_result, list_blob_ids
 from caravel.store.runs.table import RunTable, RunTableSnapshot
-
-logger = logging.getLogger(__name__)
 
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
 MAX_RECENTLY_FINISHED_COUNT = 4096
@@ -117,18 +114,12 @@ class ShardState:
             capture.encode_affected_runs(batch)
         context = self._context
         effects = self._effects = BatchEffects()
-        context.log_index, context.now = log_index, batch.proposed_at
+        context.log_index, context.now, context.rules = log_index, batch.proposed_at, batch.rules
         context.sends_results, context.outbox = is_leader, effects.outbox
         apply_task_command = self.table.apply_command
         for command in batch.commands:
             if isinstance(command, TaskCommand):
-                try:
-                    apply_task_command(command)
-                except IndexError:
-                    # Every replica gets the same error, on every replay: it must not stop them.
-                    logger.exception("ignored a command of worker_id=%s", command.worker_id)
-                    result = CommandResult(command.request_id, [], [])
-                    effects.outbox.append((command.worker_id, result))
+                apply_task_command(command)
             else:
                 self._record_run_changes()
                 self._apply_shard_command(command)
@@ -175,7 +166,9 @@ class ShardState:
             self.table.release_worker(command.worker_id)
             self._effects.released_worker_ids.append(command.worker_id)
         else:
-            self.ledger.apply_collection(command, self.find_referenced_blobs(command.blob_ids))
+            referenced_ids = self.find_referenced_blobs(command.blob_ids)
+            max_tombstone_count = self._context.rules.max_blob_tombstone_count
+            self.ledger.apply_collection(command, referenced_ids, max_tombstone_count)
             self._effects.collections.append(command)
 
     def _apply_operation(self, operation: ClientOperation) -> Outcome:

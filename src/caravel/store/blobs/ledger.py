@@ -33,11 +33,8 @@ class _LedgerSnapshot(Record):
 class BlobLedger:
     """Deterministic and free of I/O. A GC epoch invalidates receipts only for its own blobs."""
 
-    def __init__(
-        self, replica_count: int, max_tombstone_count: int = MAX_BLOB_TOMBSTONE_COUNT
-    ) -> None:
+    def __init__(self, replica_count: int) -> None:
         self._majority_count = replica_count // 2 + 1
-        self._max_tombstone_count = max_tombstone_count
         self._nonces: dict[int, int] = {}
         self.gc_epoch = 0
         self._tombstones = TombstoneTable()  # The latest epoch that deleted each blob.
@@ -50,7 +47,12 @@ class BlobLedger:
     def apply_nonce(self, replica_index: int, nonce: int) -> None:
         self._nonces[replica_index] = nonce
 
-    def apply_collection(self, command: CollectBlobs, referenced_ids: Collection[BlobId]) -> None:
+    def apply_collection(
+        self,
+        command: CollectBlobs,
+        referenced_ids: Collection[BlobId],
+        max_tombstone_count: int = MAX_BLOB_TOMBSTONE_COUNT,
+    ) -> None:
         """Apply `command`. `referenced_ids` are those of its blobs that a run references now."""
         self.gc_epoch += 1
         if command.revocation_id:
@@ -58,7 +60,7 @@ class BlobLedger:
         for blob_id in command.blob_ids:
             if blob_id not in referenced_ids:
                 self._tombstones.add_tombstone(blob_id, self.gc_epoch)
-        while len(self._tombstones) > self._max_tombstone_count:
+        while len(self._tombstones) > max_tombstone_count:
             self.min_gc_epoch = max(self.min_gc_epoch, self._tombstones.remove_oldest())
 
     def are_receipts_current(

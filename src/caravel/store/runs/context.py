@@ -7,15 +7,17 @@ from caravel.protocol.identifiers import BlobId, WorkerId
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.worker_messages import StoreToWorker
 from caravel.store.runs.record import RunRecord
+from caravel.store.runs.rules import CURRENT_RULES, ApplyRules
 
 
 @dataclass(slots=True)
 class ApplyContext:
-    """The caller sets `log_index` and `now` from each entry, and drains the lists after it."""
+    """The caller sets `log_index`, `now` and `rules` from each entry, then drains the lists."""
 
     are_receipts_current: Callable[[list[BlobReceipt], list[BlobId]], bool]
     log_index: int = 0
     now: float = 0.0
+    rules: ApplyRules = CURRENT_RULES
     sends_results: bool = True  # A follower discards the outbox, so it builds no specs.
     outbox: list[tuple[WorkerId, StoreToWorker]] = field(default_factory=list)
     finished_records: list[RunRecord] = field(default_factory=list)

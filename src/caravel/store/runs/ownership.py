@@ -40,7 +40,7 @@ class TaskOwnership:
     def claim_tasks(self, command: ClaimTasks) -> list[int]:
         """Compare and swap each ticket's epoch, and return the tasks that the claim won."""
         won_indices = []
-        for _, task_index, epoch in command.tickets:
+        for task_index, epoch in command.tasks:
             assignment = self._assignments.get(task_index)
             if assignment is None:
                 continue

@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from caravel.protocol import limits
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import (
@@ -63,7 +62,7 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> CommandResult:
     retries = run.get_template(task_index).retries
     if failure.kind == "crash":
         faults.crash_count += 1
-        can_retry = faults.crash_count < max(limits.MAX_EXECUTOR_CRASH_COUNT, retries + 1)
+        can_retry = faults.crash_count < max(run.context.rules.max_crash_count, retries + 1)
     else:
         faults.failure_count += 1
         can_retry = failure.kind in ("exception", "timeout") and faults.failure_count <= retries
@@ -128,7 +127,7 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, live_ids: set[WorkerId])
             absent_ids = {*faults.absent_worker_ids, worker_id} - live_ids
             faults.absent_worker_ids = tuple(sorted(absent_ids))
         run.ownership.set_owner(task_index, None)
-        if len(faults.absent_worker_ids) >= limits.MAX_ISOLATED_LOSS_COUNT:
+        if len(faults.absent_worker_ids) >= run.context.rules.max_isolated_loss_count:
             message = (
                 f"{faults.loss_count} workers were lost while they held the task, "
                 f"{faults.isolated_loss_count} of them while it ran alone"
@@ -189,7 +188,9 @@ def _fail_task(run: ActiveRun, task_index: int, failure: TaskFailure, timeout_s:
     if (failed_output := run.record.outputs[task_index]) is None:
         run.fail_task(task_index, failure)
         return
-    max_count = limits.MAX_MISMATCHED_RESTORE_COUNT if failure.kind == "digest_mismatch" else 1
+    max_count = (
+        run.context.rules.max_mismatched_restore_count if failure.kind == "digest_mismatch" else 1
+    )
     outputs = _list_dependent_restores(run, failed_output)
     for output in outputs:
         if any(run.record.outputs[index] is None for index in _list_waiting_tasks(run, output)):

@@ -226,11 +226,12 @@ class ActiveRun:
 
     def append_log(self, task_index: int, text: str) -> None:
         record = self.record
-        if record.log_size >= limits.MAX_RUN_LOG_SIZE:
+        max_run_log_size = self.context.rules.max_run_log_size
+        if record.log_size >= max_run_log_size:
             return
         record.log_size += len(text)
-        if record.log_size >= limits.MAX_RUN_LOG_SIZE:
-            text += f"\n[later output exceeds max_run_log_size={limits.MAX_RUN_LOG_SIZE}]\n"
+        if record.log_size >= max_run_log_size:
+            text += f"\n[later output exceeds {max_run_log_size=}]\n"
         record.logs.append(TaskLog(task_index, self.get_template(task_index).name, text))
 
     def fail_task(self, task_index: int, failure: TaskFailure) -> None:

@@ -1,5 +1,7 @@
 """All unfinished runs of a shard: the entry point of the run state machine."""
 
+import logging
+
 from caravel.protocol.client_messages import RunFailure, RunStatus
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.plan import Plan
@@ -16,6 +18,7 @@ from caravel.protocol.worker_messages import (
     RestoreOutputs,
 )
 from caravel.store.runs import recovery
+from caravel.store.runs.command_validation import has_valid_task_indices
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.deadlines import (
     MAX_BACKLOG_RUN_SIZE_RATIO,
@@ -32,6 +35,8 @@ from caravel.store.runs.record import (
 from caravel.store.runs.reports import list_blob_ids
 from caravel.store.runs.reuse import reuse_durable_outputs
 from caravel.store.runs.run import ActiveRun
+
+logger = logging.getLogger(__name__)
 
 
 class RunTableSnapshot(Record):
@@ -79,6 +84,9 @@ class RunTable:
         """Apply `command` and put its result in the outbox. A finished run ignores it."""
         run = self.runs.get(command.run_id)
         if run is None:
+            result = CommandResult(command.request_id, [], [])
+        elif not has_valid_task_indices(command, len(run.record.epochs)):
+            logger.error("worker_id=%s sent a task index that its run lacks", command.worker_id)
             result = CommandResult(command.request_id, [], [])
         else:
             self.worker_ids.add(command.worker_id)

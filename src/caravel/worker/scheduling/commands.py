@@ -34,7 +34,7 @@ class CommandSender:
 
     def send_claim(self, command: ClaimTasks, handler: ResultHandler, argument: Any) -> None:
         """Send full-size claims one at a time, so that no log entry stalls the shard."""
-        if len(command.tickets) < MAX_CLAIM_TICKET_COUNT:
+        if len(command.tasks) < MAX_CLAIM_TICKET_COUNT:
             self.send_command(command, handler, argument)
             return
         claims = self._full_claims[get_shard_index(command.run_id)]

@@ -152,7 +152,11 @@ class Dispatcher:
                 self.slots.occupy(task)
                 request_id = self._commands.generate_request_id()
                 claim = ClaimTasks(
-                    self._worker_id, request_id, task.run.run_id, [task.get_ticket()], True
+                    self._worker_id,
+                    request_id,
+                    task.run.run_id,
+                    [(task.spec.task_index, task.spec.epoch)],
+                    True,
                 )
                 self._commands.send_command(claim, self._handle_isolated_claim, task)
         elif task.state is not TaskState.RUNNING:
@@ -222,6 +226,7 @@ class Dispatcher:
             self._commands.generate_request_id(),
             spec.run_id,
             spec.task_index,
+            spec.epoch,
             output,
             spec.expected_digest is not None,
             max(self.count_spare_slots(), 1),

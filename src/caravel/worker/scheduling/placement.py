@@ -159,7 +159,9 @@ class Placer:
         for start in range(0, len(tickets), MAX_CLAIM_TICKET_COUNT):
             chunk = tickets[start : start + MAX_CLAIM_TICKET_COUNT]
             request_id = self._commands.generate_request_id()
-            claim = ClaimTasks(self._worker_id, request_id, run.run_id, chunk)
+            claim = ClaimTasks(
+                self._worker_id, request_id, run.run_id, [item[1:] for item in chunk]
+            )
             self._commands.send_claim(claim, self._handle_claim_result, (run, chunk, sender))
 
     def _handle_claim_result(

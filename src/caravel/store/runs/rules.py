@@ -1,0 +1,48 @@
+"""The parameters of log application that a release may retune.
+
+Each log entry carries the values of its proposer. Log application reads only those, so every
+release computes the same replicated state from one log.
+"""
+
+from caravel.protocol import limits
+from caravel.protocol.structs import FrozenRecord
+
+
+class ApplyRules(FrozenRecord, frozen=True):
+    """A new field needs a literal default: the value that applied to earlier entries."""
+
+    version: int  # Selects the transitions. See `store.runs.version_1`.
+    max_run_log_size: int
+    max_reported_function_count: int
+    max_blob_tombstone_count: int
+    max_crash_count: int
+    max_isolated_loss_count: int
+    max_mismatched_restore_count: int
+    default_retry_delay_ms: int
+    max_retry_delay_ms: int
+
+
+CURRENT_RULES = ApplyRules(
+    version=1,
+    max_run_log_size=limits.MAX_RUN_LOG_SIZE,
+    max_reported_function_count=limits.MAX_REPORTED_FUNCTION_COUNT,
+    max_blob_tombstone_count=limits.MAX_BLOB_TOMBSTONE_COUNT,
+    max_crash_count=limits.MAX_EXECUTOR_CRASH_COUNT,
+    max_isolated_loss_count=limits.MAX_ISOLATED_LOSS_COUNT,
+    max_mismatched_restore_count=limits.MAX_MISMATCHED_RESTORE_COUNT,
+    default_retry_delay_ms=limits.DEFAULT_RETRY_DELAY_MS,
+    max_retry_delay_ms=limits.MAX_RETRY_DELAY_MS,
+)
+
+# The constants of 0.2.1 and earlier releases. They are part of log entry format 1.
+VERSION_1_RULES = ApplyRules(
+    version=1,
+    max_run_log_size=4_194_304,
+    max_reported_function_count=100,
+    max_blob_tombstone_count=32_768,
+    max_crash_count=4,
+    max_isolated_loss_count=4,
+    max_mismatched_restore_count=4,
+    default_retry_delay_ms=100,
+    max_retry_delay_ms=30_000,
+)
