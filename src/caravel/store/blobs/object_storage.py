@@ -6,6 +6,8 @@ below `e`. A delayed deletion therefore never removes an upload whose receipt is
 
 import asyncio
 import contextlib
+import errno
+import os
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from datetime import timedelta
@@ -55,6 +57,17 @@ class _StoredObject(NamedTuple):
     size: int
 
 
+@contextlib.contextmanager
+def _hide_aws_variables() -> Iterator[None]:
+    """obstore adds `AWS_*` variables to its arguments, and some take precedence over them."""
+    variables = {name: os.environ.pop(name) for name in list(os.environ) if name.startswith("AWS_")}
+    try:
+        yield
+    finally:
+        os.environ.update(variables)
+
+
+@_hide_aws_variables()
 def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> ObjectStore:
     try:
         key = msgspec.toml.decode(Path(config.credentials_file).read_bytes(), type=_AccessKey)
@@ -71,6 +84,7 @@ def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> ObjectStore:
         region=config.region,
         access_key_id=key.access_key_id,
         secret_access_key=key.secret_access_key,
+        disable_bulk_delete=True,  # Some services lack DeleteObjects.
         client_options={"allow_http": endpoint.startswith("http://")},
         # Clients retry until their own timeout, and can report only errors that reach them.
         retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)},
@@ -83,7 +97,7 @@ def _translate_errors() -> Iterator[None]:
         yield
     except (BaseError, OSError) as error:
         summary = str(error).partition("\n\nDebug source")[0]
-        raise BlobTransferError(f"object storage failed: {summary:.1000}") from error
+        raise OSError(errno.EIO, f"object storage failed: {summary:.1000}") from error
 
 
 class ObjectWriter:
@@ -121,7 +135,7 @@ class ObjectWriter:
 
     async def _upload_object(
         self, bucket: ObjectStore, key: str, blob_size: int
-    ) -> BlobTransferError | None:
+    ) -> Exception | None:
         try:
             with _translate_errors():
                 await bucket.put_async(
@@ -131,7 +145,7 @@ class ObjectWriter:
                     chunk_size=max(_MIN_PART_SIZE, blob_size // _MAX_PART_COUNT + 1),
                     max_concurrency=_CONCURRENT_PART_COUNT,
                 )
-        except BlobTransferError as error:
+        except (OSError, BlobTransferError) as error:
             return error
         return None
 
@@ -151,7 +165,7 @@ class ObjectStorage:
         self._ledger = ledger
         self._host = host
         self._recent_objects: OrderedDict[BlobId, _StoredObject] = OrderedDict()
-        self._uploads: set[asyncio.Task[BlobTransferError | None]] = set()
+        self._uploads: set[asyncio.Task[Exception | None]] = set()
 
     async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
         # An unreferenced blob's object may be awaiting the deletion of an applied epoch.
