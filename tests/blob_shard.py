@@ -35,14 +35,6 @@ def query_table(blob_directory, statement, *parameters):
         return connection.execute(statement, parameters).fetchall()
 
 
-def read_copy(blob_directory, blob_id):
-    with contextlib.suppress(FileNotFoundError):
-        return get_blob_path(blob_directory, blob_id).read_bytes()
-    query = "SELECT data FROM blobs WHERE key = ?"
-    rows = query_table(blob_directory, query, blob_id[1:2] + blob_id)
-    return rows[0][0] if rows else None
-
-
 def run_in_event_loop(test):
     @functools.wraps(test)
     def run_test(**fixtures):
@@ -101,15 +93,19 @@ class BlobReplica:
         self.service.handle_collection(command)
 
     def read_copy(self, blob_id):
-        return read_copy(self.directory, blob_id)
+        with contextlib.suppress(FileNotFoundError):
+            return get_blob_path(self.directory, blob_id).read_bytes()
+        # Closing a second connection to the table would start an audit.
+        return self.service._storage._table.read_blob(blob_id)
 
     def write_copy(self, blob_id, data):
         """Overwrite the blob's file, or else its row, without verification."""
         if (path := get_blob_path(self.directory, blob_id)).exists():
-            path.write_bytes(data)
+            # A write through another link raises no event, like corruption below the file system.
+            (link_path := self.directory / os.urandom(4).hex()).hardlink_to(path)
+            link_path.write_bytes(data)
         else:
-            statement = "INSERT OR REPLACE INTO blobs VALUES (?, ?)"
-            query_table(self.directory, statement, blob_id[1:2] + blob_id, data)
+            self.service._storage._table.write_blobs({blob_id: data})
 
     def find_referenced_blobs(self, blob_ids):
         return self.referenced_ids.intersection(blob_ids)
@@ -192,6 +188,10 @@ async def open_blob_shard(directory, object_storage=None):
         await replica.start(has_new_nonce=True)
     shard.apply_log()
     try:
+        for replica in shard.replicas:
+            await replica.service.wait_until_intact()
+        for replica in shard.replicas:  # Sweeps the epochs of the other replicas' revocations.
+            await replica.service.wait_until_complete()
         yield shard
     finally:
         shard.client.close()

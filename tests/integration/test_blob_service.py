@@ -4,6 +4,7 @@ import mmap
 import os
 import shutil
 import threading
+import time
 import tracemalloc
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -20,7 +21,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import BLOB_CHUNK_SIZE
-from caravel.store.blobs import collector, queues, reader, repair, service
+from caravel.store.blobs import audit, collector, queues, reader, repair, service
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.files import BlobFiles, PartialFile
 from caravel.store.blobs.ledger import CollectBlobs
@@ -29,6 +30,7 @@ from tests.blob_shard import (
     RUN_ID,
     TIMEOUT_S,
     generate_blob,
+    get_blob_path,
     open_blob_shard,
     query_table,
     run_in_event_loop,
@@ -294,7 +296,7 @@ async def test_read_skips_and_repairs_corrupt_copies(tmp_path, size, corrupt_siz
 
 @run_in_event_loop
 async def test_scrub_repairs_a_copy_that_nobody_reads(tmp_path, monkeypatch):
-    monkeypatch.setattr(repair, "SCRUB_PARTITION_INTERVAL_S", 0.001)
+    monkeypatch.setattr(audit, "SCRUB_PARTITION_INTERVAL_S", 0.001)
     async with open_blob_shard(tmp_path) as shard:
         blob_id, data = await save_on_all_replicas(shard)
         shard.replicas[2].write_copy(blob_id, b"corrupt")
@@ -389,9 +391,9 @@ async def test_received_chunks_are_freed_without_the_cycle_collector(tmp_path):
 
 def test_change_of_storage_kind_is_refused(tmp_path):
     for _ in range(2):
-        BlobFiles(tmp_path).record_storage_kind("disk")
+        BlobFiles(tmp_path, "disk")
     with pytest.raises(ConfigurationError, match="saved_kind='disk'"):
-        BlobFiles(tmp_path).record_storage_kind("object_storage")
+        BlobFiles(tmp_path, "object_storage")
 
 
 def test_directory_of_another_format_version_is_refused(tmp_path):
@@ -435,3 +437,45 @@ async def test_idle_connections_close_and_reopen(tmp_path, monkeypatch):
         await wait_until_async(lambda: all(item._connection for item in links))
         await wait_until_async(lambda: sum(item._connection.is_closed for item in links) == 3)
         assert await shard.read_blob(blob_id) == data
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+@run_in_event_loop
+async def test_loss_of_files_between_upload_and_commit_rejects_the_commit(tmp_path, is_stopped):
+    blob_id, data = generate_blob(BLOB_CHUNK_SIZE)
+    async with open_blob_shard(tmp_path) as shard:
+        receipts = await shard.upload_blobs({blob_id: data})
+        for replica in shard.replicas:
+            if is_stopped:
+                replica.stop()
+            shutil.rmtree(replica.directory, ignore_errors=True)
+            if is_stopped:
+                await replica.start()
+                replica.apply_log()
+            await replica.service.wait_until_intact()
+        assert not shard.commit_blobs([blob_id], receipts)
+        await shard.save_blobs({blob_id: data})
+        assert await shard.read_blob(blob_id) == data
+
+
+@run_in_event_loop
+async def test_audit_reads_only_files_that_another_process_changed(tmp_path, monkeypatch, mocker):
+    monkeypatch.setattr(audit, "CHECKPOINT_INTERVAL_S", 0.05)
+    monkeypatch.setattr(audit, "TIMESTAMP_MARGIN_NS", 50_000_000)
+    async with open_blob_shard(tmp_path) as shard:
+        blobs = dict([await save_on_all_replicas(shard, BLOB_CHUNK_SIZE) for _ in range(4)])
+        deleted_id, changed_id = list(blobs)[:2]
+        request_audit = mocker.spy(audit.BlobAuditor, "request_audit")
+        shard.release_blobs([deleted_id])
+        await wait_until_async(lambda: shard.count_copies(deleted_id) == 0)
+        await save_on_all_replicas(shard, BLOB_CHUNK_SIZE)
+        replica, saved_time_ns = shard.replicas[1], time.time_ns()
+        time_path = replica.directory / "v1" / "intact-time"
+        await wait_until_async(lambda: audit.load_integer(time_path) > saved_time_ns)
+        request_audit.assert_not_called()
+
+        verify_blob = mocker.spy(BlobFiles, "verify_blob")
+        get_blob_path(replica.directory, changed_id).write_bytes(bytes(BLOB_CHUNK_SIZE))
+        await replica.service.wait_until_intact()
+        assert replica.read_copy(changed_id) == blobs[changed_id]
+        assert {call.args[1] for call in verify_blob.call_args_list} == {changed_id}

@@ -3,10 +3,12 @@
 import asyncio
 import os
 import socket
+from unittest.mock import Mock
 
 import pytest
 
 from caravel.configuration.certificates import add_certificates
+from caravel.protocol.errors import CaravelError
 from caravel.transport.credentials import create_node_credentials
 from caravel.worker.node import _handle_loop_error
 from tests.support import wait_until_async
@@ -43,9 +45,20 @@ def test_writes_after_a_socket_error_close_only_the_connection(tmp_path, exit_co
     assert exit_codes == []
 
 
-def test_error_in_a_message_handler_ends_the_process(tmp_path, exit_codes):
+@pytest.mark.parametrize("error_type", [OSError, CaravelError])
+def test_error_in_a_callback_ends_the_process(tmp_path, exit_codes, error_type):
+    async def scenario(connection, peer):
+        asyncio.get_running_loop().call_soon(Mock(side_effect=error_type("internal error")))
+        connection.close()
+
+    run_with_tls_connection(scenario, tmp_path)
+    assert exit_codes == [os.EX_SOFTWARE]
+
+
+@pytest.mark.parametrize("error_type", [RuntimeError, OSError])
+def test_error_in_a_message_handler_ends_the_process(tmp_path, exit_codes, error_type):
     def raise_error(message):
-        raise RuntimeError("internal error")
+        raise error_type("internal error")
 
     async def scenario(connection, peer):
         connection.on_message = raise_error

@@ -19,6 +19,7 @@ from caravel.transport.credentials import Credentials
 from caravel.transport.metrics import NodeMetrics, fetch_metrics
 
 _PROBE_TIMEOUT_S = 1.0
+_HEALTH_PROBE_TIMEOUT_S = 2.0  # A replica that is behind answers after one second.
 _PROBE_CONCURRENCY = 128
 _Result = TypeVar("_Result")
 
@@ -52,7 +53,11 @@ class ReplicaReport(NamedTuple):
     def describe_problem(self) -> str | None:
         if self.status is None:
             return str(self.error) or "no answer before the timeout"
-        return self.status.stall_reason
+        if (problem := self.status.stall_reason or self.status.health_problem) is not None:
+            return problem
+        if lost_blob_count := self.status.lost_blob_count:
+            return f"no replica has {lost_blob_count=} blobs; restore blobs/, or delete their runs"
+        return None
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
@@ -61,12 +66,13 @@ def run_coroutine(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
         return executor.submit(asyncio.run, coroutine).result()
 
 
-def probe_replicas(config: ClusterConfig) -> list[ReplicaReport]:
+def probe_replicas(config: ClusterConfig, checks_health: bool = True) -> list[ReplicaReport]:
     """Ask all replicas for their status at once."""
+    timeout_s = _HEALTH_PROBE_TIMEOUT_S if checks_health else _PROBE_TIMEOUT_S
 
     async def build_report(shard_index: int, replica_index: int, address: str) -> ReplicaReport:
         try:
-            status = await probe_replica(address, config.credentials, _PROBE_TIMEOUT_S)
+            status = await probe_replica(address, config.credentials, timeout_s, checks_health)
         except CONNECT_ERRORS as error:
             return ReplicaReport(shard_index, replica_index, address, None, error)
         return ReplicaReport(shard_index, replica_index, address, status, None)
@@ -91,7 +97,9 @@ def probe_metrics(addresses: list[str], credentials: Credentials) -> dict[str, N
     async def probe_remaining() -> None:
         for address in remaining_addresses:
             with contextlib.suppress(*CONNECT_ERRORS):
-                reports[address] = await fetch_metrics(address, credentials, _PROBE_TIMEOUT_S)
+                reports[address] = await fetch_metrics(
+                    address, credentials, _HEALTH_PROBE_TIMEOUT_S
+                )
 
     async def probe_concurrently() -> None:
         await asyncio.gather(*(probe_remaining() for _ in range(_PROBE_CONCURRENCY)))

@@ -121,7 +121,8 @@ class LocalCluster:
 
     def list_nodes(self) -> list[NodeInfo]:
         """Return all nodes, dead ones included. A paused replica delays the answer by 1 s."""
-        leaders = find_leaders(probe_replicas(load_cluster_config(self.cluster_file)))
+        config = load_cluster_config(self.cluster_file)
+        leaders = find_leaders(probe_replicas(config, checks_health=False))
         return [
             _describe_node(node, is_leader=node.spec.name in leaders)
             for node in self.launcher.list_nodes()
@@ -192,7 +193,7 @@ class LocalCluster:
                 raise NodeStartError(self.launcher.describe_exit(node))
         # Until every replica is verified, the shard does not tolerate the loss of one.
         reports = probe_replicas(config)
-        is_verified = all(report.is_verified for report in reports)
+        is_verified = all(report.status and report.status.is_log_verified for report in reports)
         return is_verified and len(find_leaders(reports)) == len(config.shards)
 
     def _wait_until_ready(self, nodes: list[NodeProcess]) -> None:

@@ -18,7 +18,7 @@ from prometheus_client.registry import Collector
 from caravel.cluster.inspection import probe_metrics
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.protocol.limits import MAX_METRICS_CONNECTION_COUNT
-from caravel.transport.addresses import bind_socket, split_address
+from caravel.transport.addresses import bind_socket, select_listen_address, split_address
 from caravel.transport.credentials import Credentials
 from caravel.transport.metrics import NodeMetrics
 
@@ -90,7 +90,7 @@ class _MetricsServer(ThreadingTCPServer):
         self._connections: list[socket.socket] = []
         self._condition = threading.Condition()
         self.socket.close()
-        self.socket = bind_socket(address)
+        self.socket = bind_socket(select_listen_address(address))
         self.server_activate()
 
     def process_request(self, request: Any, client_address: Any) -> None:

@@ -67,13 +67,14 @@ class ReportCorruption(Message):
     blob_id: CheckedBlobId
 
 
-class ReportOrphans(Message):
-    """A follower's unreferenced blobs, which only the leader can propose for deletion."""
+class RequestCollection(Message):
+    """A follower's `CollectBlobs` command, which only the leader can propose."""
 
     blob_ids: BlobIdBatch
+    revocation_id: int = 0
 
 
-ClientToBlobServer = BlobRequest | AbortUpload | ReportCorruption | ReportOrphans
+ClientToBlobServer = BlobRequest | AbortUpload | ReportCorruption | RequestCollection
 
 
 class Chunk(Message):

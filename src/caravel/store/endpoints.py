@@ -12,6 +12,8 @@ from caravel.protocol.client_messages import (
     Request,
 )
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
+from caravel.raft.background import BackgroundTasks
+from caravel.store.health import find_health_problem
 from caravel.store.leader.admission import describe_full_disk
 from caravel.store.leader.client_gateway import send_reply
 from caravel.store.redirects import Redirector
@@ -29,6 +31,7 @@ class ReplicaEndpoints:
 
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
+        self._tasks = BackgroundTasks()
         self._redirector = Redirector(replica.raft, replica.replica_index)
         self._served_connections: WeakSet[Connection] = WeakSet()
         self._standbys: dict[Connection, _Acceptor] = {}
@@ -37,6 +40,9 @@ class ReplicaEndpoints:
 
     def add_channels(self, listener: Listener) -> None:
         state = self._replica.state
+        self._find_health_problem = partial(
+            find_health_problem, self._replica, listener.credentials
+        )
         listener.is_revoked = lambda principal: state.is_revoked(principal.credential_id)
         for channel, message_type, accept, roles in (
             (WORKER_CHANNEL, WorkerToStore, self._accept_worker, ["node"]),
@@ -62,6 +68,8 @@ class ReplicaEndpoints:
         principal = connection.principal
         if principal.role != "node" and self._replica.state.is_revoked(principal.credential_id):
             connection.close()  # The next handshake reports the revocation.
+        elif isinstance(request.body, GetReplicaStatus) and request.body.checks_health:
+            self._tasks.start(self._send_checked_status(connection, request.request_id))
         elif isinstance(request.body, GetReplicaStatus):
             send_reply(connection, request.request_id, self._build_status())
         elif (leader := self._replica.leader) is None:
@@ -96,6 +104,15 @@ class ReplicaEndpoints:
             self._redirector.redirect_connection(connection)
         self._served_connections.clear()
 
+    async def _send_checked_status(self, connection: Connection, request_id: int) -> None:
+        send_reply(connection, request_id, await self._build_checked_status())
+
+    async def _build_checked_status(self) -> ReplicaStatus:
+        problem = await self._find_health_problem()
+        status = self._build_status()
+        status.is_verified, status.health_problem = problem is None, problem
+        return status
+
     def _build_status(self) -> ReplicaStatus:
         replica = self._replica
         raft, table, leader = replica.raft, replica.state.table, replica.leader
@@ -104,7 +121,7 @@ class ReplicaEndpoints:
             replica_index=replica.replica_index,
             is_leader=raft.is_leader,
             leader_index=raft.leader_index,
-            is_verified=raft.is_verified,
+            is_verified=False,
             term=raft.term,
             applied_index=raft.applied_index,
             stall_reason=raft.describe_stall(),
@@ -114,13 +131,17 @@ class ReplicaEndpoints:
             outstanding_task_count=table.count_outstanding_tasks(),
             committed_task_count=table.committed_task_count,
             is_disk_full=describe_full_disk(replica.directory) is not None,
+            is_log_verified=raft.is_verified,
+            lost_blob_count=replica.blobs.count_lost_blobs(),
         )
 
-    def _collect_metrics(self) -> NodeMetrics:
-        status, leader = self._build_status(), self._replica.leader
+    async def _collect_metrics(self) -> NodeMetrics:
+        status, leader = await self._build_checked_status(), self._replica.leader
         values: dict[str, float] = {
             "store_is_leader": int(status.is_leader),
             "store_is_verified": int(status.is_verified),
+            "store_lost_blobs": status.lost_blob_count,
+            "store_blob_failures_total": self._replica.blobs.count_storage_failures(),
             "store_term": status.term,
             "store_applied_index": status.applied_index,
             "store_workers": status.worker_count,
@@ -132,5 +153,4 @@ class ReplicaEndpoints:
             "store_runs_refused_total": leader.admission.refusal_count if leader else 0,
             "store_workers_suspected_total": leader.workers.suspicion_count if leader else 0,
         }
-        catch_up_reason = None if status.is_verified else "the replica has not caught up yet"
-        return NodeMetrics(values, status.stall_reason or catch_up_reason)
+        return NodeMetrics(values, status.health_problem)

@@ -17,7 +17,7 @@ from caravel.transport.credentials import Credentials
 
 
 async def probe_replica(
-    address: str, credentials: Credentials, timeout_s: float = 1.0
+    address: str, credentials: Credentials, timeout_s: float = 2.0, checks_health: bool = True
 ) -> ReplicaStatus:
     """Return the status of the replica at `address`. Raises as `open_connection` does."""
     messages: asyncio.Queue[StoreToClient | None] = asyncio.Queue()
@@ -32,7 +32,7 @@ async def probe_replica(
             timeout_s=timeout_s,
         )
         try:
-            connection.send(Request(0, GetReplicaStatus()))
+            connection.send(Request(0, GetReplicaStatus(checks_health)))
             reply = await messages.get()
         finally:
             connection.close()

@@ -2,7 +2,9 @@
 
 import contextlib
 import sqlite3
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 from caravel.protocol.errors import CorruptStateError
 
@@ -16,12 +18,26 @@ _SCHEMA_QUERY = "SELECT type, name, tbl_name, sql FROM sqlite_master ORDER BY na
 # The text of a batch statement varies with its row count. With the default of 128, the compiled
 # forms retained up to 18 MiB per replica (journal/soak.md).
 _MAX_CACHED_STATEMENT_COUNT = 8
+_MAX_ITEMS_PER_STATEMENT = 1000
+_MAX_FIXED_PARAMETERS = 2
+
+ItemT = TypeVar("ItemT")
 
 
 def open_connection(path: Path) -> sqlite3.Connection:
     return sqlite3.connect(
         path, check_same_thread=False, cached_statements=_MAX_CACHED_STATEMENT_COUNT
     )
+
+
+def split_parameters(
+    connection: sqlite3.Connection, items: Sequence[ItemT], parameters_per_item: int = 1
+) -> Iterator[Sequence[ItemT]]:
+    """Yield parts of `items` that each fit in one statement. The limit can be 999 parameters."""
+    max_count = connection.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER) - _MAX_FIXED_PARAMETERS
+    item_count = min(max_count // parameters_per_item, _MAX_ITEMS_PER_STATEMENT)
+    for start in range(0, len(items), item_count):
+        yield items[start : start + item_count]
 
 
 def is_corruption_error(error: Exception) -> bool:

@@ -1,5 +1,6 @@
 """Conversion between "host:port" strings and socket addresses."""
 
+import contextlib
 import ipaddress
 import re
 import socket
@@ -25,6 +26,21 @@ def is_loopback_host(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def select_listen_address(address: str) -> str:
+    """Return the address to bind, so that other machines can connect to `address`.
+
+    Debian maps a machine's own name to 127.0.1.1, which does not tell the interface that the name
+    has elsewhere.
+    """
+    host, port = split_address(address)
+    if ":" in host or is_loopback_host(host) or "localhost" in host:
+        return address
+    with contextlib.suppress(socket.gaierror):  # `bind_socket` reports it.
+        if is_loopback_host(socket.gethostbyname(host)):
+            return join_address("0.0.0.0", port)
+    return address
 
 
 def bind_socket(address: str) -> socket.socket:

@@ -141,7 +141,11 @@ class Connection(asyncio.Protocol):
         for message in messages:
             if self.is_closed:
                 return
-            self.on_message(message)
+            try:
+                self.on_message(message)
+            except OSError as error:
+                # The event loop would take it for a socket error, and only close the connection.
+                raise RuntimeError(f"cannot handle a {type(message).__name__}") from error
 
     def eof_received(self) -> None:
         self.close()

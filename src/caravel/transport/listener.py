@@ -11,7 +11,12 @@ from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_PENDING_HANDSHAKES
 from caravel.transport import handshake
 from caravel.transport.acceptor import Acceptor
-from caravel.transport.addresses import bind_socket, join_address, split_address
+from caravel.transport.addresses import (
+    bind_socket,
+    join_address,
+    select_listen_address,
+    split_address,
+)
 from caravel.transport.congestion import select_congestion_control
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials, Principal, derive_secret, require_node_role
@@ -33,7 +38,7 @@ class Listener:
         require_node_role(credentials, "run a node")
         self.address = ""
         self.is_revoked: Callable[[Principal], bool] = lambda principal: False
-        self._credentials = credentials
+        self.credentials = credentials
         self._channels: dict[str, _Channel] = {}
         self._pending = _PendingHandshakes()
         self._acceptor: Acceptor | None = None
@@ -74,8 +79,8 @@ class Listener:
 
     async def start(self, address: str) -> None:
         """Listen on `address`. Port 0 selects a free port, which `self.address` then names."""
-        context = create_server_context(self._credentials)
-        server_socket = bind_socket(address)
+        context = create_server_context(self.credentials)
+        server_socket = bind_socket(select_listen_address(address) if context else address)
         # Accepted sockets inherit this, which releases those of peers that lost power.
         server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
@@ -184,7 +189,7 @@ class _ServerHandshake(asyncio.Protocol):
             return
         self._principal, self._channel = hello
         status = self._listener._authorize_principal(self._principal, self._channel)
-        secret = derive_secret(self._listener._credentials.secret, self._principal)
+        secret = derive_secret(self._listener.credentials.secret, self._principal)
         challenge, expected_proof = handshake.encode_challenge(secret, self._received, status)
         self._transport.write(challenge)
         if status is Status.ACCEPTED:

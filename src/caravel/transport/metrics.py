@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -20,14 +20,22 @@ class NodeMetrics(msgspec.Struct):
     pid: int = msgspec.field(default_factory=os.getpid)
 
 
-def serve_metrics(listener: Listener, collect_metrics: Callable[[], NodeMetrics]) -> None:
+def serve_metrics(
+    listener: Listener, collect_metrics: Callable[[], Awaitable[NodeMetrics]]
+) -> None:
     """Answer each connection to the metrics channel with `collect_metrics()`."""
+    tasks: set[asyncio.Task[None]] = set()
 
-    def send_metrics(connection: Connection) -> None:
-        connection.send(collect_metrics())
+    async def send_metrics(connection: Connection) -> None:
+        connection.send(await collect_metrics())
         connection.close()
 
-    listener.add_channel(METRICS_CHANNEL, None, send_metrics)
+    def accept_connection(connection: Connection) -> None:
+        task = asyncio.create_task(send_metrics(connection))
+        tasks.add(task)
+        task.add_done_callback(tasks.remove)
+
+    listener.add_channel(METRICS_CHANNEL, None, accept_connection)
 
 
 async def fetch_metrics(address: str, credentials: Credentials, timeout_s: float) -> NodeMetrics:

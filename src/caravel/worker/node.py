@@ -133,7 +133,7 @@ class WorkerNode:
         if not self._drain_request.is_set():
             self._scheduler.adopt_outputs(message.run_id, outputs)
 
-    def _collect_metrics(self) -> NodeMetrics:
+    async def _collect_metrics(self) -> NodeMetrics:
         dispatcher = self._scheduler.dispatcher
         values: dict[str, float] = {
             "worker_slots": dispatcher.slots.count,
@@ -154,7 +154,8 @@ class WorkerNode:
 def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """Exit after an internal error: a live worker would hold the affected task forever."""
     loop.default_exception_handler(context)
-    if not isinstance(context.get("exception"), OSError | CaravelError | None):
+    # A plain future's error is unretrieved if its waiter was cancelled. No code was interrupted.
+    if context.get("exception") is not None and type(context.get("future")) is not asyncio.Future:
         os._exit(os.EX_SOFTWARE)
 
 

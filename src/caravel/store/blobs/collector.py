@@ -1,9 +1,12 @@
 """Chooses the blobs of the next GC epoch. Its delays affect only when space is freed."""
 
+import asyncio
 import contextlib
+import secrets
+from collections import deque
 from collections.abc import Callable, Collection, Coroutine
 
-from caravel.protocol.blob_messages import ReportOrphans
+from caravel.protocol.blob_messages import RequestCollection
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.host import BlobHost
@@ -16,6 +19,8 @@ ORPHAN_DELAY_S = 600.0
 
 RETRY_DELAY_S = 3.0
 _CONNECT_TIMEOUT_S = 0.5
+_REVOCATION_RETRY_DELAY_S = 0.1
+_MAX_RECENT_REVOCATION_COUNT = 64
 
 
 class BlobCollector:
@@ -32,6 +37,9 @@ class BlobCollector:
         self._released = DelayQueue(0.0, on_overflow)
         self._unclaimed = DelayQueue(ORPHAN_DELAY_S, on_overflow)
         self._unconfirmed = DelayQueue(RETRY_DELAY_S, on_overflow)
+        self._revocation_id = 0
+        self._recent_revocation_ids: deque[int] = deque(maxlen=_MAX_RECENT_REVOCATION_COUNT)
+        self._is_revoked = asyncio.Event()
 
     def add_released(self, blob_ids: Collection[BlobId]) -> None:
         self._released.add_ids(blob_ids)
@@ -44,9 +52,34 @@ class BlobCollector:
         for queue in (self._released, self._unclaimed, self._unconfirmed):
             queue.discard_ids(blob_ids)
 
-    def handle_report(self, blob_ids: list[BlobId]) -> None:
-        if orphan_ids := self.select_unreferenced(blob_ids):
-            self._host.propose_collection(CollectBlobs(orphan_ids))
+    def handle_request(self, request: RequestCollection) -> None:
+        # A follower that lags repeats its request long after the leader has applied it.
+        if request.revocation_id in self._recent_revocation_ids:
+            return
+        if (orphan_ids := self.select_unreferenced(request.blob_ids)) or request.revocation_id:
+            self._host.propose_collection(CollectBlobs(orphan_ids, request.revocation_id))
+
+    def handle_collection(self, command: CollectBlobs) -> None:
+        self.discard_candidates(command.blob_ids)
+        if command.revocation_id:
+            self._recent_revocation_ids.append(command.revocation_id)
+            if command.revocation_id == self._revocation_id:
+                self._is_revoked.set()
+
+    def renew_revocation_id(self) -> None:
+        """Call this after a snapshot, which may cover the entry with the current ID."""
+        self._revocation_id = 1 + secrets.randbits(62)
+
+    async def revoke_receipts(self, is_superseded: Callable[[], bool]) -> None:
+        """Return once this replica has applied an entry that makes its receipts so far stale."""
+        self.renew_revocation_id()
+        self._is_revoked.clear()
+        while not self._is_revoked.is_set() and not is_superseded():
+            if not self._host.propose_collection(CollectBlobs([], self._revocation_id)):
+                await self._send_to_peers(RequestCollection([], self._revocation_id))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_REVOCATION_RETRY_DELAY_S):
+                    await self._is_revoked.wait()
 
     def select_unreferenced(self, blob_ids: list[BlobId]) -> list[BlobId]:
         referenced_ids = self._host.find_referenced_blobs(blob_ids)
@@ -68,7 +101,10 @@ class BlobCollector:
             self._unconfirmed.add_ids(blob_ids)
             if self._host.propose_collection(CollectBlobs(blob_ids)) or is_known_to_leader:
                 continue
-            for link in self._get_peer_links():
-                with contextlib.suppress(CaravelError):
-                    await link.connect(_CONNECT_TIMEOUT_S)
-                    link.send_notice(ReportOrphans(blob_ids))
+            await self._send_to_peers(RequestCollection(blob_ids))
+
+    async def _send_to_peers(self, request: RequestCollection) -> None:
+        for link in sorted(self._get_peer_links(), key=lambda link: link.is_suspected):
+            with contextlib.suppress(CaravelError):  # Every request is repeated until applied.
+                await link.connect(_CONNECT_TIMEOUT_S)
+                link.send_notice(request)

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
@@ -45,10 +47,10 @@ class DiskWriter:
 class DiskStorage:
     """A `BlobStorage`. Reads and small writes have their own threads, apart from bulk work."""
 
-    def __init__(self, files: BlobFiles, on_table_loss: Callable[[], None]) -> None:
+    def __init__(self, files: BlobFiles) -> None:
         self._files = files
         self._table = BlobTable(files.table_path)
-        self._on_table_loss = on_table_loss
+        self.on_table_loss: Callable[[], None] = lambda: None
         self._read_pool = ThreadPoolExecutor(_READ_THREAD_COUNT, "blob-read")
         self._file_pool = ThreadPoolExecutor(_FILE_THREAD_COUNT, "blob-file")
         table_pool = ThreadPoolExecutor(1, "blob-table")
@@ -59,6 +61,35 @@ class DiskStorage:
         self._row_reads = CallBatcher[BlobId, dict[BlobId, bytes]](
             lambda blob_ids: self._run_operation(self._read_pool, self._table.read_blobs, blob_ids)
         )
+
+    async def reopen_files(self) -> None:
+        """Recreate what another process has removed, and watch for its next change."""
+
+        def reopen_files() -> None:
+            self._files.create_directories()
+            self._table.reopen_file()
+            table_status = self._files.table_path.stat()
+            self._files.watcher.start_watching()
+            # A removal that is still in progress can precede the watch.
+            self._files.partial_directory.stat()
+            if not os.path.samestat(table_status, self._files.table_path.stat()):
+                raise OSError(errno.ESTALE, f"path={self._files.table_path} was replaced")
+
+        await self._run_operation(self._file_pool, reopen_files)
+
+    async def find_corrupt_blobs(self, partition_index: int, intact_time_ns: int) -> list[BlobId]:
+        """Verify a partition's rows, and its files that changed after `intact_time_ns`."""
+        files = self._files
+
+        def find_blobs() -> list[BlobId]:
+            row_ids = self._table.list_partition(partition_index)
+            return [blob_id for blob_id in row_ids if self._verify_row(blob_id) is None] + [
+                blob_id
+                for blob_id in files.list_partition(partition_index)
+                if files.has_changed(blob_id, intact_time_ns) and files.verify_blob(blob_id) is None
+            ]
+
+        return await self._run_operation(self._file_pool, find_blobs)
 
     async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
         def find_blobs() -> list[BlobId]:
@@ -131,7 +162,7 @@ class DiskStorage:
             return await _run_in_pool(pool, function, *arguments)
         finally:
             if self._table.reset_count != reset_count:
-                self._on_table_loss()
+                self.on_table_loss()
 
     def _write_group(self, group: dict[BlobId, memoryview]) -> None:
         self._files.check_free_space(sum(map(len, group.values())))

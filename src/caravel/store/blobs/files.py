@@ -17,6 +17,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MIB, MIN_FREE_BLOB_DISK_SIZE
 from caravel.store.blobs.storage import FORMAT_VERSION, PARTITION_COUNT, get_partition_name
 from caravel.store.blobs.verification import BlobVerifier
+from caravel.store.blobs.watcher import IN_DELETE, IN_MOVED_TO, ChangeWatcher
 
 # A WAL sync waits for the device to flush, so a blob never has more unsynced data than this.
 _SYNC_INTERVAL_SIZE = 2 * MIB
@@ -26,7 +27,7 @@ _STORAGE_KINDS = {"disk", "object_storage"}
 class BlobFiles:
     """A blob gets its final name only after its content is verified and synced."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, storage_kind: str = "disk") -> None:
         self._root = directory / FORMAT_VERSION
         for path in directory.glob("v[0-9]*"):
             if path != self._root:
@@ -39,14 +40,25 @@ class BlobFiles:
         self.partial_directory = self._root / "partial"
         self.swept_epoch_path = self._root / "swept-epoch"
         self.table_path = self._root / "small.sqlite"
+        self.intact_time_path = self._root / "intact-time"
+        self._storage_kind = storage_kind
+        self._partitions = [self._root / f"{index:02x}" for index in range(PARTITION_COUNT)]
+        table_name = self.table_path.name
+        root_names = [table_name, f"{table_name}-wal", self.partial_directory.name]
+        self.watcher = ChangeWatcher(self._root, root_names, self._partitions)
         shutil.rmtree(self.partial_directory, ignore_errors=True)
-        self.partial_directory.mkdir(parents=True, exist_ok=True)
-        for partition_index in range(PARTITION_COUNT):
-            (self._root / f"{partition_index:02x}").mkdir(exist_ok=True)
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        self.create_directories()
+
+    def create_directories(self) -> None:
+        directory = self._root.parent
+        for path in (directory, self._root, self.partial_directory, *self._partitions):
+            path.mkdir(exist_ok=True)
         for path in (self._root, directory, directory.parent):
             sync_path(path)
+        self._record_storage_kind(self._storage_kind)
 
-    def record_storage_kind(self, storage_kind: str) -> None:
+    def _record_storage_kind(self, storage_kind: str) -> None:
         """Refuse a change of storage, which would hide the blobs that are already saved."""
         path = self._root / "storage-kind"
         if not path.exists():
@@ -110,11 +122,20 @@ class BlobFiles:
 
     def delete_blobs(self, blob_ids: Iterable[BlobId]) -> None:
         for blob_id in blob_ids:
-            self.get_path(blob_id).unlink(missing_ok=True)
+            path = self.get_path(blob_id)
+            with contextlib.suppress(FileNotFoundError), self.watcher.expect_event(IN_DELETE, path):
+                path.unlink()
+
+    def has_changed(self, blob_id: BlobId, time_ns: int) -> bool:
+        """Return whether the file changed after `time_ns`. No program can set a change time."""
+        try:
+            return self.get_path(blob_id).stat().st_ctime_ns >= time_ns
+        except OSError:
+            return True
 
     def list_partition(self, partition_index: int) -> list[BlobId]:
         blob_ids = []
-        for name in os.listdir(self._root / f"{partition_index:02x}"):
+        for name in os.listdir(self._partitions[partition_index]):
             with contextlib.suppress(ValueError):
                 blob_ids.append(bytes.fromhex(name))
         return blob_ids
@@ -156,7 +177,8 @@ class PartialFile:
                 file.flush()
                 os.fsync(file)
             final_path = self._files.get_path(self._blob_id)
-            os.replace(self._path, final_path)
+            with self._files.watcher.expect_event(IN_MOVED_TO, final_path):
+                os.replace(self._path, final_path)
             self._is_closed = True
             sync_path(final_path.parent)
 
@@ -165,7 +187,7 @@ class PartialFile:
         with self._lock, contextlib.suppress(OSError):
             was_closed, self._is_closed = self._is_closed, True
             if self._file is not None and not was_closed:
-                with self._file:
+                with contextlib.closing(self._file):
                     self._path.unlink()
 
     def _open_file(self) -> BufferedWriter:

@@ -4,17 +4,18 @@ import asyncio
 import itertools
 import logging
 import random
-from collections.abc import Callable, Collection, Coroutine, Iterator
+from collections import OrderedDict
+from collections.abc import Callable, Collection, Coroutine
 
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT, MIB
+from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT, MAX_BLOB_QUEUE_LENGTH
 from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.disk_storage import DiskStorage
+from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.queues import DelayQueue
-from caravel.store.blobs.storage import PARTITION_COUNT
 from caravel.store.blobs.transfers import ReplicaDownload
 
 logger = logging.getLogger(__name__)
@@ -25,122 +26,128 @@ REPAIR_DELAY_S = 0.5
 LOSS_REPORT_DELAY_S = 60.0
 """A replica that replays the log references blobs that its peers deleted at a later entry."""
 
-SCRUB_PARTITION_INTERVAL_S = 60.0
-_SCRUB_SIZE_PER_S = 8 * MIB
-_SCRUB_BLOB_INTERVAL_S = 0.01
-_COMPLETION_RETRY_DELAY_S = 0.2
 _SILENCE_TIMEOUT_S = 2.0
 _CONCURRENT_REPAIR_COUNT = 8
+_RECHECKED_LOSS_COUNT = 64
 
 
 class BlobRepairer:
+    """Tracks each blob that this replica may lack, until it has a copy or needs none."""
+
     def __init__(
         self,
         storage: DiskStorage,
         host: BlobHost,
         get_peer_links: Callable[[], list[BlobLink]],
         on_copied: Callable[[list[BlobId]], None],
-        on_overflow: Callable[[], None],
+        failures: FailureLog,
     ) -> None:
+        self.suspected_ids: set[BlobId] = set()  # Their copies count only after a verification.
+        self.lost_ids: set[BlobId] = set()  # Referenced, and on no replica.
         self._storage = storage
         self._host = host
         self._get_peer_links = get_peer_links
         self._on_copied = on_copied
-        self._unchecked = DelayQueue(REPAIR_DELAY_S, on_overflow)
-        self._suspected = DelayQueue(REPAIR_DELAY_S, on_overflow)
-        self._absent = DelayQueue(LOSS_REPORT_DELAY_S, on_overflow)
-        self._active_ids: set[BlobId] = set()
+        self._failures = failures
+        self._last_error: str | None = None
+        self._queue = DelayQueue(REPAIR_DELAY_S, self.request_scan)
+        # The IDs that are queued or in repair, with ascending sequence numbers.
+        self._pending_ids: OrderedDict[BlobId, int] = OrderedDict()
+        self._sequence_numbers = itertools.count()
+        self._is_scan_requested = asyncio.Event()
+        self._is_scanned = False
+        self._has_progress = asyncio.Event()
 
     def add_unchecked(self, blob_ids: Collection[BlobId]) -> None:
         """Fetch those of `blob_ids` that are referenced and have no local copy."""
-        self._unchecked.add_ids(blob_ids)
+        sequence_number = next(self._sequence_numbers)
+        for blob_id in itertools.islice(blob_ids, self._queue.add_ids(blob_ids)):
+            self._pending_ids.setdefault(blob_id, sequence_number)
 
     def add_suspected(self, blob_id: BlobId) -> None:
         """Verify the copy of `blob_id`, and replace it if it is corrupt."""
-        self._suspected.add_ids([blob_id])
+        self.suspected_ids.add(blob_id)
+        self.add_unchecked([blob_id])
+
+    def request_scan(self) -> None:
+        """Check that every referenced blob has a local copy."""
+        self._is_scanned = False
+        self._is_scan_requested.set()
 
     def create_coroutines(self) -> list[Coroutine[None, None, None]]:
-        return [
-            self._repair_unchecked(),
-            self._repair_suspected(),
-            self._report_losses(),
-            self._scrub_continuously(),
-        ]
+        return [self._repair_continuously(), self._scan_on_request(), self._report_losses()]
 
-    async def scan_references(self) -> None:
-        for blob_ids in self._iterate_reference_pages():
-            self._unchecked.add_ids(await self._repair_missing(blob_ids))
+    def describe_problem(self) -> str | None:
+        if not self._pending_ids:
+            return None if self._is_scanned else "the replica is checking its blobs"
+        problem = f"the replica has blob_count={len(self._pending_ids)} blobs to check or copy"
+        return f"{problem}; {self._last_error}" if self._last_error else problem
 
     async def wait_until_complete(self) -> None:
-        """Return once each referenced blob is on this disk, is released or is on no replica."""
-        for blob_ids in self._iterate_reference_pages():
-            while blob_ids := await self._repair_missing(blob_ids):
-                await asyncio.sleep(_COMPLETION_RETRY_DELAY_S)
+        """Return once each blob referenced now is on this disk, is released or is on no replica."""
+        # An operator may have restored a peer's files since the last attempt.
+        self.add_unchecked(list(itertools.islice(self.lost_ids, _RECHECKED_LOSS_COUNT)))
+        while not self._is_scanned:
+            await self._has_progress.wait()
+        end_number = next(self._sequence_numbers)
+        self._queue.expedite_ids()
+        while next(iter(self._pending_ids.values()), end_number) < end_number:
+            await self._has_progress.wait()
 
-    def _iterate_reference_pages(self) -> Iterator[list[BlobId]]:
-        after_id = b""
-        while blob_ids := self._host.list_referenced_blobs(after_id, MAX_BLOB_BATCH_COUNT):
-            after_id = blob_ids[-1]
-            yield blob_ids
+    def _notify_progress(self) -> None:
+        self._has_progress.set()
+        self._has_progress.clear()
 
-    async def _repair_unchecked(self) -> None:
+    async def _scan_on_request(self) -> None:
+        while await self._is_scan_requested.wait():
+            self._is_scan_requested.clear()
+            after_id = b""
+            while blob_ids := self._host.list_referenced_blobs(after_id, MAX_BLOB_BATCH_COUNT):
+                after_id = blob_ids[-1]
+                self.add_unchecked(await self._find_missing_blobs(blob_ids))
+                while len(self._pending_ids) > MAX_BLOB_QUEUE_LENGTH // 2:
+                    await self._has_progress.wait()
+            self._is_scanned = not self._is_scan_requested.is_set()
+            self._notify_progress()
+
+    async def _repair_continuously(self) -> None:
         while True:
-            blob_ids = await self._unchecked.take_batch()
-            self._unchecked.add_ids(await self._repair_missing(blob_ids))
+            blob_ids = await self._queue.take_batch()
+            missing_ids = self._host.find_referenced_blobs(await self._find_missing_blobs(blob_ids))
+            complete_ids = set(blob_ids) - missing_ids
+            self.lost_ids -= complete_ids
+            self._remove_pending(complete_ids)
+            await run_pipelined(self._repair_blob, list(missing_ids), _CONCURRENT_REPAIR_COUNT)
 
-    async def _repair_suspected(self) -> None:
-        while True:
-            for blob_id in await self._suspected.take_batch():
-                if await self._storage.verify_blob(blob_id) is None:
-                    self._suspected.add_ids(await self._fetch_blobs([blob_id]))
+    def _remove_pending(self, blob_ids: Collection[BlobId]) -> None:
+        for blob_id in blob_ids:
+            if blob_id not in self._queue:  # Otherwise it may have changed during its check.
+                self._pending_ids.pop(blob_id, None)
+        if not self._pending_ids:
+            self._last_error = None
+        self._notify_progress()
+
+    async def _find_missing_blobs(self, blob_ids: list[BlobId]) -> list[BlobId]:
+        """Return those of `blob_ids` that have no copy, or a suspected one that is corrupt."""
+        missing_ids = await self._storage.find_missing_blobs(blob_ids)
+        self.suspected_ids.difference_update(missing_ids)
+        for blob_id in self.suspected_ids.intersection(blob_ids):
+            if await self._storage.verify_blob(blob_id) is None:
+                missing_ids.append(blob_id)
+            else:
+                self.suspected_ids.discard(blob_id)
+        return missing_ids
 
     async def _report_losses(self) -> None:
         while True:
-            for blob_id in self._host.find_referenced_blobs(await self._absent.take_batch()):
-                if await self._storage.verify_blob(blob_id) is None:
-                    logger.error("no replica has blob_id=%s, which a run references", blob_id.hex())
+            earlier_ids = self.lost_ids.copy()
+            self.add_unchecked(earlier_ids)
+            await asyncio.sleep(LOSS_REPORT_DELAY_S)
+            blob_ids = list(earlier_ids & self.lost_ids)[:_RECHECKED_LOSS_COUNT]
+            for blob_id in self._host.find_referenced_blobs(blob_ids):
+                logger.error("no replica has blob_id=%s, which a run references", blob_id.hex())
 
-    async def _scrub_continuously(self) -> None:
-        # The random start covers all partitions of a replica that restarts often.
-        for step in itertools.count(random.randrange(PARTITION_COUNT)):
-            await asyncio.sleep(SCRUB_PARTITION_INTERVAL_S)
-            try:
-                await self._scrub_partition(step % PARTITION_COUNT)
-            except OSError as error:
-                logger.warning("cannot list the blobs to verify: %s", error)
-
-    async def _scrub_partition(self, partition_index: int) -> None:
-        for blob_id in await self._storage.list_partition(partition_index):
-            blob_size = await self._storage.verify_blob(blob_id)
-            if blob_size is None:
-                self.add_suspected(blob_id)
-            await asyncio.sleep(_SCRUB_BLOB_INTERVAL_S + (blob_size or 0) / _SCRUB_SIZE_PER_S)
-
-    async def _repair_missing(self, blob_ids: list[BlobId]) -> list[BlobId]:
-        """Return the IDs that need another attempt."""
-        missing_ids = await self._storage.find_missing_blobs(blob_ids)
-        return await self._fetch_blobs(missing_ids) if missing_ids else []
-
-    async def _fetch_blobs(self, blob_ids: list[BlobId]) -> list[BlobId]:
-        failed_ids = []
-
-        async def fetch_blob(blob_id: BlobId) -> None:
-            if blob_id in self._active_ids:
-                failed_ids.append(blob_id)
-                return
-            self._active_ids.add(blob_id)
-            try:
-                if not await self._fetch_from_peers(blob_id):
-                    failed_ids.append(blob_id)
-            finally:
-                self._active_ids.remove(blob_id)
-
-        referenced_ids = list(self._host.find_referenced_blobs(blob_ids))
-        await run_pipelined(fetch_blob, referenced_ids, _CONCURRENT_REPAIR_COUNT)
-        return failed_ids
-
-    async def _fetch_from_peers(self, blob_id: BlobId) -> bool:
-        """Return False if the blob was not copied although a peer may have it."""
+    async def _repair_blob(self, blob_id: BlobId) -> None:
         links = self._get_peer_links()
         missing_count = 0
         for link in sorted(links, key=lambda link: (link.is_suspected, random.random())):
@@ -149,15 +156,21 @@ class BlobRepairer:
             except BlobMissingError:
                 missing_count += 1
             except (CaravelError, OSError) as error:
-                logger.debug("cannot repair blob_id=%s yet: %s", blob_id.hex(), error)
+                self._last_error = f"cannot repair blob_id={blob_id.hex()}: {error}"
+                if isinstance(error, OSError):
+                    self._failures.record_failure(self._last_error)
             else:
                 self._on_copied([blob_id])
-                return True
+                self.suspected_ids.discard(blob_id)
+                self.lost_ids.discard(blob_id)
+                self._remove_pending([blob_id])
+                return
         if missing_count < len(links):
-            return False
-        # Waiting for a blob that no replica has would stall the shard and save nothing.
-        self._absent.add_ids([blob_id])
-        return True
+            self.add_unchecked([blob_id])
+        else:
+            # Waiting for a blob that no replica has would stall the shard and save nothing.
+            self.lost_ids.add(blob_id)
+        self._remove_pending([blob_id])
 
     async def _copy_blob(self, link: BlobLink, blob_id: BlobId) -> None:
         download = ReplicaDownload(link, None, blob_id, _SILENCE_TIMEOUT_S)

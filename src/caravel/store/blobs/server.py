@@ -1,6 +1,7 @@
 """The blob channel of a replica."""
 
 import asyncio
+import errno
 import functools
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId, is_content_blob
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.collector import BlobCollector
+from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
 from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.storage import BlobStorage
@@ -42,7 +44,9 @@ class BlobServer:
         reader: BlobReader,
         collector: BlobCollector,
         issue_receipt: Callable[[], BlobReceipt],
+        failures: FailureLog,
     ) -> None:
+        self._failures = failures
         self._listener = listener
         self._storage = storage
         self._reader = reader
@@ -90,7 +94,7 @@ class BlobServer:
         elif isinstance(message, messages.ReportCorruption):
             self._reader.report_corruption(message.blob_id)
         elif principal.role == "node":
-            self._collector.handle_report(message.blob_ids)
+            self._collector.handle_request(message)
 
     def _handle_request(self, session: _Session, request: messages.BlobRequest) -> None:
         body = request.body
@@ -120,7 +124,12 @@ class BlobServer:
                 result = await self._execute_request(session, request)
         except TimeoutError:
             result = messages.RequestRefused(f"blob storage did not answer within {timeout_s=}")
-        except (OSError, BlobTransferError) as error:
+            self._failures.record_failure(result.reason)
+        except OSError as error:
+            result = messages.RequestRefused(str(error))
+            if error.errno != errno.ECANCELED:
+                self._failures.record_failure(f"cannot serve a blob request: {error}")
+        except BlobTransferError as error:
             result = messages.RequestRefused(str(error))
         finally:
             self._finish_request(session, request_size)

@@ -11,8 +11,10 @@ from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.tasks import BlobReceipt
 from caravel.raft.background import BackgroundTasks
+from caravel.store.blobs.audit import BlobAuditor
 from caravel.store.blobs.collector import BlobCollector
 from caravel.store.blobs.disk_storage import DiskStorage
+from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.files import BlobFiles
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, CollectBlobs
@@ -51,18 +53,24 @@ class BlobService:
         self._host = host
         self._links = LinkPool(config.credentials)
         self._is_scan_requested = asyncio.Event()
-        request_scan = self._is_scan_requested.set
-        self._collector = BlobCollector(host, self._get_peer_links, request_scan)
-        files = BlobFiles(directory)
-        files.record_storage_kind("disk" if config.object_storage is None else "object_storage")
+        self._cleanup = contextlib.ExitStack()
+        self._failures = FailureLog()
+        self._collector = BlobCollector(host, self._get_peer_links, self._is_scan_requested.set)
+        files = BlobFiles(directory, "disk" if config.object_storage is None else "object_storage")
+        self._cleanup.callback(files.watcher.close)
         self._storage: BlobStorage
         self._repairer: BlobRepairer | None = None  # Object storage keeps its own redundancy.
+        self._auditor: BlobAuditor | None = None
         if config.object_storage is None:
-            self._storage = disk_storage = DiskStorage(files, request_scan)
+            self._storage = storage = DiskStorage(files)
             # A copy can arrive after the epoch that deleted its blob, so it is a GC candidate.
             self._repairer = BlobRepairer(
-                disk_storage, host, self._get_peer_links, self._collector.add_released, request_scan
+                storage, host, self._get_peer_links, self._collector.add_released, self._failures
             )
+            self._auditor = BlobAuditor(
+                files, storage, self._repairer, self._collector.revoke_receipts, self._failures
+            )
+            storage.on_table_loss = self._auditor.request_audit
         else:
             # Imported here because obstore is an optional dependency.
             from caravel.store.blobs.object_storage import ObjectStorage, open_bucket
@@ -73,11 +81,15 @@ class BlobService:
         self._sweeper = BlobSweeper(
             files.swept_epoch_path, self._storage, ledger, host, self._handle_deleted
         )
-        self._cleanup = contextlib.ExitStack()
 
     def start(self, listener: Listener) -> None:
         server = BlobServer(
-            listener, self._storage, self._reader, self._collector, self._issue_receipt
+            listener,
+            self._storage,
+            self._reader,
+            self._collector,
+            self._issue_receipt,
+            self._failures,
         )
         self._cleanup.callback(self._links.close)
         self._cleanup.callback(server.close)
@@ -87,8 +99,8 @@ class BlobService:
             self._reader.evict_idle_blobs(),
             self._scan_periodically(),
         ]
-        if self._repairer is not None:
-            coroutines += self._repairer.create_coroutines()
+        if self._repairer is not None and self._auditor is not None:
+            coroutines += self._repairer.create_coroutines() + self._auditor.create_coroutines()
         background_tasks = BackgroundTasks()
         for coroutine in coroutines:
             self._cleanup.callback(background_tasks.start(coroutine).cancel)
@@ -105,16 +117,40 @@ class BlobService:
         self._collector.add_released(blob_ids)
 
     def handle_collection(self, command: CollectBlobs) -> None:
-        self._collector.discard_candidates(command.blob_ids)
+        self._collector.handle_collection(command)
         self._sweeper.request_sweep()
 
     def handle_snapshot(self) -> None:
         self._sweeper.request_sweep()
         self._is_scan_requested.set()
+        self._collector.renew_revocation_id()
+        if self._repairer is not None:
+            self._repairer.request_scan()
+
+    def describe_problem(self) -> str | None:
+        """Return what `wait_until_intact` is waiting for."""
+        if self._repairer is None or self._auditor is None:
+            return None
+        return self._auditor.describe_problem() or self._repairer.describe_problem()
+
+    def count_lost_blobs(self) -> int:
+        return len(self._repairer.lost_ids) if self._repairer else 0
+
+    def count_storage_failures(self) -> int:
+        return self._failures.failure_count
+
+    async def wait_until_intact(self) -> None:
+        """Like `wait_until_complete`, after any audit that is due. An audit needs a leader."""
+        while self._auditor is not None:
+            await self._auditor.wait_until_audited()
+            await self.wait_until_complete()
+            if self._auditor.describe_problem() is None:
+                return
 
     async def wait_until_complete(self) -> None:
         """Return once this replica holds every blob that is referenced and that a peer has."""
-        if self._repairer is not None:
+        if self._repairer is not None and self._auditor is not None:
+            await self._auditor.wait_until_watching()
             # A deletion that is still queued must not remove a copy that counted as held.
             await self._sweeper.sweep_applied_epochs()
             await self._repairer.wait_until_complete()
@@ -147,13 +183,11 @@ class BlobService:
         ]
 
     async def _scan_periodically(self) -> None:
-        """Find what the queues miss after a restart, a snapshot or an overflow."""
+        """Find the orphans that the queues miss after a restart, a snapshot or an overflow."""
         await asyncio.sleep(SCAN_DELAY_S)
         while True:
             self._is_scan_requested.clear()
             try:
-                if self._repairer is not None:
-                    await self._repairer.scan_references()
                 await self._scan_for_orphans()
             except (OSError, BlobTransferError) as error:
                 logger.warning("the blob scan failed and will be repeated: %s", error)

@@ -5,10 +5,10 @@ import logging
 from collections.abc import Callable
 from pathlib import Path
 
-from caravel.configuration.private_files import write_private_file
 from caravel.protocol.errors import BlobTransferError
-from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, compute_digest
+from caravel.protocol.identifiers import BlobId
 from caravel.store.blobs.host import BlobHost
+from caravel.store.blobs.integer_files import load_integer, save_integer
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.blobs.queues import split_ids
 from caravel.store.blobs.storage import BlobStorage
@@ -33,7 +33,8 @@ class BlobSweeper:
         host: BlobHost,
         on_deleted: Callable[[list[BlobId]], None],
     ) -> None:
-        self.swept_epoch = _load_epoch(epoch_path)
+        # After a loss of the file, a repeated sweep costs only copies that repair restores.
+        self.swept_epoch = load_integer(epoch_path)
         self._epoch_path = epoch_path
         self._storage = storage
         self._ledger = ledger
@@ -57,7 +58,7 @@ class BlobSweeper:
             while self.swept_epoch < gc_epoch:
                 try:
                     await self._delete_blobs(self._ledger.list_tombstones(self.swept_epoch))
-                    await asyncio.to_thread(_save_epoch, self._epoch_path, gc_epoch)
+                    await asyncio.to_thread(save_integer, self._epoch_path, gc_epoch)
                     self.swept_epoch = gc_epoch
                 except (OSError, BlobTransferError) as error:
                     logger.warning("cannot sweep gc_epoch=%d yet: %s", gc_epoch, error)
@@ -74,15 +75,3 @@ class BlobSweeper:
                 )
             finally:
                 self._on_deleted(deleted_ids)
-
-
-def _save_epoch(path: Path, gc_epoch: int) -> None:
-    data = gc_epoch.to_bytes(8)
-    write_private_file(path, compute_digest(data) + data)
-
-
-def _load_epoch(path: Path) -> int:
-    """Return 0 for a damaged file: a repeated sweep costs only copies that repair restores."""
-    content = path.read_bytes() if path.exists() else b""
-    digest, data = content[:DIGEST_SIZE], content[DIGEST_SIZE:]
-    return int.from_bytes(data) if digest == compute_digest(data) else 0

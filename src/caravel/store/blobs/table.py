@@ -16,6 +16,7 @@ from caravel.store.sqlite_checks import (
     SQLITE_ERRORS,
     is_corruption_error,
     open_connection,
+    split_parameters,
     verify_schema,
 )
 
@@ -42,11 +43,17 @@ class BlobTable:
         self._path = path
         self._read_lock = threading.Lock()
         self._write_lock = threading.Lock()
+        self._connections = contextlib.ExitStack()
+        self.reopen_file()
+
+    def reopen_file(self) -> None:
+        """Open the file that now has the table's path, and discard the cached pages."""
         try:
-            self._connect()
+            with self._write_lock, self._read_lock:
+                self._connect()
         except SQLITE_ERRORS as error:
             if not is_corruption_error(error):
-                raise OSError(errno.EIO, f"cannot open path={path}: {error}") from error
+                raise OSError(errno.EIO, f"cannot open path={self._path}: {error}") from error
             self._reset_file(self.reset_count)
 
     def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
@@ -71,9 +78,7 @@ class BlobTable:
         keys = list(map(_build_key, blob_ids))
         blobs: dict[BlobId, bytes] = {}
         with self._use_connection(is_write=False) as connection:
-            max_key_count = connection.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER)
-            for start in range(0, len(keys), max_key_count):
-                batch = keys[start : start + max_key_count]
+            for batch in split_parameters(connection, keys):
                 blobs.update(connection.execute(query % ",".join("?" * len(batch)), batch))
         return blobs
 
@@ -103,8 +108,11 @@ class BlobTable:
             raise OSError(errno.EIO, f"cannot use path={self._path}: {error}") from error
 
     def _connect(self) -> None:
-        self._writer = open_connection(self._path)
-        self._reader = open_connection(self._path)
+        self._connections.close()
+        self._writer, self._reader = (
+            self._connections.enter_context(contextlib.closing(open_connection(self._path)))
+            for _ in range(2)
+        )
         self._writer.executescript(_SETUP_SCRIPT)
         verify_schema(self._writer, _SETUP_SCRIPT)
         sync_path(self._path.parent)
@@ -113,15 +121,17 @@ class BlobTable:
         with self._write_lock, self._read_lock:
             if self.reset_count != expected_reset_count:
                 return
-            self._reader.close()
-            self._writer.close()
+            self._connections.close()
             # Kept, since it may hold the last copy of a blob that an operator can still recover.
             suffix = f".damaged-{time.time_ns()}"
             logger.error("path=%s is damaged; it is renamed with suffix=%s", self._path, suffix)
             for path in self._path.parent.glob(f"{self._path.name}*"):
                 path.rename(path.with_stem(path.stem + suffix))
             self.reset_count += 1
-            self._connect()
+            try:
+                self._connect()
+            except SQLITE_ERRORS as error:
+                raise OSError(errno.EIO, f"cannot create path={self._path}: {error}") from error
 
 
 def _build_key(blob_id: BlobId) -> bytes:

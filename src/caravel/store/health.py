@@ -1,0 +1,49 @@
+"""Whether a replica holds everything that its shard has confirmed."""
+
+import asyncio
+
+from caravel.protocol.errors import NotLeaderError
+from caravel.raft.node import RaftNode
+from caravel.store.probe import probe_replica
+from caravel.store.replica import Replica
+from caravel.transport.connection import CONNECT_ERRORS
+from caravel.transport.credentials import Credentials
+
+# Under load a follower is always slightly behind, so a check lets it catch up for this long.
+CHECK_TIMEOUT_S = 1.0
+_POLL_INTERVAL_S = 0.005
+
+
+async def find_health_problem(replica: Replica, credentials: Credentials) -> str | None:
+    """Return None once `replica` has every entry and blob that was committed before this call."""
+    raft = replica.raft
+    if (stall_reason := raft.describe_stall()) is not None:
+        return stall_reason
+    if not raft.is_verified:
+        return replica.blobs.describe_problem() or "the replica has not caught up yet"
+    leader_applied_index: int | None = None
+    try:
+        async with asyncio.timeout(CHECK_TIMEOUT_S):
+            leader_applied_index = await _fetch_leader_applied_index(raft, credentials)
+            while raft.applied_index < leader_applied_index:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            await replica.blobs.wait_until_intact()
+    except (NotLeaderError, *CONNECT_ERRORS):
+        if leader_applied_index is None:
+            return "the replica has no contact with a leader that has a quorum"
+        if raft.applied_index < leader_applied_index:
+            return f"applied_index={raft.applied_index} is behind {leader_applied_index=}"
+        return replica.blobs.describe_problem() or "the replica is still deleting blobs"
+    return None
+
+
+async def _fetch_leader_applied_index(raft: RaftNode, credentials: Credentials) -> int:
+    # A replica that was paused or partitioned does not know how far the log has advanced.
+    if raft.is_leader or raft.leader_index is None:
+        await raft.confirm_read()
+        return raft.applied_index
+    address = raft.addresses[raft.leader_index]
+    status = await probe_replica(address, credentials, checks_health=False)
+    if not status.is_leader:
+        raise NotLeaderError(f"{address=} no longer leads its shard")
+    return status.applied_index
