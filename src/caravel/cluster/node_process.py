@@ -13,7 +13,7 @@ from caravel.cluster.launcher_messages import NodeFailed, NodeReady, StartNode, 
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.process_control import set_process_name
-from caravel.cluster.resources import validate_directory_path
+from caravel.cluster.resources import validate_directory_path, validate_open_file_limit
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.cpu_priority import WORKER_NICENESS, lower_cpu_priority
 from caravel.protocol.blob_messages import BlobServerToClient
@@ -67,6 +67,7 @@ def run_node(
         configure_logging(spec.name, get_log_file(cluster_directory, spec.name))
         if isinstance(spec, StoreSpec):
             validate_directory_path(cluster_directory)
+            validate_open_file_limit(worker_count=0, slots=0)
             run_store_node(config, spec.shard_index, spec.replica_index, directory, report_ready)
         else:
             lower_cpu_priority(WORKER_NICENESS)

@@ -1,8 +1,11 @@
 """Defaults and limits that depend on this machine."""
 
+import itertools
+import math
 import os
 import resource
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
@@ -13,6 +16,9 @@ from caravel.transport.addresses import are_loopback_shards, is_loopback_host, s
 # The remainder is for executors, store replicas and the page cache.
 _WORKER_MEMORY_FRACTION = 0.5
 _MIN_DEFAULT_MEMORY_LIMIT = 64 * MIB
+_BASE_OPEN_FILE_COUNT = 64
+_OPEN_FILES_PER_WORKER = 2  # On a replica.
+_OPEN_FILES_PER_SLOT = 4
 
 
 def raise_open_file_limit() -> None:
@@ -20,22 +26,49 @@ def raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
+def validate_open_file_limit(worker_count: int, slots: int) -> None:
+    _, open_file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    required_count = (
+        _BASE_OPEN_FILE_COUNT + _OPEN_FILES_PER_WORKER * worker_count + _OPEN_FILES_PER_SLOT * slots
+    )
+    if open_file_limit < required_count:
+        raise ConfigurationError(
+            f"{open_file_limit=} is below the {required_count=} open files of a node; "
+            "raise the hard limit of `ulimit -n`, or LimitNOFILE in a systemd unit"
+        )
+
+
+def _list_cgroup_directories(root: Path, controller: str) -> Iterator[Path]:
+    """Yield this process's cgroups, of version 1 and 2, and their ancestors."""
+    for line in (root / "proc/self/cgroup").read_text().splitlines():
+        _, controllers, cgroup = line.split(":", 2)
+        if not controllers or controller in controllers.split(","):
+            mount_point = root / "sys/fs/cgroup" / controllers
+            cgroup_path = Path(cgroup.lstrip("/"))
+            yield from (mount_point / path for path in (cgroup_path, *cgroup_path.parents))
+
+
+def _read_integers(directory: Path, *file_names: str) -> list[int]:
+    """Return the values in those files that exist, without the "max" or -1 of an absent limit."""
+    paths = [directory / name for name in file_names if os.access(directory / name, os.R_OK)]
+    return [int(word) for path in paths for word in path.read_text().split() if word.isdecimal()]
+
+
 def get_memory_capacity(root: Path = Path("/")) -> int:
     """Return the smallest of the physical memory and the limits of this process's cgroups."""
     limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
-    for line in (root / "proc/self/cgroup").read_text().splitlines():
-        _, controller, cgroup = line.split(":", 2)
-        if controller and "memory" not in controller.split(","):
-            continue
-        file_name = "memory.limit_in_bytes" if controller else "memory.max"  # cgroup v1 or v2.
-        cgroup_path = Path(cgroup.lstrip("/"))
-        for ancestor in (cgroup_path, *cgroup_path.parents):
-            limit_file = root / "sys/fs/cgroup" / controller / ancestor / file_name
-            if (
-                os.access(limit_file, os.R_OK)
-                and (text := limit_file.read_text().strip()).isdecimal()
-            ):
-                limits.append(int(text))
+    for directory in _list_cgroup_directories(root, "memory"):
+        limits += _read_integers(directory, "memory.max", "memory.limit_in_bytes")
+    return min(limits)
+
+
+def get_cpu_capacity(root: Path = Path("/")) -> int:
+    """Return the smallest of the usable cores and the CPU quotas of this process's cgroups."""
+    limits = [len(os.sched_getaffinity(0))]
+    for directory in _list_cgroup_directories(root, "cpu"):
+        match _read_integers(directory, "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"):
+            case [quota_us, period_us]:
+                limits.append(math.ceil(quota_us / period_us))
     return min(limits)
 
 
@@ -46,7 +79,7 @@ def resolve_worker_resources(
     validate_integer("workers", worker_count, minimum=0)
     share_count = max(1, worker_count)
     if slots is None:
-        slots = max(1, len(os.sched_getaffinity(0)) // share_count)
+        slots = max(1, get_cpu_capacity() // share_count)
     if memory_limit is None:
         memory_share = int(get_memory_capacity() * _WORKER_MEMORY_FRACTION) // share_count
         memory_limit = max(_MIN_DEFAULT_MEMORY_LIMIT, memory_share)
@@ -54,6 +87,7 @@ def resolve_worker_resources(
         memory_limit = int(memory_limit)  # Sizes are often written as 4e9.
     validate_integer("slots", slots, minimum=1)
     validate_integer("memory_limit", memory_limit, minimum=MIB)
+    validate_open_file_limit(worker_count, slots)
     return slots, int(memory_limit)
 
 
@@ -65,11 +99,7 @@ def validate_integer(name: str, value: object, minimum: int) -> None:
 def resolve_worker_host(config: ClusterConfig, host: str | None) -> str:
     """Return the host on which workers listen. None selects the one that routes to the store."""
     if host is None:
-        store_host, store_port = split_address(config.shards[0][0])
-        family = socket.AF_INET6 if ":" in store_host else socket.AF_INET
-        with socket.socket(family, socket.SOCK_DGRAM) as route_socket:
-            route_socket.connect((store_host, store_port))  # Sends no packet.
-            return str(route_socket.getsockname()[0])
+        return _find_routable_host(config)
     if host in ("", "0.0.0.0", "::"):
         raise ConfigurationError(f"host={host!r} is a wildcard; pass a host that peers can reach")
     is_private_cluster = are_loopback_shards(config.shards) and not config.credentials.uses_tls
@@ -79,6 +109,29 @@ def resolve_worker_host(config: ClusterConfig, host: str | None) -> str:
             "create a multi-machine cluster with `caravel init`"
         )
     return host
+
+
+def _find_routable_host(config: ClusterConfig) -> str:
+    loopback_hosts, errors = [], []
+    for address in itertools.chain(*config.shards):
+        store_host, store_port = split_address(address)
+        family = socket.AF_INET6 if ":" in store_host else socket.AF_INET
+        try:
+            with socket.socket(family, socket.SOCK_DGRAM) as route_socket:
+                route_socket.connect((store_host, store_port))  # Sends no packet.
+                host = str(route_socket.getsockname()[0])
+        except OSError as error:
+            errors.append(f"address={address}: {error.strerror}")
+            continue
+        # On a store machine, its own name may resolve to loopback.
+        if not is_loopback_host(host):
+            return host
+        loopback_hosts.append(host)
+    if not loopback_hosts:
+        raise ConfigurationError(
+            f"no route to any replica ({'; '.join(errors)}); check the cluster file or pass --host"
+        )
+    return loopback_hosts[0]
 
 
 def validate_directory_path(directory: Path) -> None:

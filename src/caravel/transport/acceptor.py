@@ -11,6 +11,8 @@ from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S
 logger = logging.getLogger(__name__)
 
 ACCEPT_BATCH_SIZE = 64
+# Linux lowers it to net.core.somaxconn. `socket.SOMAXCONN` is 128 in some builds of Python.
+LISTEN_BACKLOG = 65_535
 _ERROR_PAUSE_S = 0.1
 
 
@@ -34,7 +36,7 @@ class Acceptor:
         self._tasks: set[asyncio.Task[None]] = set()
         self._resume_timer: asyncio.TimerHandle | None = None
         server_socket.setblocking(False)
-        server_socket.listen(socket.SOMAXCONN)
+        server_socket.listen(LISTEN_BACKLOG)
         self._resume_accepting()
 
     def close(self) -> None:
@@ -56,7 +58,7 @@ class Acceptor:
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:  # Typically the descriptor limit. The socket stays readable.
-                logger.warning("cannot accept a connection: %s", error)
+                logger.warning("cannot accept a connection: %s; check `ulimit -Hn`", error)
                 self._loop.remove_reader(self._socket.fileno())
                 self._resume_timer = self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
                 return

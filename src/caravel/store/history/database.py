@@ -15,14 +15,13 @@ from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
 from caravel.protocol.limits import KIB, MIB
 from caravel.store.history.schema import MIRROR_INDEX_CLAUSES, PRIMARY_INDEX_CLAUSES, migrate_schema
-from caravel.store.sqlite_checks import open_connection
+from caravel.store.sqlite_checks import open_connection, split_parameters
 
 # A larger file is checked as it is read, so that the restart time does not grow with the history.
 MAX_FULLY_CHECKED_SIZE = 128 * MIB
 # A name prefix with more matches than this is found sooner by a scan in time order.
 MAX_SORTED_NAME_MATCH_COUNT = 10_000
 MIN_COMPRESSED_SIZE = 16 * KIB
-_ROWS_PER_STATEMENT = 1000
 
 DetailColumn = Literal["result", "archive"]
 
@@ -186,8 +185,7 @@ def _execute_with_rows(
     connection: sqlite3.Connection, statement: str, rows: list[tuple[Any, ...]]
 ) -> None:
     # `executemany` would wait for the GIL once per row, behind a busy event loop.
-    for start in range(0, len(rows), _ROWS_PER_STATEMENT):
-        chunk = rows[start : start + _ROWS_PER_STATEMENT]
+    for chunk in split_parameters(connection, rows, len(rows[0]) if rows else 1):
         placeholders = ",".join([f"({','.join('?' * len(chunk[0]))})"] * len(chunk))
         connection.execute(statement % placeholders, list(itertools.chain.from_iterable(chunk)))
 
@@ -279,8 +277,19 @@ def find_referenced_blobs(
     excluded_run_ids: set[RunId],
 ) -> set[BlobId]:
     """Return those of `blob_ids` that a finished run referenced at `change_index`."""
-    if not blob_ids:
-        return set()
+    return {
+        blob_id
+        for batch in split_parameters(connection, blob_ids)
+        for blob_id in _find_referenced_batch(connection, batch, change_index, excluded_run_ids)
+    }
+
+
+def _find_referenced_batch(
+    connection: sqlite3.Connection,
+    blob_ids: Sequence[BlobId],
+    change_index: int,
+    excluded_run_ids: set[RunId],
+) -> set[BlobId]:
     candidates = ",".join(f"(?{index + 3})" for index in range(len(blob_ids)))
     statement = f"""
         SELECT column1 AS blob_id FROM (VALUES {candidates}) WHERE EXISTS (
