@@ -14,33 +14,51 @@ import sys
 from collections.abc import Hashable
 from typing import Any
 
-from caravel.protocol.limits import KIB
+from caravel.serialization.columns import (
+    MARSHAL_VERSION,
+    MIN_COLUMN_LENGTH,
+    MIN_OUT_OF_BAND_SIZE,
+    ColumnEncoder,
+    Reduction,
+    SharedContainerError,
+    load_dict_items,
+)
+from caravel.serialization.columns import NUMBER_TYPES as NUMBER_TYPES
+from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
-from caravel.serialization.set_order import SetSorter
+from caravel.serialization.set_order import SetSorter, sort_large_set
 
-MIN_OUT_OF_BAND_SIZE = 4 * KIB
-NUMBER_TYPES = frozenset({type(None), bool, int, float})
 SCALAR_TYPES = NUMBER_TYPES | {complex, str, bytes}
 
 _UNCHANGED_TYPES = NUMBER_TYPES | {list, dict, type}
 _SMALL_IMMUTABLE_TYPES = frozenset(
     {range, slice, datetime.date, datetime.datetime, datetime.time, datetime.timedelta}
 )
-# The last version that records neither object identity nor interning.
-_MARSHAL_VERSION = 2
 _KEY_PREFIX_SIZE = 64
 _DTYPE_KEY = object()  # Not a string, since a tuple of strings is its own key.
 # Pickle marks a read-only buffer in the stream, so this writable one stands in for every buffer.
 _BUFFER_PLACEHOLDER = pickle.PickleBuffer(bytearray())
 
 
-class _Reduction:
-    """Loads as the object that `reduction` describes."""
+class _LargeCollection:
+    """Loads as a `collection_type` of `items`, which are stored as columns."""
 
-    __slots__ = ("reduction",)
+    __slots__ = ("collection_type", "items")
 
-    def __init__(self, *reduction: Any) -> None:
-        self.reduction = reduction
+    def __init__(self, collection_type: type, items: Any) -> None:
+        self.collection_type = collection_type
+        self.items = items
+
+    def reduce_to_columns(self, encoder: ColumnEncoder) -> tuple[Any, ...]:
+        cls, items = self.collection_type, self.items
+        # A mutable collection exists before its items load, because they may refer to it.
+        if cls is dict:
+            columns = encoder.encode_column([*items]), encoder.encode_column([*items.values()])
+            return dict, (), columns, None, None, load_dict_items
+        column = encoder.encode_column(items)
+        if cls is list or cls is set:
+            return cls, (), column, None, None, list.extend if cls is list else set.update
+        return cls, (column,)
 
 
 class CanonicalPickler(CodePickler):
@@ -83,7 +101,7 @@ class CanonicalPickler(CodePickler):
         return None
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) is _Reduction:
+        if type(value) is Reduction:
             return value.reduction
         numpy = sys.modules.get("numpy")
         if numpy is not None and isinstance(value, (numpy.ndarray, numpy.generic)):
@@ -97,7 +115,7 @@ class CanonicalPickler(CodePickler):
         key: Hashable = bytes, len(value), value[:_KEY_PREFIX_SIZE]
         if self._first_bytes.setdefault(key, value) != value:
             key = bytes, value
-        reduction = _Reduction(bytes, (pickle.PickleBuffer(value),))
+        reduction = Reduction(bytes, (pickle.PickleBuffer(value),))
         return self._representatives.setdefault(key, reduction)
 
     def _replace_collection(self, value: Any) -> object:
@@ -106,23 +124,24 @@ class CanonicalPickler(CodePickler):
         items = self._set_sorter.sort_items(value)
         if type(value) is set:
             # The set exists before its items load, because they may refer to it.
-            return _Reduction(set, (), items, None, None, set.update)
+            return Reduction(set, (), items, None, None, set.update)
         return self._intern_reduction(frozenset, (tuple(items),))
 
     def _intern_reduction(self, constructor: Hashable, arguments: tuple[Any, ...]) -> object:
         key = constructor, self._build_key(arguments)
-        return self._representatives.setdefault(key, _Reduction(constructor, arguments))
+        return self._representatives.setdefault(key, Reduction(constructor, arguments))
 
     def _build_key(self, items: Any) -> Hashable:
         """Return a key that is equal only for interchangeable items: 1, 1.0 and True are not."""
         if NUMBER_TYPES.issuperset(map(type, items)):
-            return marshal.dumps(items, _MARSHAL_VERSION)
+            return marshal.dumps(items, MARSHAL_VERSION)
         return tuple([item if type(item) is str else self._build_item_key(item) for item in items])
 
     def _build_item_key(self, item: Any) -> Hashable:
         if type(item) in NUMBER_TYPES:
-            return marshal.dumps(item, _MARSHAL_VERSION)
-        replacement = None if type(item) is pickle.PickleBuffer else self.persistent_id(item)
+            return marshal.dumps(item, MARSHAL_VERSION)
+        is_mutable = type(item) in (list, dict, pickle.PickleBuffer)
+        replacement = None if is_mutable else self.persistent_id(item)
         return id(item if replacement is None else replacement)
 
     def _replace_numpy_immutable(self, value: Any, is_dtype: bool) -> object:
@@ -132,6 +151,61 @@ class CanonicalPickler(CodePickler):
             return code and self._representatives.setdefault((_DTYPE_KEY, code), value)
         reduction = arrays.reduce_scalar(value)
         return reduction and self._intern_reduction(*reduction)
+
+
+class ValuePickler(CanonicalPickler):
+    """Also stores large collections as columns, and stabilizes the objects of some libraries.
+
+    Caravel 0.2 committed the bytes of `CanonicalPickler`, so those must not change.
+    """
+
+    def __init__(self, references: CodeReferences | None, flattens_mutable_items: bool) -> None:
+        super().__init__(references)
+        self._encoder = ColumnEncoder(flattens_mutable_items)
+        self._first_collections: dict[Hashable, _LargeCollection | None] = {}
+
+    def persistent_id(self, value: Any) -> object:
+        value_type = type(value)
+        if value_type in NUMBER_TYPES:
+            return None
+        if value_type is str:
+            return self._representatives.setdefault(value, value)
+        if value_type is not list and value_type is not dict:
+            return CanonicalPickler.persistent_id(self, value)
+        if id(value) in self._encoder.flattened_ids:
+            raise SharedContainerError
+        self._encoder.pickled_ids.add(id(value))
+        if len(value) < MIN_COLUMN_LENGTH:
+            return None
+        entry = _LargeCollection(value_type, value), value
+        return self._replacements.setdefault(id(value), entry)[0]
+
+    def reducer_override(self, value: Any) -> Any:
+        value_type: type = type(value)
+        if value_type is _LargeCollection:
+            return value.reduce_to_columns(self._encoder)
+        reducer = find_stable_reducer(value_type)
+        if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
+            return reduction
+        return super().reducer_override(value)
+
+    def _replace_collection(self, value: Any) -> object:
+        if len(value) < MIN_COLUMN_LENGTH:
+            return super()._replace_collection(value)
+        cls: type = type(value)
+        items = value if cls is tuple else sort_large_set(value, self._set_sorter)
+        collection = _LargeCollection(cls, items)
+        if cls is set:
+            return collection
+        # A key takes a call for each item, so the first collection with these ends avoids it.
+        summary = cls, len(items), self._build_key((items[0], items[-1]))
+        first_collection = self._first_collections.setdefault(summary, collection)
+        if first_collection is collection:
+            return collection
+        if first_collection is not None:
+            self._first_collections[summary] = None
+            self._representatives[cls, self._build_key(first_collection.items)] = first_collection
+        return self._representatives.setdefault((cls, self._build_key(items)), collection)
 
 
 def _wrap_buffer(data: memoryview) -> object:

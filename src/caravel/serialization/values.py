@@ -15,10 +15,12 @@ import struct
 from collections.abc import Callable
 from typing import Any
 
+import xxhash
+
 from caravel.protocol.errors import IncompatibleVersionError
-from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import KIB
-from caravel.serialization.canonical import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, CanonicalPickler
+from caravel.serialization.canonical import CanonicalPickler, ValuePickler
+from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, SharedContainerError
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
 
 BUFFER_ALIGNMENT = 64
@@ -60,7 +62,14 @@ def serialize_value(
         return [_BYTES_FORMAT + value] if is_small else [_BYTES_FORMAT, value]
     if value_type in NUMBER_TYPES or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
         return [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
-    pickler = CanonicalPickler(references)
+    try:
+        return _pickle_value(ValuePickler(references, flattens_mutable_items=True), value)
+    except SharedContainerError:
+        pass
+    return _pickle_value(ValuePickler(references, flattens_mutable_items=False), value)
+
+
+def _pickle_value(pickler: CanonicalPickler, value: Any) -> list[bytes | memoryview]:
     pickler.dump(value)
     chunks, buffers = pickler.chunks, pickler.buffers
     if not buffers:
@@ -80,10 +89,21 @@ def serialize_value(
 
 def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | memoryview]:
     """Like `serialize_value`, but a recomputed output keeps the format of its commit."""
-    is_restored_bytes = expected_digest is not None and type(value) is bytes
-    if is_restored_bytes and compute_digest(_BYTES_FORMAT + value) == expected_digest:
-        return [_BYTES_FORMAT, value]
-    return serialize_value(value)
+    segments = serialize_value(value)
+    if expected_digest is None or _compute_segments_digest(segments) == expected_digest:
+        return segments
+    if type(value) is bytes:  # As in Caravel 0.1.
+        old_segments: list[bytes | memoryview] = [_BYTES_FORMAT, value]
+    else:  # As in Caravel 0.2.
+        old_segments = _pickle_value(CanonicalPickler(None), value)
+    return old_segments if _compute_segments_digest(old_segments) == expected_digest else segments
+
+
+def _compute_segments_digest(segments: list[bytes | memoryview]) -> bytes:
+    hasher = xxhash.xxh3_128()
+    for segment in segments:
+        hasher.update(segment)
+    return hasher.digest()
 
 
 def is_aligned_bytes(data: memoryview) -> bool:

@@ -1,0 +1,73 @@
+"""The package versions of a client, a worker or a run, and the choice of a run's versions.
+
+Their text form is "numpy==2.4.6 pandas==3.1.2". A run's version "3.1.*" is not pinned: no connected
+worker had the package at submission.
+"""
+
+import functools
+import re
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+
+_WILDCARD_SUFFIX = ".*"
+
+
+def format_package_versions(versions: Mapping[str, str]) -> str:
+    return " ".join(f"{name}=={version}" for name, version in sorted(versions.items()))
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def parse_package_versions(text: str) -> Mapping[str, str]:
+    return dict(item.partition("==")[::2] for item in text.split())
+
+
+def satisfies_version(version: str | None, required_version: str) -> bool:
+    """`version` is None for a package that is not installed."""
+    if required_version.endswith(_WILDCARD_SUFFIX):
+        return version is None or _convert_to_wildcard(version) == required_version
+    return version == required_version
+
+
+def select_package_versions(
+    client_text: str, worker_texts: Iterable[str], is_complete: bool
+) -> str:
+    """Return the exact versions of the most workers that match the client's major and minor ones.
+
+    `is_complete` is False while workers are still connecting to a new leader.
+    """
+    if not (client_versions := parse_package_versions(client_text)):
+        return ""
+    wildcards = {name: _convert_to_wildcard(version) for name, version in client_versions.items()}
+    worker_counts: Counter[str] = Counter()
+    installed_names: set[str] = set()
+    for text, worker_count in Counter(worker_texts).items():
+        versions = parse_package_versions(text)
+        used_versions = {name: versions[name] for name in wildcards if name in versions}
+        installed_names.update(used_versions)
+        worker_counts[format_package_versions(used_versions)] += worker_count
+    differences = []
+    for text in sorted(worker_counts, key=lambda text: (-worker_counts[text], text != client_text)):
+        versions = parse_package_versions(text)
+        mismatches = [
+            f"{name} {versions.get(name, 'not installed')} (client: {client_versions[name]})"
+            for name in sorted(installed_names)
+            if name not in versions or not satisfies_version(versions[name], wildcards[name])
+        ]
+        if not mismatches:
+            return format_package_versions({**wildcards, **versions})
+        differences.append(f"{', '.join(mismatches)} on worker_count={worker_counts[text]}")
+    if differences and is_complete:
+        raise IncompatibleVersionError(
+            "no worker has the client's major and minor versions of the packages that the tasks "
+            f"use: {'; '.join(differences)}. Install the workers' versions on the client, or "
+            "upgrade and restart the workers"
+        )
+    return format_package_versions(wildcards)
+
+
+def _convert_to_wildcard(version: str) -> str:
+    major, minor, *_ = *re.findall(r"\d+", version), "0", "0"
+    return f"{major}.{minor}{_WILDCARD_SUFFIX}"

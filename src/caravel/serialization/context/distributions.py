@@ -1,0 +1,100 @@
+"""Reads the versions of installed distributions from the names of their metadata directories.
+
+`importlib.metadata` parses a file of every distribution, which would delay the first `submit`.
+"""
+
+import contextlib
+import functools
+import importlib.util
+import os
+import re
+import sys
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.protocol.package_versions import format_package_versions
+
+_METADATA_DIRECTORY_NAME = re.compile(r"([\w.]+)-(\d[\w.!+]*)(?:-py[\d.]+)?\.(?:dist|egg)-info")
+_REQUIREMENT = re.compile(r"^Requires-Dist: ([\w.-]++)(?!.*\bextra\b)", re.M)
+# These determine the results of the packages that require them. Other indirect dependencies, such
+# as certifi or packaging, differ between most machines without changing a result.
+_COMPUTATION_NAMES = frozenset(
+    {"numpy", "pandas", "pyarrow", "pyproj", "rasterio", "scikit-learn", "scipy", "shapely"}
+    | {"torch", "xarray"}
+)
+_ARRAY_MODULE_NAME = "caravel.serialization.arrays"  # An array's pickle names it, not NumPy.
+
+
+class _Distribution(NamedTuple):
+    version: str
+    metadata_path: str
+
+
+def read_installed_versions() -> dict[str, str]:
+    return {name: item.version for name, item in _find_distributions(sys.path).items()}
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def describe_used_versions(module_names: frozenset[str]) -> str:
+    """Return the versions of the distributions that provide `module_names`, in their text form."""
+    package_names = {name.partition(".")[0] for name in module_names} - sys.stdlib_module_names
+    if _ARRAY_MODULE_NAME in module_names:
+        package_names.add("numpy")
+    pending_names = [name for item in package_names - {"caravel"} for name in _find_providers(item)]
+    distributions = _find_distributions(sys.path) if pending_names else {}
+    versions = {}
+    while pending_names:
+        name = pending_names.pop()
+        if name in distributions and name not in versions:
+            versions[name], path = distributions[name]
+            required_names = _REQUIREMENT.findall(_read_metadata(path, "METADATA"))
+            pending_names += _COMPUTATION_NAMES.intersection(map(_normalize_name, required_names))
+    return format_package_versions(versions)
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _find_providers(package_name: str) -> list[str]:
+    try:
+        spec = importlib.util.find_spec(package_name)
+    except (ImportError, ValueError):  # A script or a generated module has no spec.
+        return []
+    if spec is None or spec.origin is None:
+        return []
+    directory = os.path.dirname(spec.origin)
+    if spec.submodule_search_locations:
+        directory = os.path.dirname(directory)
+    distributions = _find_distributions([directory])
+    own_name = _normalize_name(package_name)
+    # A project's own `egg-info` directory has no version in its name, so it is not among these.
+    if own_name in distributions and "-packages" in directory:
+        return [own_name]
+    return [
+        name
+        for name, (_, path) in distributions.items()
+        for listing in [f"\n{_read_metadata(path, 'RECORD')}"]
+        if f"\n{package_name}/" in listing or f"\n{package_name}." in listing
+    ]
+
+
+def _find_distributions(directories: Iterable[str]) -> dict[str, _Distribution]:
+    distributions: dict[str, _Distribution] = {}
+    for directory in directories:
+        with contextlib.suppress(OSError):
+            for entry_name in sorted(os.listdir(directory)):
+                if match := _METADATA_DIRECTORY_NAME.fullmatch(entry_name):
+                    distribution = _Distribution(match[2], os.path.join(directory, entry_name))
+                    distributions.setdefault(_normalize_name(match[1]), distribution)
+    return distributions
+
+
+def _read_metadata(directory: str, file_name: str) -> str:
+    try:
+        with open(os.path.join(directory, file_name), encoding="latin-1") as file:
+            return file.read()
+    except OSError:
+        return ""
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[-_.]+", "-", name).lower()

@@ -1,0 +1,106 @@
+"""Byte-stable reductions of objects whose own pickles hold addresses or unused memory.
+
+Pickles refer to `load_storage` by name, so it is part of the stored format.
+"""
+
+import functools
+import importlib
+import pickle
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.pickler import PICKLE_PROTOCOL
+
+# The 8-byte fields of SciPy's `ckdtreenode` are split_dim, children, split, start_idx, end_idx,
+# the pointers less and greater, and the indices from which a load recomputes those pointers.
+_TREE_NODE_FIELD_COUNT = 9
+
+
+def _reduce_storage(storage: Any) -> Any:
+    """PyTorch writes the address of a storage into its pickle, as a key."""
+    untyped_storage = getattr(storage, "_untyped_storage", storage)
+    data = pickle.PickleBuffer(_view_storage(untyped_storage.cpu()))
+    return load_storage, (data, getattr(storage, "dtype", None), str(untyped_storage.device))
+
+
+def load_storage(data: Any, dtype: Any, device: str) -> Any:
+    """Copy `data`, because a storage that borrows its memory cannot be resized."""
+    torch = importlib.import_module("torch")
+    storage = torch.UntypedStorage(len(data))
+    _view_storage(storage)[:] = data
+    if device != "cpu":
+        storage = torch.UntypedStorage(len(data), device=device).copy_(storage)
+    if dtype is None:
+        return storage
+    return torch.TypedStorage(wrap_storage=storage, dtype=dtype, _internal=True)
+
+
+def _view_storage(storage: Any) -> memoryview:
+    import ctypes
+
+    if not storage.nbytes():
+        return memoryview(bytearray())
+    array: Any = (ctypes.c_ubyte * storage.nbytes()).from_address(storage.data_ptr())
+    array.owner = storage
+    return memoryview(array).cast("B")
+
+
+def _reduce_tensor(tensor: Any) -> Any:
+    """A slice would be stored with all of its base, which is no part of its value."""
+    torch = sys.modules["torch"]
+    if type(tensor) is not torch.Tensor or tensor.layout != torch.strided or vars(tensor):
+        return NotImplemented
+    if tensor.is_nested or tensor.untyped_storage().nbytes() <= tensor.nbytes:
+        return NotImplemented
+    compact_tensor = tensor.detach().clone().requires_grad_(tensor.requires_grad)
+    return compact_tensor.__reduce_ex__(PICKLE_PROTOCOL)
+
+
+def _reduce_kd_tree(tree: Any) -> Any:
+    constructor, arguments, state, *_ = tree.__reduce_ex__(PICKLE_PROTOCOL)
+    if type(state) is not tuple or len(state[0]) != tree.size * _TREE_NODE_FIELD_COUNT * 8:
+        return NotImplemented
+    node_bytes = state[0].copy()
+    nodes = node_bytes.view("i8").reshape(tree.size, _TREE_NODE_FIELD_COUNT)
+    nodes[:, 5:7] = 0
+    return constructor, arguments, (node_bytes, *state[1:])
+
+
+def _reduce_arrow_array(array: Any) -> Any:
+    """Arrow pickles whole buffers, with their uninitialized capacity."""
+    pyarrow = sys.modules["pyarrow"]
+    try:
+        if array.get_total_buffer_size() <= array.nbytes:
+            return NotImplemented
+        return pyarrow.concat_arrays([array]).__reduce__()
+    except pyarrow.ArrowException:  # Some types support neither operation.
+        return NotImplemented
+
+
+def _reduce_plot_transform(transform: Any) -> Any:
+    """Matplotlib keys the parents of a transform by their addresses, which a load never uses."""
+    constructor, arguments, state, *_ = transform.__reduce_ex__(PICKLE_PROTOCOL)
+    return constructor, arguments, state | {"_parents": dict(enumerate(state["_parents"].values()))}
+
+
+_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
+    ("torch", "Tensor"): _reduce_tensor,
+    ("torch.storage", "TypedStorage"): _reduce_storage,
+    ("torch.storage", "UntypedStorage"): _reduce_storage,
+    ("scipy.spatial._ckdtree", "cKDTree"): _reduce_kd_tree,
+    ("pyarrow.lib", "Array"): _reduce_arrow_array,
+    ("matplotlib.transforms", "TransformNode"): _reduce_plot_transform,
+}
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def find_stable_reducer(cls: type) -> Callable[[Any], Any] | None:
+    """A subclass from another package may pickle differently, so it gets none."""
+    package_name = str(cls.__module__).partition(".")[0]
+    for base in cls.__mro__:
+        reducer = _REDUCERS.get((base.__module__, base.__name__))
+        if reducer is not None and base.__module__.partition(".")[0] == package_name:
+            return reducer
+    return None
