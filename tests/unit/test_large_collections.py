@@ -136,7 +136,11 @@ def test_large_set_needs_little_memory():
 
 
 def test_restore_reproduces_the_digest_of_release_0_2():
-    value = [{divmod(index, 9) for index in range(99)}, ([0.5] * 99, {"a": 1}), tuple(np.arange(99))]
+    value = [
+        {divmod(index, 9) for index in range(99)},
+        ([0.5] * 99, {"a": 1}),
+        tuple(np.arange(99)),
+    ]
     expected_digest = bytes.fromhex("dcbc1f7b27e964c369b4177ce8016167")
     assert compute_digest(b"".join(serialize_output(value, None))) != expected_digest
     assert compute_digest(b"".join(serialize_output(value, expected_digest))) == expected_digest

@@ -145,6 +145,7 @@ class SubmitRun(Message):
     finish_branches: bool = False  # After a failure, run every task that does not depend on it.
     pool: str = DEFAULT_POOL
     client_id: bytes = b""  # Random, and the same for all runs of one `Client`.
+    package_versions: str = ""  # The client's, of the packages that the tasks use.
 
 
 class RetryRun(Message):

@@ -21,6 +21,7 @@ class TaskTemplate(FrozenRecord, frozen=True):
     memory_size: int = 0  # Bytes that a running task reserves of its worker's memory limit.
     # Set by the leader. Runs share executors only if they have the same key, and never without one.
     client_key: bytes = b""
+    package_versions: str = ""  # Set by the leader. A worker with others declines the task.
 
 
 class Plan(Record):

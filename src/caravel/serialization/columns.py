@@ -5,8 +5,8 @@ Pickles refer to the `load_*` functions by name, so they are part of the stored 
 
 import datetime
 import itertools
-import operator
 import marshal
+import operator
 import pickle
 import sys
 from collections.abc import Callable, Iterable, Sequence
