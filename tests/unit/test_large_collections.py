@@ -96,7 +96,7 @@ def test_bytes_of_large_set_depend_on_neither_history_nor_numpy(monkeypatch, nam
 
 def test_large_set_of_objects_has_stable_bytes():
     items = [Pair(index, Band.RED) for index in range(200)]
-    assert serialize_to_bytes(set(items)) == serialize_to_bytes(set(items[::-1]))
+    assert serialize_to_bytes(set(items)) == serialize_to_bytes({*reversed(items)})
     assert copy_value(set(items)) == set(items)
 
 

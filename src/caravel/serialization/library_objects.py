@@ -32,9 +32,8 @@ def load_storage(data: Any, dtype: Any, device: str) -> Any:
     _view_storage(storage)[:] = data
     if device != "cpu":
         storage = torch.UntypedStorage(len(data), device=device).copy_(storage)
-    if dtype is None:
-        return storage
-    return torch.TypedStorage(wrap_storage=storage, dtype=dtype, _internal=True)
+    # `torch.load` also types an untyped storage, and the loaders of tensors rely on it.
+    return torch.TypedStorage(wrap_storage=storage, dtype=dtype or torch.uint8, _internal=True)
 
 
 def _view_storage(storage: Any) -> memoryview:

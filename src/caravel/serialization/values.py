@@ -106,6 +106,11 @@ def _compute_segments_digest(segments: list[bytes | memoryview]) -> bytes:
     return hasher.digest()
 
 
+def load_pickle(data: bytes, buffers: list[Any]) -> Any:
+    """Load the joined `chunks` and the `buffers` of a `CanonicalPickler`."""
+    return _CanonicalUnpickler(io.BytesIO(data), buffers=buffers).load()
+
+
 def is_aligned_bytes(data: memoryview) -> bool:
     return data[:1] == _ALIGNED_BYTES_FORMAT
 
