@@ -201,6 +201,7 @@ def _build_templates(
             options.checkpoint,
             cpu_count=options.cpus,
             memory_size=options.parse_memory_size(),
+            retry_delay_s=None if options.retry_delay is None else float(options.retry_delay),
         )
         template_indices[item] = templates.setdefault(template, len(templates))
     return list(templates), template_indices

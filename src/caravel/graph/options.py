@@ -12,6 +12,7 @@ from caravel.protocol.limits import (
     MAX_RETRY_COUNT,
     MAX_TASK_CPU_COUNT,
     MAX_TASK_MEMORY_SIZE,
+    MAX_TASK_RETRY_DELAY_S,
 )
 from caravel.protocol.resources import parse_byte_size
 from caravel.protocol.structs import convert_to_exact_str
@@ -24,6 +25,7 @@ class TaskOptionOverrides(TypedDict, total=False):
     name: str | None
     cpus: int
     memory: float | str | None
+    retry_delay: float | None
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -34,6 +36,7 @@ class TaskOptions:
     name: str | None = None  # None selects the function's name.
     cpus: int = 1
     memory: float | str | None = None  # Bytes, or a size such as "8GiB".
+    retry_delay: float | None = None  # Seconds before the first retry.
 
     def __post_init__(self) -> None:
         retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
@@ -53,6 +56,14 @@ class TaskOptions:
                 f"cpus={self.cpus!r:.80} must be an int from 1 to {MAX_TASK_CPU_COUNT}"
             )
         self.parse_memory_size()
+        retry_delay = self.retry_delay
+        is_number = isinstance(retry_delay, numbers.Real) and not isinstance(retry_delay, bool)
+        if retry_delay is not None and not (
+            is_number and 0 <= retry_delay <= MAX_TASK_RETRY_DELAY_S
+        ):
+            raise GraphError(
+                f"{retry_delay=!r:.80} must be 0 to {MAX_TASK_RETRY_DELAY_S} seconds, or None"
+            )
 
     def parse_memory_size(self) -> int:
         memory = self.memory

@@ -22,6 +22,7 @@ class TaskTemplate(FrozenRecord, frozen=True):
     # Set by the leader. Runs share executors only if they have the same key, and never without one.
     client_key: bytes = b""
     package_versions: str = ""  # Set by the leader. A worker with others declines the task.
+    retry_delay_s: float | None = None  # Before the first retry. None selects the default.
 
 
 class Plan(Record):
@@ -48,6 +49,14 @@ class Plan(Record):
     stored_blob_ids: list[BlobId]  # Every referenced blob that is not in `inline_blobs`.
     metadata: bytes  # Opaque outside the client: the result shape and the task keys.
     python_version: str | None = None  # Set by the leader. Older stored plans have none.
+
+
+class ReturnedGraph(Record):
+    """A graph that a task returned. The last task of `plan` is its only output."""
+
+    plan: Plan
+    # These tasks of `plan` stand for inputs of the returning task, at these positions.
+    input_positions: dict[int, int]
 
 
 def pack_indices(values: Iterable[int]) -> bytes:
