@@ -55,7 +55,9 @@ class RunnerHarness:
         data = b"".join(serialize_value(function))
         blob_id = compute_content_blob_id(data)
         self.blob_client.blobs[blob_id] = data
-        template = TaskTemplate("function", blob_id, None, 0, timeout_s, False)
+        template = TaskTemplate(
+            "function", blob_id, None, 0, timeout_s, False, client_key=b"client"
+        )
         arguments = pickle.dumps((DIRECT_FORMAT, [(index,) for index in range(len(inputs))], ()))
         task_index = next(self._task_indices)
         return TaskSpec(

@@ -1,6 +1,5 @@
 """A task's changes to its process end with the task."""
 
-import gc
 import logging
 import os
 import signal
@@ -10,7 +9,6 @@ import threading
 import pytest
 
 import caravel
-from caravel.protocol.limits import SLOT_MEMORY_PER_CACHED_FUNCTION
 
 MEMORY_LIMIT = 10**8
 
@@ -93,21 +91,6 @@ def test_forked_child_has_no_thread_or_logging_lock_of_its_parent(client):
         return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
 
     assert submit_function(client, fork_beside_thread).result(120) == 1
-
-
-def test_executor_frees_evicted_environments_and_loads_them_again(client):
-    def count_environments():
-        gc.collect()
-        names = [type(item).__name__ for item in gc.get_objects()]
-        return os.environ["VERSION"], names.count("Environment")
-
-    max_function_count = MEMORY_LIMIT // SLOT_MEMORY_PER_CACHED_FUNCTION
-    for version in map(str, [*range(max_function_count + 10), 0, 1]):
-        node = caravel.task(count_environments).bind()
-        run = client.submit(node, environment_variables={"VERSION": version})
-        loaded_version, environment_count = run.result(120)
-        assert loaded_version == version
-        assert 1 <= environment_count <= max_function_count + 1  # The sample task has one.
 
 
 def test_unread_inputs_of_a_failed_task_do_not_reach_the_next_task(client):

@@ -256,15 +256,14 @@ def test_native_libraries_are_limited_to_one_slot(single_slot_client):
 def test_operator_settings_override_the_defaults(monkeypatch):
     monkeypatch.setenv("OMP_NUM_THREADS", "2")
     monkeypatch.setenv("GDAL_CACHEMAX", "77")
-    monkeypatch.setenv("CARAVEL_PRELOAD_MODULES", "wave,absent_package")
     monkeypatch.setenv("CARAVEL_CLUSTER", "/etc/cluster.toml")
 
     def report_settings():
         names = ["OMP_NUM_THREADS", "GDAL_CACHEMAX", "CARAVEL_CLUSTER"]
-        return [*map(os.environ.get, names), "wave" in sys.modules]
+        return list(map(os.environ.get, names))
 
     with caravel.LocalCluster(workers=1, slots=1, shards=1) as cluster, cluster.connect() as client:
-        assert run_function(client, report_settings) == ["2", "77", None, True]
+        assert run_function(client, report_settings) == ["2", "77", None]
 
 
 def test_executors_draw_different_random_numbers(client):

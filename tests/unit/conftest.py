@@ -1,10 +1,10 @@
 import pytest
 
-from caravel.executor.fork_server import start_fork_server
+from caravel.executor.fork_server import ForkServer
 
 
 @pytest.fixture(scope="module")
 def fork_server():
-    server = start_fork_server()
+    server = ForkServer()
     yield server
     server.stop()

@@ -24,10 +24,11 @@ from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.node_process import initialize_shared_state, run_node
 from caravel.cluster.polling import poll_until
-from caravel.cluster.process_control import become_subreaper, set_parent_death_signal
+from caravel.cluster.process_control import set_parent_death_signal
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.cluster.resources import raise_open_file_limit
-from caravel.executor.fork_server import start_fork_server
+from caravel.executor.fork_server import ForkServer
+from caravel.executor.prctl import become_subreaper
 from caravel.worker.data.plane import SPILL_DIRECTORY_NAME
 
 logger = logging.getLogger("caravel.cluster.launcher")
@@ -49,7 +50,7 @@ class _NodeForker:
         # End of file on the socket is not enough: a fork of the parent would keep it open.
         set_parent_death_signal(signal.SIGCHLD)
         become_subreaper()
-        self._fork_server = start_fork_server()
+        self._fork_server = ForkServer()
 
     def serve_commands(self) -> None:
         """Return when the parent exits or closes the socket, or on SIGTERM."""
@@ -93,6 +94,9 @@ class _NodeForker:
                 pid, wait_status = result
                 if spec := self._specs_by_pid.pop(pid, None):
                     self._report_exit(spec, os.waitstatus_to_exitcode(wait_status))
+                elif pid == self._fork_server.pid:
+                    logger.warning("the fork server has exited; starting another")
+                    self._fork_server.restart()
         except ChildProcessError:
             return True
         return False

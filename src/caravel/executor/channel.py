@@ -53,5 +53,5 @@ class WorkerChannel:
         self._start = start + size
         return buffer[start : start + size].toreadonly()
 
-    def send_reply(self, reply: ExecutorReply) -> None:
-        self._connection.sendall(encode_frame(reply))
+    def send_reply(self, *replies: ExecutorReply) -> None:
+        self._connection.sendall(encode_frame(*replies))

@@ -1,75 +1,80 @@
-"""Starts the fork server: the clean process from which all executors of a machine are forked."""
+"""Starts the fork server: the clean process from which all executors of a machine descend."""
 
 import contextlib
 import os
 import shutil
-import signal
-import socket
 import subprocess
 import sys
 import tempfile
+import time
+from pathlib import Path
 
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
 from caravel.executor.secret_exposure import EXPOSURE_VARIABLE
+from caravel.executor.templates.sockets import generate_socket_path, open_listener
 
-SPAWN_SOCKET_NAME = "spawn"
-PRELOAD_VARIABLE = "CARAVEL_PRELOAD_MODULES"
-
-# The path of a Unix socket has at most 107 bytes, of which the fork server's names take 26.
-_MAX_SOCKET_PARENT_SIZE = 80
-_THREAD_COUNT_VARIABLES = (
-    "BLIS_NUM_THREADS",
-    "MKL_NUM_THREADS",
-    "NUMBA_NUM_THREADS",
-    "NUMEXPR_NUM_THREADS",
-    "OMP_NUM_THREADS",
-    "OPENBLAS_NUM_THREADS",
-)
+# The path of a Unix socket has at most 107 bytes, of which the fork server's names take 35.
+_MAX_SOCKET_PARENT_SIZE = 72
+_MIN_RESTART_INTERVAL_S = 0.5
+_PID_FILE_NAME = "pid"
 
 
 class ForkServer:
-    """A running fork server. Each connection to the socket at `path` becomes one executor."""
-
-    def __init__(self, path: str, process: subprocess.Popen[bytes]) -> None:
-        self.path = path
-        self.pid = process.pid
-        self._process = process
-
-    def stop(self) -> None:
-        """End the fork server. Its executors live as long as their workers."""
-        if self._process.returncode is None:
-            with self._process, contextlib.suppress(ProcessLookupError):
-                os.killpg(self.pid, signal.SIGKILL)
-        shutil.rmtree(os.path.dirname(self.path), ignore_errors=True)
-
-
-def start_fork_server() -> ForkServer:
-    """Start a fork server. Connections made before it has finished its imports wait for it.
+    """Answers each `SpawnerRequest` on the socket at `path`. Requests wait while it starts.
 
     It exits when its standard input closes, that is, with this process and all forks of it.
     """
-    parent_directory = tempfile.gettempdir()
-    if len(os.fsencode(parent_directory)) > _MAX_SOCKET_PARENT_SIZE:
-        parent_directory = "/tmp"
-    # Whoever can connect can run code, so the socket is in a directory with mode 0700.
-    directory = tempfile.mkdtemp(prefix="caravel-fork-", dir=parent_directory)
-    path = os.path.join(directory, SPAWN_SOCKET_NAME)
-    with socket.socket(socket.AF_UNIX) as listener:
-        listener.bind(path)
-        listener.listen(socket.SOMAXCONN)
+
+    def __init__(self) -> None:
+        parent_directory = tempfile.gettempdir()
+        if len(os.fsencode(parent_directory)) > _MAX_SOCKET_PARENT_SIZE:
+            parent_directory = "/tmp"
+        # Whoever can connect can run code, so the sockets are in a directory with mode 0700.
+        self._directory = Path(tempfile.mkdtemp(prefix="caravel-fork-", dir=parent_directory))
+        self.path = generate_socket_path(str(self._directory))
+        self._listener = open_listener(self.path)
+        self._start_process()
+
+    def restart(self) -> None:
+        self._stop_process()
+        time.sleep(max(self._started_at + _MIN_RESTART_INTERVAL_S - time.monotonic(), 0))
+        self._start_process()
+
+    def stop(self) -> None:
+        """End the fork server and its templates. Executors live as long as their workers."""
+        self._stop_process()
+        self._listener.close()
+        shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _start_process(self) -> None:
+        descriptor = self._listener.fileno()
         # -P keeps the working directory, and so one user's modules, out of `sys.path`.
-        command = [sys.executable, "-P", "-m", "caravel.executor.spawner", str(listener.fileno())]
+        command = [sys.executable, "-P", "-m", "caravel.executor.templates", str(descriptor)]
         if settings := os.environ.get(ISOLATION_SETTINGS_VARIABLE):
             command = build_isolated_command(settings, command)
-        process = subprocess.Popen(
+        self._process = subprocess.Popen(
             command,
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
-            pass_fds=[listener.fileno()],
+            pass_fds=[descriptor],
             env=_build_environment(),
             process_group=0,
         )
-    return ForkServer(path, process)
+        self.pid: int | None = self._process.pid
+        self._started_at = time.monotonic()
+        staging_path = self._directory / f"{_PID_FILE_NAME}.new"
+        staging_path.write_text(str(self.pid))
+        staging_path.replace(self._directory / _PID_FILE_NAME)
+
+    def _stop_process(self) -> None:
+        self.pid = None
+        with self._process, contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+
+
+def read_fork_server_pid(socket_path: str) -> int:
+    with open(os.path.join(os.path.dirname(socket_path), _PID_FILE_NAME), "rb") as file:
+        return int(file.read())
 
 
 def _build_environment() -> dict[str, str]:
@@ -77,11 +82,8 @@ def _build_environment() -> dict[str, str]:
     environment = {
         name: value
         for name, value in os.environ.items()
-        if not name.startswith("CARAVEL_") or name in (PRELOAD_VARIABLE, EXPOSURE_VARIABLE)
+        if not name.startswith("CARAVEL_") or name == EXPOSURE_VARIABLE
     }
-    thread_count = environment.get("OMP_NUM_THREADS", "1").partition(",")[0]
-    for name in _THREAD_COUNT_VARIABLES:
-        environment.setdefault(name, thread_count)
     # A restored output must have the same bytes, so set order cannot vary between executors.
     environment["PYTHONHASHSEED"] = "0"
     return environment

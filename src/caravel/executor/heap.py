@@ -63,11 +63,17 @@ def release_free_pages() -> None:
     _malloc_trim(ctypes.c_size_t(0))
 
 
+def measure_anonymous_size(statm_descriptor: int) -> int:
+    _, resident_pages, shared_pages, _ = os.pread(statm_descriptor, 128, 0).split(None, 3)
+    return (int(resident_pages) - int(shared_pages)) * mmap.PAGESIZE
+
+
 class HeapMonitor:
     """Returns freed memory to the kernel at a bounded rate, and detects leaks."""
 
     def __init__(self, memory_share: int) -> None:
         self.is_trim_pending = False
+        self.grown_size = 0  # Since the fork, in whole MiB so that it rarely changes.
         self._growth_limit = min(
             max(memory_share, MIN_EXECUTOR_GROWTH_LIMIT), MAX_EXECUTOR_GROWTH_LIMIT
         )
@@ -76,13 +82,13 @@ class HeapMonitor:
         self._statm_descriptor = -1
         self._size_limit: int | None = None
         self._next_check_cpu_s = 0.0
-        self._trimmed_size = 0
+        self._initial_size = self._trimmed_size = 0
         self._next_trim_time = self._task_start_time = 0.0
 
     def start_monitoring(self, statm_descriptor: int) -> None:
         """`statm_descriptor` refers to `/proc/self/statm`, opened after the last fork."""
         self._statm_descriptor = statm_descriptor
-        self._trimmed_size = self._measure_anonymous_size()
+        self._initial_size = self._trimmed_size = measure_anonymous_size(statm_descriptor)
 
     def prepare_heap(self, payload_size: int) -> None:
         """Let the next allocations use huge pages, if the task has `payload_size` bytes of values.
@@ -111,7 +117,8 @@ class HeapMonitor:
         if cpu_s < self._next_check_cpu_s:
             return True
         self._next_check_cpu_s = cpu_s + _CHECK_INTERVAL_S
-        size = self._measure_anonymous_size()
+        size = measure_anonymous_size(self._statm_descriptor)
+        self.grown_size = max(size - self._initial_size, 0) // MIB * MIB
         if self._size_limit is None:
             # The first task's imports and caches are no leak: a replacement would repeat them.
             self._size_limit = size + self._growth_limit
@@ -141,10 +148,5 @@ class HeapMonitor:
             _mallopt(_M_TOP_PAD, _DEFAULT_TOP_PAD_SIZE)
         release_free_pages()
         self.is_trim_pending = False
-        self._trimmed_size = self._measure_anonymous_size()
+        self._trimmed_size = measure_anonymous_size(self._statm_descriptor)
         self._next_trim_time = time.monotonic() + TRIM_INTERVAL_S
-
-    def _measure_anonymous_size(self) -> int:
-        text = os.pread(self._statm_descriptor, 128, 0)
-        _, resident_pages, shared_pages, _ = text.split(None, 3)
-        return (int(resident_pages) - int(shared_pages)) * mmap.PAGESIZE

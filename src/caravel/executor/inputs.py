@@ -8,7 +8,7 @@ import weakref
 from typing import Any
 
 from caravel.executor.mapped_bytes import MappedBytes
-from caravel.executor.mappings import AlignedMapping
+from caravel.executor.mappings import AlignedMapping, has_address_space_limit
 from caravel.protocol.executor_messages import DataSource, FileRange
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MIN_EXECUTOR_GROWTH_LIMIT
 from caravel.serialization.values import BUFFER_ALIGNMENT, deserialize_value, is_aligned_bytes
@@ -22,11 +22,11 @@ _MAX_CHECKED_VIEW_COUNT = 64
 
 
 class _PrivateMapping:
-    """A copy-on-write mapping of a whole file, and the ranges of it that the task has in use."""
+    """A copy-on-write mapping of a file, and the ranges of it that the task has in use."""
 
-    def __init__(self, descriptor: int) -> None:
-        self._mapping = AlignedMapping(descriptor, mmap.MAP_PRIVATE)
-        self.size = self._mapping.size
+    def __init__(self, descriptor: int, extent: range | None = None) -> None:
+        self._mapping = AlignedMapping(descriptor, mmap.MAP_PRIVATE, extent)
+        self.start, self.size = self._mapping.start, self._mapping.size
         self._exporter_type = ctypes.c_ubyte * self.size
         self._views: list[tuple[FileRange, weakref.ref[object]]] = []
         self._bytes_objects: dict[int, tuple[FileRange, MappedBytes]] = {}  # By offset.
@@ -82,6 +82,7 @@ class InputReader:
     def __init__(self, arena_descriptor: int) -> None:
         self._arena_descriptor = arena_descriptor
         self._arena_mapping: _PrivateMapping | None = None
+        self._maps_extents = has_address_space_limit()
         self._task_mappings: set[_PrivateMapping] = set()
         # A `bytes` that user code kept has no reference to its own mapping.
         self._detached_mappings: list[_PrivateMapping] = []
@@ -91,7 +92,7 @@ class InputReader:
             return deserialize_value(source)
         if source.size <= MAX_COPIED_INPUT_SIZE:
             return deserialize_value(self._copy_range(source))
-        mapping = self._map_range(source)
+        mapping, source = self._map_range(source)
         if is_aligned_bytes(mapping.get_view(source)):
             return mapping.create_bytes(source)
         return deserialize_value(mapping.create_view(source))
@@ -101,7 +102,8 @@ class InputReader:
             return memoryview(bytearray(source))
         if source.size <= MAX_COPIED_INPUT_SIZE:
             return self._copy_range(source)
-        return self._map_range(source).create_view(source)
+        mapping, source = self._map_range(source)
+        return mapping.create_view(source)
 
     def copy_data(self, source: DataSource) -> bytes:
         return source if isinstance(source, bytes) else bytes(self.read_input(source))
@@ -142,17 +144,22 @@ class InputReader:
         _check_size(source, read_size)
         return view
 
-    def _map_range(self, source: FileRange) -> _PrivateMapping:
+    def _map_range(self, source: FileRange) -> tuple[_PrivateMapping, FileRange]:
+        """Return a mapping, and the range of `source` in it."""
         if source.path is not None:
             with open(source.path, "rb", buffering=0) as file:
                 mapping = _PrivateMapping(file.fileno())
+        elif self._maps_extents:
+            extent = range(source.offset, source.offset + source.size)
+            mapping = _PrivateMapping(self._arena_descriptor, extent)
+            source = FileRange(None, source.offset - mapping.start, source.size)
         else:
             if self._arena_mapping is None:
                 self._arena_mapping = _PrivateMapping(self._arena_descriptor)
             mapping = self._arena_mapping
         _check_size(source, mapping.size - source.offset)
         self._task_mappings.add(mapping)
-        return mapping
+        return mapping, source
 
 
 def _check_size(source: FileRange, available_size: int) -> None:

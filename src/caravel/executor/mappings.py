@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import resource
 
 from caravel.protocol.limits import MIB
 
@@ -32,12 +33,25 @@ def create_memfd(name: bytes) -> int:
     return descriptor
 
 
-class AlignedMapping:
-    """A writable mapping of a whole file. It lasts until `view` and its slices are dropped."""
+def has_address_space_limit() -> bool:
+    """Under `ulimit -v` or `-d`, the unused parts of a mapping count too."""
+    kinds = (resource.RLIMIT_AS, resource.RLIMIT_DATA)
+    return any(resource.getrlimit(kind)[0] != resource.RLIM_INFINITY for kind in kinds)
 
-    def __init__(self, descriptor: int, flags: int) -> None:
+
+class AlignedMapping:
+    """A writable mapping of a file. It lasts until `view` and its slices are dropped.
+
+    It covers the whole file, or the huge pages that overlap `extent`. Offsets are from `start`.
+    """
+
+    def __init__(self, descriptor: int, flags: int, extent: range | None = None) -> None:
         self._descriptor = descriptor
-        self.size = size = os.fstat(descriptor).st_size
+        self.start, stop = 0, os.fstat(descriptor).st_size
+        if extent is not None:
+            self.start = extent.start & -HUGE_PAGE_SIZE
+            stop = min(stop, (extent.stop + HUGE_PAGE_SIZE - 1) & -HUGE_PAGE_SIZE)
+        self.size = size = stop - self.start
         alignment = HUGE_PAGE_SIZE if size >= HUGE_PAGE_SIZE else mmap.PAGESIZE
         reserved_size = size + alignment - mmap.PAGESIZE
         # The file replaces a part of the reservation, whose destructor then unmaps both.
@@ -47,7 +61,7 @@ class AlignedMapping:
         self.address = reservation_address + padding_size
         protection = mmap.PROT_READ | mmap.PROT_WRITE
         flags |= _MAP_FIXED | _MAP_NORESERVE
-        if _mmap(self.address, size, protection, flags, descriptor, 0) != self.address:
+        if _mmap(self.address, size, protection, flags, descriptor, self.start) != self.address:
             error_number = ctypes.get_errno()
             raise OSError(error_number, f"cannot map size={size}: {os.strerror(error_number)}")
         self.view = memoryview(reservation)[padding_size : padding_size + size]
@@ -78,6 +92,7 @@ class AlignedMapping:
             madvise(self.address + start, stop - start, _MADV_COLLAPSE)
 
     def _is_resident(self, offset: int) -> bool:
+        offset += self.start
         with contextlib.suppress(OSError):  # ENXIO: only a hole follows `offset`.
             return os.lseek(self._descriptor, offset, os.SEEK_DATA) == offset
         return False

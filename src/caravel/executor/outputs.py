@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import xxhash
 
-from caravel.executor.mappings import AlignedMapping
+from caravel.executor.mappings import AlignedMapping, has_address_space_limit
 from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import FileRange
 from caravel.protocol.limits import KIB
@@ -21,6 +21,7 @@ class OutputWriter:
     def __init__(self, arena_descriptor: int) -> None:
         self._arena_descriptor = arena_descriptor
         self._arena_mapping: AlignedMapping | None = None
+        self._maps_extents = has_address_space_limit()
 
     def write_output(self, segments: Segments, destination: FileRange) -> bytes:
         """Write the concatenation of `segments`, and return the digest of the written bytes.
@@ -30,10 +31,15 @@ class OutputWriter:
         offset, size = destination.offset, destination.size
         if destination.path is not None:
             return _write_file(segments, destination.path, offset)
-        if self._arena_mapping is None:
-            self._arena_mapping = AlignedMapping(self._arena_descriptor, mmap.MAP_SHARED)
-        self._arena_mapping.populate_range(offset, size)
-        return _write_extent(segments, self._arena_mapping.view[offset : offset + size])
+        if self._maps_extents:
+            extent = range(offset, offset + size)
+            mapping = AlignedMapping(self._arena_descriptor, mmap.MAP_SHARED, extent)
+            offset -= mapping.start
+        else:
+            mapping = self._arena_mapping or AlignedMapping(self._arena_descriptor, mmap.MAP_SHARED)
+            self._arena_mapping = mapping
+        mapping.populate_range(offset, size)
+        return _write_extent(segments, mapping.view[offset : offset + size])
 
 
 def _iterate_chunks(segments: Segments) -> Iterator[memoryview]:

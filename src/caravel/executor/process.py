@@ -18,6 +18,8 @@ from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
 from caravel.executor.interpreter_settings import settings_tracker
+from caravel.executor.lazy_imports import LazyImportRecorder
+from caravel.executor.leftovers import LeftoverDetector
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
@@ -27,9 +29,10 @@ from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
     ExecuteTask,
-    ExecutorSettings,
+    ExecutorChanged,
     FileRange,
     FunctionStarted,
+    Leftovers,
     OutputAllocated,
     TaskFailed,
     TaskSucceeded,
@@ -42,24 +45,28 @@ from caravel.serialization.values import deserialize_value, serialize_output
 
 
 class Executor:
+    leftovers: LeftoverDetector  # Set after the fork.
+
     def __init__(
         self,
         connection: socket.socket,
-        settings: ExecutorSettings,
+        memory_share: int,
         arena_descriptor: int,
         process_state: ProcessState,
         secret_exposure: SecretExposure,
     ) -> None:
         self.pid = os.getpid()
         self.batch_descriptor = -1  # Set after the fork.
-        self.heap = HeapMonitor(settings.memory_share)
+        self.heap = HeapMonitor(memory_share)
         self._channel = WorkerChannel(connection)
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
-        self._functions = FunctionCache(self._reader.copy_data)
+        self.functions = FunctionCache(self._reader.copy_data)
         self._standard_streams = sys.stdout, sys.stderr
         self._process_state = process_state
         self._secret_exposure = secret_exposure
+        self._lazy_imports = LazyImportRecorder()
+        self._reported_state = Leftovers.NONE, 0
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
 
     def serve_forever(self) -> NoReturn:
@@ -82,7 +89,19 @@ class Executor:
                 if not advance_batch(self.batch_descriptor, reply):
                     break
                 reply = self.run_task(task)
-        self._channel.send_reply(reply)
+        self._send_last_reply(reply)
+
+    def _send_last_reply(self, reply: TaskSucceeded | TaskFailed) -> None:
+        try:
+            state = self.leftovers.find_leftovers(), self.heap.grown_size
+        except OSError:
+            state, reply.should_retire = self._reported_state, True
+        if state == self._reported_state and not self._lazy_imports.module_names:
+            self._channel.send_reply(reply)
+        else:
+            self._reported_state = state
+            change = ExecutorChanged(*state, self._lazy_imports.take_module_names())
+            self._channel.send_reply(change, reply)
 
     def run_task(self, task: ExecuteTask) -> TaskSucceeded | TaskFailed:
         """Execute `task`, and prepare the process for the next one."""
@@ -130,9 +149,11 @@ class Executor:
         error_prefix = "cannot load the function: "
         try:
             if task.code is not None and task.code.evicted_key is not None:
-                self._functions.evict_function(task.code.evicted_key, task.function_key)
-            function = self._functions.prepare_function(task.function_key, task.code, task.run_id)
+                self.functions.evict_function(task.code.evicted_key, task.function_key)
+            function = self.functions.prepare_function(task.function_key, task.code, task.run_id)
             variable_tracker.is_task_running = True
+            if task.code is not None:
+                self._lazy_imports.start_recording()
             error_prefix = "cannot load the arguments: "
             payload_size, self._last_output_size = self._last_output_size, 0
             for source in task.inputs:

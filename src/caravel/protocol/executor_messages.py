@@ -1,5 +1,7 @@
 """Messages between a worker and its executors. A small task costs one message each way."""
 
+import enum
+
 import msgspec
 
 from caravel.protocol.identifiers import BlobId, RunId
@@ -25,16 +27,18 @@ FunctionKey = tuple[BlobId, BlobId | None]
 
 
 class ExecutorGreeting(Record):
-    """The first message of a new executor. The reply has the worker's descriptors."""
+    """The first message of a new executor, after it has received the worker's descriptors."""
 
     pid: int
     exit_socket_path: str  # Its parent reports its exit code here.
 
 
-class ExecutorSettings(Record):
-    """The worker's request to the fork server."""
+class Leftovers(enum.IntEnum):
+    """What the tasks of an executor have left in it."""
 
-    memory_share: int  # The worker's memory limit divided by its slots.
+    NONE = 0
+    LIBRARY_THREADS = 1
+    RUN_RESOURCES = 2  # The user's threads, child processes or data files. They end with the run.
 
 
 class FunctionCode(Record):
@@ -78,6 +82,14 @@ class TaskSucceeded(Message):
     should_retire: bool = False
 
 
+class ExecutorChanged(Message):
+    """Precedes a task's reply if one of its fields has changed."""
+
+    leftovers: Leftovers
+    memory_size: int  # The growth since the fork.
+    lazy_module_names: list[str]  # Those since the previous message.
+
+
 class AllocateOutput(Message):
     size: int
 
@@ -88,13 +100,13 @@ class TaskFailed(Message):
 
 
 ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated
-ExecutorReply = FunctionStarted | AllocateOutput | TaskSucceeded | TaskFailed
+ExecutorReply = FunctionStarted | ExecutorChanged | AllocateOutput | TaskSucceeded | TaskFailed
 
 
-def encode_frame(message: Message) -> bytearray:
-    """Return a frame of `transport.framing` that has only `message`."""
+def encode_frame(*messages: Message) -> bytearray:
+    """Return a frame of `transport.framing` that has `messages`."""
     frame = bytearray()
-    _encode_into((message,), frame, FRAME_HEADER_SIZE)
+    _encode_into(messages, frame, FRAME_HEADER_SIZE)
     frame[:FRAME_HEADER_SIZE] = (len(frame) - FRAME_HEADER_SIZE).to_bytes(FRAME_HEADER_SIZE)
     return frame
 

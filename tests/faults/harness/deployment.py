@@ -74,7 +74,7 @@ def _list_processes():
     }
     for info in infos:
         pid, parent_pid = info["pid"], info["ppid"]
-        if "caravel.executor.spawner" in (info["cmdline"] or ()):
+        if "caravel.executor.templates" in (info["cmdline"] or ()):
             yield f"executor-{pid}", pid
         elif pid in launched_pids and parent_pid in launched_pids:
             yield info["name"] if info["name"].startswith("store-") else f"worker-{pid}", pid

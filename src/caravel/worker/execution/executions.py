@@ -11,11 +11,11 @@ from caravel.protocol.executor_messages import (
     TaskSucceeded,
 )
 from caravel.protocol.tasks import TaskFailure, TaskSpec
-from caravel.worker.execution.executor_connection import ExecutorConnection
+from caravel.worker.execution.executor_connection import ExecutorConnection, ExecutorKey
 from caravel.worker.execution.task_timer import TaskTimer
 
 
-class Execution(msgspec.Struct):
+class Execution(msgspec.Struct, eq=False):
     """One attempt to run a task whose code and inputs are local."""
 
     spec: TaskSpec
@@ -26,10 +26,13 @@ class Execution(msgspec.Struct):
     timer: TaskTimer | None = None
     abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
     function_key: FunctionKey = (b"", None)
+    executor_key: ExecutorKey = (b"", None, 1)
 
     def __post_init__(self) -> None:
         template = self.spec.template
         self.function_key = template.function_blob_id, template.environment_blob_id
+        owner = template.client_key or self.spec.run_id
+        self.executor_key = owner, template.environment_blob_id, template.cpu_count
 
 
 ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=True)

@@ -1,13 +1,13 @@
 """The worker's side of one executor process."""
 
 import asyncio
-import contextlib
 import os
-import signal
 import socket
 from collections.abc import Callable
 from typing import cast
 
+from caravel.executor.templates.pauses import PauseDetector, kill_process_group
+from caravel.protocol.executor_limits import MIN_EXECUTOR_SIZE
 from caravel.protocol.executor_messages import (
     ExecuteTask,
     ExecutorGreeting,
@@ -17,12 +17,16 @@ from caravel.protocol.executor_messages import (
     encode_frame,
     encode_task,
 )
+from caravel.protocol.identifiers import BlobId, RunId
 from caravel.transport.framing import FrameDecoder, FrameError
 from caravel.worker.execution.batch_channel import BatchChannel
 from caravel.worker.execution.task_log import TaskLog
 
 _BACKLOG_RETRY_DELAY_S = 0.05
 _EXIT_CODE_TIMEOUT_S = 2.0
+
+ExecutorKey = tuple[bytes | RunId, BlobId | None, int]
+"""`(client_key or run_id, environment_blob_id, cpu_count)`. An executor serves only one."""
 
 
 class ExecutorConnection(asyncio.Protocol):
@@ -41,6 +45,15 @@ class ExecutorConnection(asyncio.Protocol):
         self.log = TaskLog(log_descriptor)
         self.batch_channel = batch_channel
         self.is_killed = False
+        self.key: ExecutorKey | None = None
+        self.exclusive_run_id: RunId | None = None  # It serves only this run, and ends with it.
+        self.idle_since: float | None = None
+        self.memory_size = MIN_EXECUTOR_SIZE
+        self.has_threads = False
+        # The state of `ExecutorMonitor`.
+        self.pause_detector = PauseDetector(self.pid)
+        self.was_checked = False
+        self.cpu_s = 0.0
         # Mirrors the executor's cache, least recently used first. False if a load may have failed.
         self.cached_functions: dict[FunctionKey, bool] = {}
         self._connection = connection
@@ -81,8 +94,7 @@ class ExecutorConnection(asyncio.Protocol):
             return
         self.is_killed = True
         # Closing the liveness pipe is not enough if user code has closed the other end.
-        with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.killpg(self.pid, signal.SIGKILL)
+        kill_process_group(self.pid)
         os.close(self._liveness_descriptor)
 
     def close(self) -> None:

@@ -1,77 +1,85 @@
-"""Obtains new executors from the machine's fork server, or from its replacement."""
+"""Obtains new executors from the machine's fork server."""
 
 import asyncio
 import contextlib
 import fcntl
-import logging
 import os
 import signal
 import socket
 
 import msgspec
 
-from caravel.executor.fork_server import ForkServer, start_fork_server
-from caravel.protocol.executor_messages import ExecutorGreeting, ExecutorSettings
+from caravel.executor.fork_server import read_fork_server_pid
+from caravel.executor.templates.pauses import kill_if_paused
+from caravel.protocol.executor_messages import ExecutorGreeting
+from caravel.protocol.template_messages import SpawnerAddress, SpawnerRequest, encode_line
 from caravel.worker.execution.batch_channel import BatchChannel
 from caravel.worker.execution.executor_connection import ExecutorConnection, connect_socket
 
-logger = logging.getLogger(__name__)
+# The repeated request also tells the fork server that the template is in use.
+_ADDRESS_LIFETIME_S = 10.0
+_MAX_REPLY_SIZE = 1024
 
 _decode_greeting = msgspec.msgpack.Decoder(ExecutorGreeting).decode
+_decode_address = msgspec.json.Decoder(SpawnerAddress).decode
 
 
 class ExecutorLauncher:
-    def __init__(
-        self, fork_server_path: str, settings: ExecutorSettings, arena_descriptor: int
-    ) -> None:
+    """Its methods raise `OSError`."""
+
+    def __init__(self, fork_server_path: str, arena_descriptor: int) -> None:
         self._path = fork_server_path
-        self._settings = settings
         self._arena_descriptor = arena_descriptor
-        self._own_fork_server: ForkServer | None = None
+        self._loop = asyncio.get_running_loop()
+        self._lookups: dict[SpawnerRequest, asyncio.Task[SpawnerAddress]] = {}
+        self._expiry_time = 0.0
 
-    async def spawn_executor(self) -> ExecutorConnection:
-        """Raise `OSError` if no executor starts."""
-        path = self._path
-        with contextlib.suppress(ConnectionRefusedError, FileNotFoundError):
-            return await _request_executor(path, self._settings, self._arena_descriptor)
-        if path == self._path:  # Otherwise a concurrent call has replaced the fork server.
-            logger.warning("the fork server at %s is gone; starting another", path)
-            self.stop_own_fork_server()
-            self._own_fork_server = start_fork_server()
-            self._path = self._own_fork_server.path
-        return await _request_executor(self._path, self._settings, self._arena_descriptor)
+    async def find_spawner(self, request: SpawnerRequest) -> SpawnerAddress:
+        """Wait until the machine has a template for `request`."""
+        if self._loop.time() >= self._expiry_time:
+            self.forget_spawners()
+        if (lookup := self._lookups.get(request)) is None:
+            lookup = self._lookups[request] = self._loop.create_task(self._send_request(request))
+        return await lookup
 
-    def stop_own_fork_server(self) -> None:
-        if self._own_fork_server is not None:
-            self._own_fork_server.stop()
-            self._own_fork_server = None
+    def forget_spawners(self) -> None:
+        self._lookups = {key: task for key, task in self._lookups.items() if not task.done()}
+        self._expiry_time = self._loop.time() + _ADDRESS_LIFETIME_S
 
+    async def _send_request(self, request: SpawnerRequest) -> SpawnerAddress:
+        pid = read_fork_server_pid(self._path)
+        with socket.socket(socket.AF_UNIX) as connection, kill_if_paused(pid):
+            await connect_socket(connection, self._path)
+            await self._loop.sock_sendall(connection, encode_line(request))
+            return _decode_address(await self._receive_reply(connection))
 
-async def _request_executor(
-    fork_server_path: str, settings: ExecutorSettings, arena_descriptor: int
-) -> ExecutorConnection:
-    """Have the fork server start an executor. Raise `OSError` if it does not."""
-    with contextlib.ExitStack() as executor_ends, contextlib.ExitStack() as worker_ends:
-        connection = worker_ends.enter_context(socket.socket(socket.AF_UNIX))
-        await connect_socket(connection, fork_server_path)
-        connection.send(msgspec.msgpack.encode(settings))
-        data = await asyncio.get_running_loop().sock_recv(connection, 1024)
-        if not data:
-            raise ConnectionResetError(f"the fork server at {fork_server_path} could not fork")
-        greeting = _decode_greeting(data)
-        log_reader, log_writer = os.pipe()
-        worker_ends.callback(os.close, log_reader)
-        executor_ends.callback(os.close, log_writer)
-        liveness_reader, liveness_writer = os.pipe()
-        worker_ends.callback(os.close, liveness_writer)
-        executor_ends.callback(os.close, liveness_reader)
-        _arm_liveness_pipe(liveness_reader, greeting.pid)
-        batch_channel = worker_ends.enter_context(contextlib.closing(BatchChannel()))
-        batch_descriptor = batch_channel.executor_end.fileno()
-        descriptors = [arena_descriptor, log_writer, liveness_reader, batch_descriptor]
-        socket.send_fds(connection, [b"\0"], descriptors)
-        worker_ends.pop_all()
-    return ExecutorConnection(connection, greeting, log_reader, liveness_writer, batch_channel)
+    async def spawn_executor(self, spawner: SpawnerAddress) -> ExecutorConnection:
+        with (
+            contextlib.ExitStack() as executor_ends,
+            contextlib.ExitStack() as worker_ends,
+            kill_if_paused(spawner.pid),
+        ):
+            connection = worker_ends.enter_context(socket.socket(socket.AF_UNIX))
+            log_reader, log_writer = os.pipe()
+            worker_ends.callback(os.close, log_reader)
+            executor_ends.callback(os.close, log_writer)
+            liveness_reader, liveness_writer = os.pipe()
+            worker_ends.callback(os.close, liveness_writer)
+            executor_ends.callback(os.close, liveness_reader)
+            batch_channel = worker_ends.enter_context(contextlib.closing(BatchChannel()))
+            batch_descriptor = batch_channel.executor_end.fileno()
+            descriptors = [self._arena_descriptor, log_writer, liveness_reader, batch_descriptor]
+            await connect_socket(connection, spawner.path)
+            socket.send_fds(connection, [b"\0"], descriptors)
+            greeting = _decode_greeting(await self._receive_reply(connection))
+            _arm_liveness_pipe(liveness_reader, greeting.pid)
+            worker_ends.pop_all()
+        return ExecutorConnection(connection, greeting, log_reader, liveness_writer, batch_channel)
+
+    async def _receive_reply(self, connection: socket.socket) -> bytes:
+        if data := await self._loop.sock_recv(connection, _MAX_REPLY_SIZE):
+            return data
+        raise ConnectionResetError("the fork server has exited or cannot fork")
 
 
 def _arm_liveness_pipe(reader_descriptor: int, process_group_id: int) -> None:

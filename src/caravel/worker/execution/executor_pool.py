@@ -1,24 +1,26 @@
-"""Keeps one executor per slot, and runs each execution in one of them."""
+"""Runs each execution in an executor that is bound to its client, code and context."""
 
 import asyncio
 import functools
 import itertools
-import logging
 import signal
-from collections import deque
+import socket
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 from caravel.configuration.worker_settings import WorkerSettings
+from caravel.executor.process_status import read_process_status
+from caravel.protocol.executor_limits import MIN_EXECUTOR_SIZE
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
     ExecuteTask,
+    ExecutorChanged,
     ExecutorReply,
-    ExecutorSettings,
     FileRange,
     FunctionCode,
     FunctionStarted,
+    Leftovers,
     OutputAllocated,
     TaskSucceeded,
 )
@@ -30,18 +32,18 @@ from caravel.protocol.limits import (
     SLOT_MEMORY_PER_CACHED_FUNCTION,
 )
 from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.template_messages import SpawnerRequest
 from caravel.transport.framing import FrameError
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.executions import Execution, ExecutionListener
-from caravel.worker.execution.executor_connection import ExecutorConnection
-from caravel.worker.execution.executor_launcher import ExecutorLauncher
+from caravel.worker.execution.executor_connection import ExecutorConnection, ExecutorKey
+from caravel.worker.execution.executor_monitor import ExecutorMonitor
+from caravel.worker.execution.executor_supply import ExecutorSupply
+from caravel.worker.execution.spawner_requests import SpawnerRequests
 from caravel.worker.execution.task_timer import TaskTimer
-
-logger = logging.getLogger(__name__)
 
 # The tasks of a batch that have not started by then return to the scheduler.
 BATCH_TIMEOUT_S = 0.01
-_SPAWN_RETRY_DELAY_S = 0.5
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
 
@@ -55,62 +57,58 @@ class ExecutorPool(Generic[ExecutionT]):
         arena_descriptor: int,
         listener: ExecutionListener[ExecutionT],
     ) -> None:
-        self._slot_count = settings.slots
         memory_share = settings.memory_limit // settings.slots
         function_count = memory_share // SLOT_MEMORY_PER_CACHED_FUNCTION
         self._max_function_count = min(
             max(function_count, MIN_CACHED_FUNCTION_COUNT), MAX_CACHED_FUNCTION_COUNT
         )
-        self._launcher = ExecutorLauncher(
-            settings.fork_server_path, ExecutorSettings(memory_share), arena_descriptor
-        )
+        self._requests = SpawnerRequests(memory_share, arena_descriptor)
+        self._supply = ExecutorSupply(settings, arena_descriptor, self._handle_spawn)
+        self._monitor = ExecutorMonitor(self._supply, self._handle_pause)
         self._listener = listener
-        self._executors: set[ExecutorConnection] = set()
-        # A stack: the executor that ran last has the warmest caches and mappings.
-        self._idle_executors: list[ExecutorConnection] = []
         self._executions: dict[ExecutorConnection, ExecutionT] = {}
         self._batches: dict[ExecutorConnection, tuple[list[ExecutionT], asyncio.TimerHandle]] = {}
-        self._queue: deque[ExecutionT] = deque()
+        # For each key, at least as many executors are starting as executions are waiting.
+        self._waiting_executions: list[ExecutionT] = []
+        self._starting_keys: list[ExecutorKey] = []
         self._coroutines = CoroutineGroups()
-        self._is_closed = False
+        self.started_executor_count = 0
 
     async def start(self) -> None:
-        for _ in range(self._slot_count):
-            await self._add_executor()
+        """Wait for the fork server."""
+        await self._supply.launcher.find_spawner(SpawnerRequest(self._requests.build_settings(1)))
 
     def close(self) -> None:
-        self._is_closed = True
         self._coroutines.cancel_all()
         for _, timer in self._batches.values():
             timer.cancel()
-        for executor in self._executors:
+        for executor in list(self._executions):
             self._detach_execution(executor)
-            executor.close()
-        self._executors.clear()
-        self._idle_executors.clear()
-        self._launcher.stop_own_fork_server()
+        self._supply.close()
 
     def submit_execution(self, execution: ExecutionT) -> None:
-        idle_executors = self._idle_executors
-        if not idle_executors:
-            self._queue.append(execution)
+        if executor := self._supply.take_idle_executor(execution):
+            self._start_execution(executor, execution)
             return
-        index = -1
-        if len(idle_executors) > 1:
-            key = execution.function_key
-            index = len(idle_executors) - 1
-            # If none has loaded the function, this ends at -1: the top of the stack.
-            while index >= 0 and key not in idle_executors[index].cached_functions:
-                index -= 1
-        self._start_execution(idle_executors.pop(index), execution)
+        key = execution.executor_key
+        self._waiting_executions.append(execution)
+        if len(self._list_waiting_executions(key)) > self._starting_keys.count(key):
+            self._starting_keys.append(key)
+            request = self._requests.build_request(execution)
+            self._coroutines.start_coroutine("starts", self._add_executor(key, request))
 
     def submit_batch(self, executions: Iterator[ExecutionT]) -> int:
-        """Give a prefix of `executions` to one executor, and return its length."""
-        if not self._idle_executors or (first_execution := next(executions, None)) is None:
+        """Give a prefix of `executions` to one idle executor, and return its length."""
+        if (first_execution := next(executions, None)) is None:
             return 0
-        executor = self._idle_executors.pop()
+        if (executor := self._supply.take_idle_executor(first_execution)) is None:
+            return 0
         batch, requests = [first_execution], [self._build_request(executor, first_execution)]
         for execution in executions:
+            if execution.executor_key != executor.key or (
+                executor.exclusive_run_id not in (None, execution.spec.run_id)
+            ):
+                break
             if not executor.cached_functions.get(execution.function_key):
                 break  # If it were revoked, its code would be missing from the executor's cache.
             batch.append(execution)
@@ -166,8 +164,9 @@ class ExecutorPool(Generic[ExecutionT]):
             for execution in batch:
                 if execution.spec.run_id == run_id:
                     execution.abort_failure = failure  # It takes effect when the batch ends.
-        for execution in [queued for queued in self._queue if queued.spec.run_id == run_id]:
-            self._queue.remove(execution)
+        self._supply.remove_run_executors(run_id)
+        for execution in [item for item in self._waiting_executions if item.spec.run_id == run_id]:
+            self._waiting_executions.remove(execution)
             self._listener.handle_execution_failure(execution, failure)
 
     def _build_request(self, executor: ExecutorConnection, execution: ExecutionT) -> ExecuteTask:
@@ -211,7 +210,15 @@ class ExecutorPool(Generic[ExecutionT]):
             execution.timer.cancel()
         message = f"{subject} exceeded timeout={timeout_s} seconds"
         failure = TaskFailure("timeout", "TimeoutError", message)
-        execution.timer = TaskTimer(timeout_s, lambda: self.abort_execution(execution, failure))
+
+        def handle_timeout() -> None:
+            assert execution.executor is not None
+            if read_process_status(execution.executor.pid).is_stopped:
+                self._monitor.report_pause(execution.executor)
+            else:
+                self.abort_execution(execution, failure)
+
+        execution.timer = TaskTimer(timeout_s, handle_timeout)
 
     def _handle_reply(self, executor: ExecutorConnection, reply: ExecutorReply) -> None:
         if executor in self._batches:
@@ -219,6 +226,14 @@ class ExecutorPool(Generic[ExecutionT]):
             if executor.is_killed:
                 return
         execution = self._executions[executor]
+        if isinstance(reply, ExecutorChanged):
+            executor.memory_size = MIN_EXECUTOR_SIZE + reply.memory_size
+            executor.has_threads = reply.leftovers is Leftovers.LIBRARY_THREADS
+            if reply.leftovers is Leftovers.RUN_RESOURCES:
+                executor.exclusive_run_id = execution.spec.run_id
+            if reply.lazy_module_names:
+                self._requests.add_lazy_modules(execution, reply.lazy_module_names)
+            return
         if isinstance(reply, FunctionStarted):
             assert execution.spec.template.timeout_s is not None
             self._start_timer(execution, execution.spec.template.timeout_s, "the task")
@@ -252,52 +267,67 @@ class ExecutorPool(Generic[ExecutionT]):
                 execution.timer.cancel()
                 execution.timer = None
 
+    def _list_waiting_executions(self, key: ExecutorKey | None) -> list[ExecutionT]:
+        return [item for item in self._waiting_executions if item.executor_key == key]
+
     def _release_executor(self, executor: ExecutorConnection) -> None:
-        if self._queue:
-            self._start_execution(executor, self._queue.popleft())
-        else:
-            self._idle_executors.append(executor)
+        if self._waiting_executions:
+            for execution in self._list_waiting_executions(executor.key):
+                if executor.exclusive_run_id in (None, execution.spec.run_id):
+                    self._waiting_executions.remove(execution)
+                    self._start_execution(executor, execution)
+                    return
+        self._supply.add_idle_executor(executor)
+
+    async def _add_executor(self, key: ExecutorKey, request: SpawnerRequest) -> None:
+        try:
+            executor = await self._supply.acquire_new_executor(request)
+        except OSError as error:
+            self._starting_keys.remove(key)
+            message = f"host={socket.gethostname()} cannot start an executor: {error!r}"
+            for execution in self._list_waiting_executions(key)[:1]:
+                self._waiting_executions.remove(execution)
+                failure = TaskFailure("crash", type(error).__name__, message)
+                self._listener.handle_execution_failure(execution, failure)
+            return
+        self._starting_keys.remove(key)
+        executor.key = key
+        if isinstance(key[0], RunId):
+            executor.exclusive_run_id = key[0]
+        self._release_executor(executor)
+        self._supply.evict_executors()
+
+    def _handle_spawn(self, executor: ExecutorConnection) -> None:
+        executor.on_reply = self._handle_reply
+        executor.on_close = self._handle_close
+        self.started_executor_count += 1
+        self._monitor.start()
+
+    def _handle_pause(self, executor: ExecutorConnection) -> None:
+        if executor in self._batches:
+            self._end_batch(executor)
+        if execution := self._executions.get(executor):
+            message = "the task's executor process was stopped by a signal or a debugger"
+            self.abort_execution(execution, TaskFailure("crash", "ExecutorCrash", message))
 
     def _handle_close(self, executor: ExecutorConnection) -> None:
-        if self._is_closed:
+        if executor not in self._supply.executors:
             return
         if executor in self._batches:
             self._end_batch(executor)
-        if executor in self._idle_executors:
-            self._idle_executors.remove(executor)
-        executor.kill()
-        self._coroutines.start_coroutine("replacements", self._replace_executor())
-        self._coroutines.start_coroutine("exits", self._report_exit(executor))
+        if execution := self._executions.get(executor):
+            executor.kill()
+            self._coroutines.start_coroutine("exits", self._report_exit(executor, execution))
+        else:
+            self._supply.remove_executor(executor)
 
-    async def _report_exit(self, executor: ExecutorConnection) -> None:
-        execution = self._executions.get(executor)
-        has_crashed = execution is not None and execution.abort_failure is None
-        exit_code = await executor.fetch_exit_code() if has_crashed else None
-        log_text = executor.log.take_text()
+    async def _report_exit(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
+        exit_code = None if execution.abort_failure else await executor.fetch_exit_code()
+        failure = execution.abort_failure or _build_crash_failure(exit_code)
+        failure.log_text = executor.log.take_text()
         self._detach_execution(executor)
-        self._executors.remove(executor)
-        executor.close()
-        if execution is not None:
-            failure = execution.abort_failure or _build_crash_failure(exit_code)
-            failure.log_text = log_text
-            self._listener.handle_execution_failure(execution, failure)
-
-    async def _replace_executor(self) -> None:
-        while True:
-            try:
-                return await self._add_executor()
-            except OSError as error:
-                logger.warning("cannot start an executor: %s", error)
-                await asyncio.sleep(_SPAWN_RETRY_DELAY_S)
-
-    async def _add_executor(self) -> None:
-        executor = await self._launcher.spawn_executor()
-        executor.on_reply = self._handle_reply
-        executor.on_close = self._handle_close
-        self._executors.add(executor)
-        await executor.start_reading()
-        if not executor.is_killed:
-            self._release_executor(executor)
+        self._supply.remove_executor(executor)
+        self._listener.handle_execution_failure(execution, failure)
 
 
 def _build_crash_failure(exit_code: int | None) -> TaskFailure:

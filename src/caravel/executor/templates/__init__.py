@@ -1,0 +1,1 @@
+"""Processes that import installed packages once per machine, and fork executors."""

@@ -1,0 +1,19 @@
+"""The Unix sockets in the fork server's private directory."""
+
+import os
+import socket
+
+# The kernel lowers this to `net.core.somaxconn`. `socket.SOMAXCONN` is 128 in some builds.
+_BACKLOG = 65_535
+
+
+def generate_socket_path(directory: str) -> str:
+    """A worker may still have the path of an earlier process, so none is used twice."""
+    return os.path.join(directory, os.urandom(6).hex())
+
+
+def open_listener(path: str) -> socket.socket:
+    listener = socket.socket(socket.AF_UNIX)
+    listener.bind(path)
+    listener.listen(_BACKLOG)
+    return listener

@@ -1,0 +1,181 @@
+"""A spawner: a fork of a template that is set up as an executor, and forks executors."""
+
+import _signal  # type: ignore[import-not-found]
+import _socket
+import contextlib
+import gc
+import os
+import select
+import signal
+import socket
+import traceback
+from collections.abc import Callable
+from typing import NoReturn
+
+from caravel.executor.child_processes import configure_multiprocessing
+from caravel.executor.global_generators import seed_tracker
+from caravel.executor.heap import configure_allocator, occupy_free_blocks, release_free_pages
+from caravel.executor.interpreter_settings import settings_tracker
+from caravel.executor.leftovers import track_user_threads
+from caravel.executor.process_setup import configure_standard_streams
+from caravel.executor.templates import fork_handlers
+from caravel.executor.templates.prepared_executor import PreparedExecutor
+from caravel.executor.templates.sockets import generate_socket_path, open_listener
+from caravel.executor.templates.warm_up import warm_up_spawner
+from caravel.executor.variables import variable_tracker
+from caravel.protocol.template_messages import ExecutorSettings
+
+# A fork takes 1 to 10 ms, so a spawner with a backlog divides into processes that share its socket.
+_MAX_SPAWNER_COUNT = 16
+_CORES_PER_SPAWNER = 2
+_MAX_EXIT_CODE_COUNT = 4096
+_QUERY_TIMEOUT_S = 1.0
+
+_close_socket = _socket.socket.close
+
+
+class Spawner:
+    """Forks an executor per connection to `spawn_listener`, and reports exit codes.
+
+    A page that this process writes between two forks becomes private to the first one. So the path
+    of a fork avoids the Python wrappers in `socket`, `signal` and `contextlib`.
+    """
+
+    def __init__(
+        self,
+        spawn_listener: socket.socket,
+        registry_connection: socket.socket,
+        executor: PreparedExecutor,
+    ) -> None:
+        spawn_listener.setblocking(False)
+        self._spawn_listener = spawn_listener
+        self._registry_connection = registry_connection
+        self._executor = executor
+        self._backlog_poller = select.poll()
+        self._backlog_poller.register(spawn_listener, select.POLLIN)
+        core_count = len(os.sched_getaffinity(0))
+        # The number of processes into which this one may still divide.
+        self._process_budget = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT)
+        self._open_descriptors()
+
+    def _open_descriptors(self) -> None:
+        self._executor_pids: set[int] = set()
+        self._exit_codes: dict[int, int] = {}
+        directory = os.path.dirname(self._spawn_listener.getsockname())
+        self._exit_socket_path = generate_socket_path(directory)
+        self._exit_listener = open_listener(self._exit_socket_path)
+        self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(self._signal_writer, warn_on_full_buffer=False)
+        self._handlers: dict[int, Callable[[int], None]] = {
+            self._spawn_listener.fileno(): self._spawn_executor,
+            self._registry_connection.fileno(): self._stop_spawning,
+            self._exit_listener.fileno(): self._report_exit_code,
+            self._signal_reader: self._reap_exited_children,
+        }
+        self._poller = select.epoll()
+        for descriptor in self._handlers:
+            is_listener = descriptor == self._spawn_listener.fileno()
+            self._poller.register(descriptor, select.EPOLLIN | is_listener * select.EPOLLEXCLUSIVE)
+
+    def serve_requests(self) -> None:
+        """Return when the registry has closed its connection, and all executors have exited."""
+        while self._executor_pids or self._spawn_listener.fileno() >= 0:
+            for descriptor, _ in self._poller.poll(None, 1):
+                try:
+                    self._handlers[descriptor](descriptor)
+                except (OSError, ValueError):
+                    continue  # The requester sees a closed connection, and reports or retries it.
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self._exit_socket_path)
+
+    def _stop_spawning(self, _: int) -> None:
+        for connection in (self._spawn_listener, self._registry_connection):
+            self._poller.unregister(connection)
+            del self._handlers[connection.fileno()]
+            connection.close()
+
+    def _spawn_executor(self, _: int) -> None:
+        descriptor, _ = self._spawn_listener._accept()  # type: ignore[attr-defined]
+        try:
+            if (pid := os.fork()) == 0:
+                self._become_executor(descriptor)
+            self._executor_pids.add(pid)
+        finally:
+            os.close(descriptor)
+        if self._process_budget > 1 and self._backlog_poller.poll(0):
+            self._process_budget //= 2
+            if os.fork() == 0:
+                self._close_descriptors()
+                self._open_descriptors()
+
+    def _close_descriptors(self) -> None:
+        signal.set_wakeup_fd(-1)
+        _signal.signal(_signal.SIGCHLD, _signal.SIG_DFL)
+        os.close(self._signal_reader)
+        os.close(self._signal_writer)
+        _close_socket(self._exit_listener)
+        self._poller.close()
+
+    def _become_executor(self, connection_descriptor: int) -> NoReturn:
+        try:
+            os.setpgid(0, 0)
+            self._close_descriptors()
+            _close_socket(self._spawn_listener)
+            _close_socket(self._registry_connection)
+            fork_handlers.register_deferred_handlers()
+            self._executor.run_executor(connection_descriptor, self._exit_socket_path)
+        except ConnectionError:
+            pass
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(1)
+
+    def _report_exit_code(self, _: int) -> None:
+        """Answer a worker whose connection to an executor has closed."""
+        connection, _ = self._exit_listener.accept()
+        with connection:
+            connection.settimeout(_QUERY_TIMEOUT_S)
+            pid = int(connection.recv(32))
+            if pid in self._executor_pids:
+                self._reap_child(pid)
+            if pid in self._exit_codes:
+                connection.sendall(b"%d" % self._exit_codes.pop(pid))
+
+    def _reap_exited_children(self, signal_reader: int) -> None:
+        os.read(signal_reader, 4096)
+        while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            self._reap_child(child.si_pid)
+
+    def _reap_child(self, pid: int) -> None:
+        # The ID cannot be reused before the wait, so the signals reach only the executor and the
+        # processes that it started.
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+            os.killpg(pid, signal.SIGKILL)
+        self._executor_pids.discard(pid)
+        self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        if len(self._exit_codes) > _MAX_EXIT_CODE_COUNT:
+            del self._exit_codes[next(iter(self._exit_codes))]
+
+
+def run_spawner(
+    listener: socket.socket, registry_connection: socket.socket, settings: ExecutorSettings
+) -> None:
+    """Turn a fork of a template into a spawner. Return when it has no more work."""
+    configure_standard_streams()
+    configure_multiprocessing()
+    configure_allocator(settings.memory_share)
+    variable_tracker.track_assignments()
+    seed_tracker.track_seeds()
+    settings_tracker.track_settings()
+    track_user_threads()
+    spawner = Spawner(listener, registry_connection, PreparedExecutor(settings.memory_share))
+    warm_up_spawner()
+    _fillers = occupy_free_blocks()
+    # A collection writes to every tracked object, which would copy the shared pages.
+    gc.freeze()
+    # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
+    release_free_pages()
+    spawner.serve_requests()

@@ -1,0 +1,120 @@
+"""A template: a process that has imported installed packages, and forks on request.
+
+The fork reads the request, so a template never sees the variables of its descendants.
+"""
+
+import contextlib
+import gc
+import importlib
+import os
+import select
+import signal
+import socket
+import sys
+import time
+import traceback
+from typing import NoReturn
+
+import msgspec
+
+from caravel.executor.global_generators import seed_tracker
+from caravel.executor.heap import measure_anonymous_size
+from caravel.executor.templates.fork_safety import ForkSafetyCheck
+from caravel.executor.templates.import_variables import VariableRecorder
+from caravel.executor.templates.sockets import open_listener
+from caravel.executor.templates.spawner import run_spawner
+from caravel.protocol.template_messages import (
+    ForkTemplate,
+    ImportStarted,
+    TemplateReady,
+    TemplateStarted,
+    encode_line,
+)
+
+# After this much import time a fork becomes a template, which other sets of modules can share.
+_MIN_IMPORT_DURATION_S = 0.05
+
+
+def run_root_template(listener: socket.socket, connection: socket.socket) -> NoReturn:
+    """Run the template that has imported nothing and, in forks, all of its descendants."""
+    try:
+        os.setpgid(0, 0)
+        with open(os.devnull, "rb") as null_file:
+            os.dup2(null_file.fileno(), sys.stdin.fileno())
+        while fork_connection := _fork_on_request(listener, connection):
+            connection = fork_connection
+            connection.sendall(encode_line(TemplateStarted(os.getpid())))
+            with connection.makefile("rb") as file:
+                request = msgspec.json.decode(file.readline(), type=ForkTemplate)
+            listener = open_listener(request.path)
+            connection.sendall(encode_line(_import_modules(request, connection)))
+            if request.is_spawner:
+                run_spawner(listener, connection, request.settings)
+                break
+    except (ConnectionError, msgspec.DecodeError):
+        pass  # The registry has exited.
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(0)
+
+
+def _fork_on_request(listener: socket.socket, connection: socket.socket) -> socket.socket | None:
+    """Return its own connection in each fork, and None here when `connection` closes."""
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    poller = select.poll()
+    poller.register(listener, select.POLLIN)
+    poller.register(connection, select.POLLIN)
+    with listener, connection:
+        while connection.fileno() not in dict(poller.poll()):
+            # After an error the registry sees a closed connection.
+            with contextlib.suppress(OSError), listener.accept()[0] as fork_connection:
+                if os.fork() == 0:
+                    os.setpgid(0, 0)
+                    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+                    return fork_connection.dup()
+    return None
+
+
+def _import_modules(request: ForkTemplate, connection: socket.socket) -> TemplateReady:
+    """Exit if an import makes this process unusable. The registry then leaves it to executors."""
+    for variable_name, value in request.variables:
+        if value is None:
+            os.environb.pop(variable_name, None)
+        else:
+            os.environb[variable_name] = value
+    time.tzset()
+    initial_size = _measure_memory_size()
+    deadline = time.monotonic() + _MIN_IMPORT_DURATION_S
+    recorder = VariableRecorder()
+    gc.disable()  # Imports create almost no garbage.
+    for name in request.module_names:
+        if name in sys.modules:
+            continue
+        connection.sendall(encode_line(ImportStarted(name)))
+        safety_check = ForkSafetyCheck()
+        with recorder.record_reads(), seed_tracker.record_unseeded_generators():
+            is_usable = _import_module(name)
+        if not is_usable or not safety_check.is_fork_safe():
+            os._exit(1)
+        if time.monotonic() >= deadline:
+            break
+    gc.freeze()
+    gc.enable()
+    added_size = _measure_memory_size() - initial_size
+    return TemplateReady(frozenset(sys.modules), recorder.get_names(), added_size)
+
+
+def _import_module(name: str) -> bool:
+    """Return False if the import failed partway."""
+    module_count = len(sys.modules)
+    try:
+        importlib.import_module(name)
+    except BaseException as error:
+        return isinstance(error, ModuleNotFoundError) and len(sys.modules) == module_count
+    return True
+
+
+def _measure_memory_size() -> int:
+    with open("/proc/self/statm", "rb", buffering=0) as file:
+        return measure_anonymous_size(file.fileno())

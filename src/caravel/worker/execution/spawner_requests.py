@@ -1,0 +1,89 @@
+"""Derives from a task the template that its executor needs."""
+
+import contextlib
+import os
+import site
+from collections.abc import Iterable
+
+import msgspec
+
+from caravel.protocol import executor_limits, limits
+from caravel.protocol.errors import CaravelError
+from caravel.protocol.executor_messages import DataSource
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest, Variables
+from caravel.serialization.modules.environment_spec import decode_environment
+from caravel.worker.execution.executions import Execution
+
+_ModuleNames = tuple[str, ...]
+_SITE_DIRECTORIES = [*site.getsitepackages(), site.getusersitepackages()]
+
+
+class SpawnerRequests:
+    def __init__(self, memory_share: int, arena_descriptor: int) -> None:
+        self._memory_share = memory_share
+        self._arena_descriptor = arena_descriptor
+        self._site_directories = list(filter(os.path.isdir, _SITE_DIRECTORIES))
+        self._environments: dict[BlobId | None, tuple[_ModuleNames, Variables]] = {}
+        self._lazy_module_names: dict[_ModuleNames, _ModuleNames] = {}
+
+    def build_settings(self, cpu_count: int) -> ExecutorSettings:
+        # An installer adds or removes the directory of a package's metadata.
+        installation_version = 0
+        with contextlib.suppress(OSError):
+            for directory in self._site_directories:
+                installation_version ^= os.stat(directory).st_mtime_ns
+        return ExecutorSettings(self._memory_share, cpu_count, installation_version)
+
+    def build_request(self, execution: Execution) -> SpawnerRequest:
+        owner, _, cpu_count = execution.executor_key
+        module_names, variables = self._get_environment(execution)
+        return SpawnerRequest(
+            self.build_settings(cpu_count),
+            module_names,
+            self._lazy_module_names.get(module_names, ()),
+            variables,
+            repr(owner) if variables else "",
+        )
+
+    def add_lazy_modules(self, execution: Execution, names: Iterable[str]) -> None:
+        """Let later executors with the packages of `execution` start with the modules `names`."""
+        module_names, _ = self._get_environment(execution)
+        known_names = self._lazy_module_names.pop(module_names, ())
+        self._lazy_module_names[module_names] = _limit_names([*known_names, *names])
+        if len(self._lazy_module_names) > executor_limits.MAX_CACHED_ENVIRONMENT_COUNT:
+            del self._lazy_module_names[next(iter(self._lazy_module_names))]
+
+    def _get_environment(self, execution: Execution) -> tuple[_ModuleNames, Variables]:
+        blob_id = execution.spec.template.environment_blob_id
+        if execution.environment is not None and blob_id not in self._environments:
+            if len(self._environments) >= executor_limits.MAX_CACHED_ENVIRONMENT_COUNT:
+                del self._environments[next(iter(self._environments))]
+            # The executor gets the same error, and reports it as the task's.
+            with contextlib.suppress(CaravelError, msgspec.DecodeError, OSError, UnicodeError):
+                data = self._read_source(execution.environment)
+                self._environments[blob_id] = _summarize_environment(data)
+        return self._environments.get(blob_id, ((), ()))
+
+    def _read_source(self, source: DataSource) -> bytes:
+        if isinstance(source, bytes):
+            return source
+        if source.path is None:
+            return os.pread(self._arena_descriptor, source.size, source.offset)
+        with open(source.path, "rb") as file:
+            return os.pread(file.fileno(), source.size, source.offset)
+
+
+def _summarize_environment(data: bytes) -> tuple[_ModuleNames, Variables]:
+    spec = decode_environment(data)
+    module_names = ["numpy", "numpy.random"]
+    variables: dict[bytes, bytes | None] = {}
+    variables.update((os.fsencode(key), os.fsencode(text)) for key, text in spec.variables.items())
+    if len(msgspec.msgpack.encode(variables)) > executor_limits.MAX_TEMPLATE_VARIABLES_SIZE:
+        return (), ()  # The executor sets the variables, and then imports everything itself.
+    return _limit_names(module_names), tuple(variables.items())
+
+
+def _limit_names(names: Iterable[str]) -> _ModuleNames:
+    valid_names = [name for name in dict.fromkeys(names) if len(name) <= limits.MAX_NAME_LENGTH]
+    return tuple(sorted(valid_names[: executor_limits.MAX_TEMPLATE_MODULE_COUNT]))

@@ -1,0 +1,163 @@
+"""Templates import installed packages once, and only where that changes no result."""
+
+import asyncio
+import os
+import sys
+
+import msgspec
+import psutil
+import pytest
+import uvloop
+
+from caravel.executor.fork_server import ForkServer
+from caravel.protocol import executor_limits, limits
+from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest
+from caravel.serialization.values import deserialize_value
+from caravel.worker.execution.executor_launcher import ExecutorLauncher
+from caravel.worker.execution.spawner_requests import SpawnerRequests
+from tests.runner_harness import open_harness
+from tests.support import wait_until
+
+SOURCES = {
+    "plain": "",
+    "plugin": "import plain; plain.is_patched = True",
+    "lazy_user": "def load(): import plain; return plain",
+    "reader": "VALUE = os.getenv('TILE_MODE')",
+    "copier": "VALUE = dict(os.environ).get('TILE_MODE')",
+    "threaded": "import threading; threading.Timer(600, print).start()",
+    "connected": "import socket; PAIR = socket.socketpair()",
+    "file_holder": "FILE = open(__file__)",
+    "lock_holder": "import multiprocessing; LOCK = multiprocessing.Lock()",
+    "failing": "raise RuntimeError",
+    "crashing": "os._exit(1)",
+    "generators": "import random; UNSEEDED, SEEDED = random.Random(), random.Random(1)",
+}
+
+
+@pytest.fixture(scope="module")
+def fork_server(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("library") / "site-packages"
+    directory.mkdir()
+    for name, source in SOURCES.items():
+        (directory / f"{name}.py").write_text(f"import os; IMPORTER_PID = os.getpid()\n{source}")
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("PYTHONPATH", str(directory))
+        server = ForkServer()
+    yield server
+    server.stop()
+
+
+@pytest.fixture
+def run_function(fork_server, tmp_path, monkeypatch):
+    """Call a function as a new client whose environment has `modules` and `variables`."""
+
+    def run_in_new_executor(function, *modules, variables=(), cpu_count=1):
+        monkeypatch.setattr(SpawnerRequests, "_get_environment", lambda *_: (modules, variables))
+        spec = harness.build_spec(function)
+        spec.template = msgspec.structs.replace(
+            spec.template, client_key=os.urandom(8), cpu_count=cpu_count
+        )
+        output = runner.run(asyncio.wait_for(harness.produce_output(spec), 100))
+        return deserialize_value(output.inline_data)
+
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        manager = open_harness(fork_server, tmp_path, 4, 64 * limits.MIB)
+        harness = runner.run(manager.__aenter__())
+        yield run_in_new_executor
+        runner.run(manager.__aexit__(None, None, None))
+
+
+def test_clients_share_one_import(run_function):
+    def get_pids():
+        return sys.modules["plain"].IMPORTER_PID, os.getpid()
+
+    first = run_function(get_pids, "plain")
+    second = run_function(get_pids, "plain", "absent.name", variables=((b"SECRET_KEY", b"1"),))
+    assert first[0] == second[0]
+    assert len({*first, *second}) == 3
+
+
+def test_client_gets_no_package_that_only_another_imported(run_function):
+    def is_patched():
+        return hasattr(sys.modules["plain"], "is_patched")
+
+    assert run_function(is_patched, "plain", "plugin")
+    run_function(lambda: __import__("plugin").IMPORTER_PID, "plain")
+    assert not run_function(is_patched, "plain")
+
+
+def test_lazy_import_of_a_library_moves_to_the_template(run_function):
+    def is_imported_by_executor():
+        return os.getpid() == sys.modules["lazy_user"].load().IMPORTER_PID
+
+    assert [run_function(is_imported_by_executor, "lazy_user") for _ in range(2)] == [True, False]
+
+
+@pytest.mark.parametrize("name", ["reader", "copier"])
+def test_import_reads_the_variables_of_its_own_client(run_function, name):
+    for value in ("fast", None, "exact", "fast"):
+        variables = ((b"TILE_MODE", value and value.encode()),)
+        assert run_function(lambda: sys.modules[name].VALUE, name, variables=variables) == value
+
+
+def test_variable_with_the_prefix_of_a_package_applies_to_its_import(run_function):
+    def read_option():
+        return sys.modules["fsspec"].config.conf.get("tile")
+
+    assert run_function(read_option, "fsspec") is None
+    variables = ((b"FSSPEC_TILE_MODE", b"fast"),)
+    assert run_function(read_option, "fsspec", variables=variables) == {"mode": "fast"}
+
+
+@pytest.mark.parametrize(
+    "name", ["threaded", "connected", "file_holder", "lock_holder", "failing", "crashing"]
+)
+def test_module_that_is_unsafe_to_fork_is_left_to_executors(run_function, name):
+    loaded_names = run_function(lambda: sys.modules.keys() & {name, "plain"}, name, "plain")
+    assert loaded_names == {"plain"}
+
+
+def test_only_unseeded_generators_of_a_library_differ_between_executors(run_function):
+    def draw_numbers():
+        module = sys.modules["generators"]
+        return (
+            module.UNSEEDED.random(),
+            sys.modules["numpy"].random.random(),
+            module.SEEDED.random(),
+        )
+
+    first, second = (run_function(draw_numbers, "generators", "numpy.random") for _ in range(2))
+    assert [left == right for left, right in zip(first, second, strict=True)] == [
+        False,
+        False,
+        True,
+    ]
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="OpenBLAS needs two cores")
+@pytest.mark.parametrize("cpu_count", [1, 2])
+def test_cpu_count_sets_the_thread_count(run_function, cpu_count):
+    def multiply_matrices():
+        numpy = sys.modules["numpy"]
+        numpy.ones((500, 500)) @ numpy.ones((500, 500))
+        return len(os.listdir("/proc/self/task")), int(os.environ["OMP_NUM_THREADS"])
+
+    assert run_function(multiply_matrices, "numpy", cpu_count=cpu_count) == (cpu_count, cpu_count)
+
+
+def test_templates_are_bounded(fork_server):
+    async def request_spawners():
+        launcher = ExecutorLauncher(fork_server.path, -1)
+        variables = ((b"TILE_MODE", b"fast"),)
+        requests = [
+            SpawnerRequest(ExecutorSettings(limits.MIB), ("reader",), (), variables, str(index))
+            for index in range(executor_limits.MAX_TEMPLATE_COUNT + 1)
+        ]
+        return [await launcher.find_spawner(request) for request in requests]
+
+    oldest, *_, newest = uvloop.run(request_spawners())
+    wait_until(lambda: not os.path.exists(oldest.path))
+    wait_until(
+        lambda: not psutil.pid_exists(oldest.pid) or psutil.Process(oldest.pid).status() == "zombie"
+    )
+    assert psutil.pid_exists(newest.pid)
