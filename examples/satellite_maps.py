@@ -64,10 +64,14 @@ def write_maps(mosaic: Tile, scene_path: Path, output_directory: Path) -> None:
     profile.update(driver="GTiff", count=1, dtype="uint8", nodata=0, compress="deflate")
     for classes, (name, palette) in zip(mosaic.data, PALETTES.items(), strict=True):
         path = output_directory / f"{name}_map.tif"
-        with rasterio.open(path, "w", **profile) as output:
+        with (
+            caravel.write_atomically(path) as temporary_path,
+            rasterio.open(temporary_path, "w", **profile) as output,
+        ):
             output.write_colormap(1, dict(enumerate(palette)))
             output.write(classes, 1)
-        Image.fromarray(np.array(palette, np.uint8)[classes]).save(path.with_suffix(".png"))
+        with caravel.write_atomically(path.with_suffix(".png")) as temporary_path:
+            Image.fromarray(np.array(palette, np.uint8)[classes]).save(temporary_path)
         print(f"Wrote {path} and {path.with_suffix('.png')}")
 
 

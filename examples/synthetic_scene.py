@@ -6,6 +6,8 @@ import numpy as np
 import rasterio
 from PIL import Image
 
+import caravel
+
 # Surface reflectance in the blue, green, red and near-infrared bands.
 SOIL_REFLECTANCE = 0.11, 0.15, 0.21, 0.20
 CROP_REFLECTANCE = 0.03, 0.08, 0.04, 0.48
@@ -45,7 +47,10 @@ def generate_scene(path: Path, size: int, seed: int = 0) -> None:
         "tiled": True,
     }
     spectra = zip(SOIL_REFLECTANCE, CROP_REFLECTANCE, WATER_REFLECTANCE, strict=True)
-    with rasterio.open(path, "w", **profile) as scene:
+    with (
+        caravel.write_atomically(path) as temporary_path,
+        rasterio.open(temporary_path, "w", **profile) as scene,
+    ):
         for band_number, (soil, crop, water) in enumerate(spectra, start=1):
             reflectance = soil + (crop - soil) * crop_cover
             reflectance += (water - reflectance) * water_cover

@@ -1,6 +1,7 @@
 """Compiles the graph that Dask passes to a scheduler."""
 
 import collections
+import dataclasses
 import graphlib
 import itertools
 import sys
@@ -11,8 +12,9 @@ from dask._task_spec import Alias, DataNode, GraphNode, convert_legacy_graph
 from dask.utils import key_split
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
+from caravel.graph.dask_client_steps import ClientSteps
 from caravel.graph.dask_runtime import run_steps
-from caravel.graph.dask_steps import Register, StepBuilder
+from caravel.graph.dask_steps import Register, SideEffects, StepBuilder
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
@@ -20,28 +22,39 @@ from caravel.protocol.errors import GraphError, UnknownKeyError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 
 
+@dataclasses.dataclass(frozen=True, slots=True)
+class CompiledDaskGraph(CompiledGraph):
+    # If set, the outputs of the run are the inputs of these steps.
+    client_steps: ClientSteps | None = None
+
+
 @pause_garbage_collection()
 def compile_dask_graph(
     dsk: Any, keys: Any, environment_variables: Mapping[str, str] | None = None, **options: Any
-) -> CompiledGraph:
-    return compile_outputs(convert_dask_graph(dsk, keys, **options), environment_variables)
-
-
-def convert_dask_graph(dsk: Any, keys: Any, **options: Any) -> Any:
-    """Return the nodes of `keys`. Dask's contract requires that unknown `options` are ignored."""
+) -> CompiledDaskGraph:
+    """Dask's contract requires that unknown `options` are ignored."""
     overrides = {name: options[name] for name in OPTION_NAMES if name in options}
+    task_options = DEFAULT_OPTIONS.apply_overrides(overrides)
     graph = convert_legacy_graph(_materialize_graph(dsk))
     output_keys = _flatten_keys(keys)
-    converter = _GraphConverter(graph, output_keys, DEFAULT_OPTIONS.apply_overrides(overrides))
-    return converter.build_outputs(keys)
+    converter = _GraphConverter(graph, output_keys, task_options)
+    client_steps = None
+    if converter.side_effects.has_unrepeatable_step:
+        sorted_graph = {key: graph[key] for key in _sort_ancestor_keys(graph, output_keys)}
+        client_steps = ClientSteps(sorted_graph, output_keys)
+        keys = client_steps.input_keys
+        converter = _GraphConverter(graph, keys, task_options)
+    compiled = compile_outputs(converter.build_outputs(keys), environment_variables)
+    fields = {field.name: getattr(compiled, field.name) for field in dataclasses.fields(compiled)}
+    return CompiledDaskGraph(**fields, client_steps=client_steps)
 
 
 class _Chain:
     """Dask tasks that become one Caravel task: each is the only reader of the one before it."""
 
-    def __init__(self, input_nodes: list[Node[Any]]) -> None:
+    def __init__(self, input_nodes: list[Node[Any]], builder: StepBuilder) -> None:
         self.input_nodes = input_nodes
-        self.builder = StepBuilder()
+        self.builder = builder
         self.result: Any = None
 
 
@@ -51,6 +64,7 @@ class _GraphConverter:
     def __init__(
         self, graph: dict[Hashable, GraphNode], output_keys: list[Hashable], options: TaskOptions
     ) -> None:
+        self.side_effects = SideEffects()
         self._graph = graph
         self._options = options
         self._tasks: dict[str, Task[..., Any]] = {}
@@ -93,7 +107,10 @@ class _GraphConverter:
             chain = self._chains.pop(input_keys[0])
             inputs = {input_keys[0]: chain.result}
         else:
-            chain = _Chain(list(map(self._finish_chain, input_keys)))
+            chain = _Chain(
+                list(map(self._finish_chain, input_keys)),
+                StepBuilder(input_keys, self.side_effects),
+            )
             inputs = {item: Register(~index) for index, item in enumerate(input_keys)}
         scope = {}
         for dependency in self._graph[key].dependencies:
@@ -121,7 +138,9 @@ def _materialize_graph(dsk: Any) -> Mapping[Any, Any]:
     expression = dsk
     if shuffles := sys.modules.get("dask.dataframe.dask_expr._shuffle"):
         while (shuffle := next(expression.find_operations(shuffles.DiskShuffle), None)) is not None:
-            rewritten = expression.substitute(shuffle, shuffles.TaskShuffle(*shuffle.operands))
+            # A disk shuffle keeps the index whatever `ignore_index` is, as its metadata says.
+            operands = shuffle.substitute_parameters({"ignore_index": False}).operands
+            rewritten = expression.substitute(shuffle, shuffles.TaskShuffle(*operands))
             if rewritten._name == expression._name:
                 break  # `StepBuilder` refuses the remaining shuffle.
             expression = rewritten

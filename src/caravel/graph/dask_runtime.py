@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
+from caravel.graph.dask_zarr import check_zarr_write, is_process_local_lock, is_unlocked_zarr_write
 from caravel.protocol.errors import GraphError
 from caravel.serialization.values import deserialize_value, serialize_value
 
@@ -11,7 +12,6 @@ Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
 not a literal its index and register. Register `i` is the result of step `i`, and `~i` is input `i`.
 """
 
-_PROCESS_LOCAL_LOCK_NAMES = frozenset({"SerializableLock", "CombinedLock", "lock", "RLock"})
 _COMPUTE_FIRST_REMEDY = "call compute() first and write the result in this process"
 
 
@@ -32,7 +32,7 @@ def run_steps(steps: list[Step], inputs: list[Any]) -> Any:
     return registers[len(steps) - 1]
 
 
-def check_store_arguments(target: object, index: Any, keywords: dict[str, Any]) -> None:
+def check_store_arguments(target: object, keywords: dict[str, Any]) -> None:
     """Refuse a `dask.array.store` whose writes would be lost, or would not exclude each other."""
     if hasattr(type(target), "__array_interface__"):
         raise _build_in_memory_target_error(target)
@@ -42,43 +42,27 @@ def check_store_arguments(target: object, index: Any, keywords: dict[str, Any]) 
             f"process; use to_zarr, or {_COMPUTE_FIRST_REMEDY}"
         )
     lock, region = keywords.get("lock"), keywords.get("region")
-    has_local_lock = type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES
-    is_zarr = type(target).__module__.startswith("zarr") and type(index) is tuple
-    # Zarr 2 has its own locks.
-    if is_zarr and (has_local_lock or not lock) and not getattr(target, "synchronizer", None):
-        _check_zarr_alignment(target, index, region)
-    if has_local_lock and (region is not None or not is_zarr):
+    is_zarr = type(target).__module__.startswith("zarr")
+    if is_process_local_lock(lock) and (region is not None or not is_zarr):
         raise GraphError(
             f"dask.array.store has {lock=}, which excludes only the threads of one process; pass "
             f"lock=False if concurrent writes of chunks are safe, or {_COMPUTE_FIRST_REMEDY}"
         )
 
 
-def _check_zarr_alignment(target: Any, index: tuple[slice, ...], region: Any) -> None:
-    """Refuse a chunk that starts inside a Zarr file, all of which its predecessor also rewrites."""
-    sizes = getattr(target, "shards", None) or target.chunks
-    region = region if type(region) is tuple else () if region is None else (region,)
-    axes = [
-        (range(length)[selection], size)
-        for length, size, selection in zip(
-            target.shape, sizes, (*region, *[slice(None)] * len(sizes)), strict=False
-        )
-        if type(selection) is slice
-    ]
-    for item, (positions, size) in zip(index, axes, strict=False):
-        is_interior = 0 < item.start < len(positions)
-        if is_interior and positions[item.start - 1] // size == positions[item.start] // size:
-            raise GraphError(
-                f"several Dask chunks would write to one Zarr chunk or shard of shape={sizes}, and "
-                "overwrite each other's data; rechunk the Dask array to multiples of that shape"
-            )
-
-
 def store_chunk(
-    store: Callable[..., Any], chunk: Any, target: Any, /, *args: Any, **kwargs: Any
+    store: Callable[..., Any],
+    regions: list[Any],
+    chunk: Any,
+    target: Any,
+    /,
+    *args: Any,
+    **kwargs: Any,
 ) -> Any:
     """Call Dask's `store` function, and fail if it wrote to this task's copy of `target`."""
-    check_store_arguments(target, args[0], kwargs)
+    check_store_arguments(target, kwargs)
+    if regions and is_unlocked_zarr_write(target, kwargs.get("lock")):
+        check_zarr_write(target, args[0], kwargs.get("region"), regions)
     initial_state = _serialize_state(target)
     result = store(chunk, target, *args, **kwargs)
     if _serialize_state(target) == initial_state:

@@ -1,21 +1,22 @@
 """Flattens Dask's nested task objects to steps, which are far cheaper to pickle and to run."""
 
 import dataclasses
-import functools
 import graphlib
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
+from caravel.graph.dask_client_steps import get_qualified_name, is_unrepeatable
 from caravel.graph.dask_runtime import Step, check_store_arguments, store_chunk
+from caravel.graph.dask_zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.canonical import NUMBER_TYPES
 
 # Values of other types are usually the same objects in all tasks of a layer.
-_UNSHARED_TYPES = NUMBER_TYPES | {str, bytes, tuple, list, dict, slice}
+_UNSHARED_TYPES = NUMBER_TYPES | {str, bytes, tuple, list, dict, slice, SharedValue}
 _DISK_SHUFFLE_FUNCTIONS = frozenset({"dask.bag.core.collect", "dask.dataframe.shuffle.collect"})
 _STORE_FUNCTION = "dask.array.core.load_store_chunk"
 
@@ -27,10 +28,20 @@ class Register:
     index: int
 
 
+@dataclasses.dataclass
+class SideEffects:
+    """What the steps of a whole graph write."""
+
+    zarr_writes: ZarrWrites = dataclasses.field(default_factory=ZarrWrites)
+    has_unrepeatable_step: bool = False
+
+
 class StepBuilder:
     """Builds the steps of one Caravel task."""
 
-    def __init__(self) -> None:
+    def __init__(self, input_keys: list[Hashable], side_effects: SideEffects) -> None:
+        self._input_keys = input_keys
+        self._side_effects = side_effects
         self._steps: list[Step] = []
 
     def add_expression(self, expression: Any, scope: Mapping[Hashable, Any]) -> Any:
@@ -71,10 +82,21 @@ class StepBuilder:
                 inner_scope[key] = self.add_expression(graph[key], inner_scope)
         return inner_scope[output_key]
 
+    def _record_store(self, target: Any, index: Any, keywords: dict[str, Any]) -> Sequence[Any]:
+        """Return the regions to check when the task runs, for a write that is not yet known."""
+        writes, region = self._side_effects.zarr_writes, keywords.get("region")
+        if type(target) is Register and target.index < 0:
+            return writes.add_region(self._input_keys[~target.index], region)
+        if Register in (type(target), type(index)):
+            return writes.add_region(id(target), region)
+        if is_unlocked_zarr_write(target, keywords.get("lock")):
+            writes.add_write(target, index, region)
+        return ()
+
     def _add_call(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...]
     ) -> Register:
-        name = _get_qualified_name(function)
+        name = get_qualified_name(function)
         if name in _DISK_SHUFFLE_FUNCTIONS:
             raise GraphError(
                 "the Dask graph shuffles through a local disk, which workers do not share; call "
@@ -82,8 +104,11 @@ class StepBuilder:
             )
         if name == _STORE_FUNCTION:
             keywords = dict(zip(reversed(keyword_names), reversed(values), strict=False))
-            check_store_arguments(values[1], values[2], keywords)
-            function, values = store_chunk, [function, *values]
+            regions = self._record_store(values[1], values[2], keywords)
+            check_store_arguments(values[1], keywords)
+            function, values = store_chunk, [function, SharedValue(regions), *values]
+        if is_unrepeatable(function):
+            self._side_effects.has_unrepeatable_step = True
         argument_registers = {}
         for index, value in enumerate(values):
             if type(value) is Register:
@@ -91,11 +116,6 @@ class StepBuilder:
                 values[index] = None
             elif type(value) not in _UNSHARED_TYPES:
                 values[index] = SharedValue(value)
+                self._side_effects.has_unrepeatable_step |= is_unrepeatable(value)
         self._steps.append((SharedValue(function), values, keyword_names, argument_registers))
         return Register(len(self._steps) - 1)
-
-
-def _get_qualified_name(function: Any) -> str:
-    if type(function) is functools.partial:
-        function = function.func
-    return f"{getattr(function, '__module__', '')}.{getattr(function, '__name__', '')}"
