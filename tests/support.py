@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import subprocess
+import sys
 import time
 
 import psutil
@@ -32,6 +34,14 @@ def list_live_processes(processes):
             if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
                 live_processes.append(process)
     return live_processes
+
+
+def run_caravel(*arguments, exit_code=0, **options):
+    """Run the `caravel` command, and check its exit code."""
+    command = [sys.executable, "-m", "caravel", *arguments]
+    process = subprocess.run(command, capture_output=True, text=True, **options)
+    assert process.returncode == exit_code, process.stderr
+    return process
 
 
 def submit_sum(client, count=20, **options):

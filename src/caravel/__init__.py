@@ -7,6 +7,7 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from caravel.atomic_files import write_atomically
     from caravel.client.async_client import AsyncClient, connect_async
     from caravel.client.async_run import AsyncRun
     from caravel.client.client import Client, connect
@@ -73,6 +74,7 @@ __all__ = [
     "reduce",
     "run_sequential",
     "task",
+    "write_atomically",
 ]
 
 _ERRORS_MODULE_NAME = "caravel.protocol.errors"
@@ -94,6 +96,7 @@ _MODULE_NAMES = {
     "reduce": "caravel.graph.nodes",
     "run_sequential": "caravel.graph.sequential",
     "task": "caravel.graph.nodes",
+    "write_atomically": "caravel.atomic_files",
 }
 
 

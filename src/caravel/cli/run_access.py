@@ -1,6 +1,7 @@
 """Naming a run, connecting, and waiting, as all run commands do it."""
 
 import contextlib
+import math
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,11 +11,15 @@ import typer
 
 from caravel.cli.output import print_text
 from caravel.client.client import Client, connect
+from caravel.client.deadline import Deadline
+from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.protocol.client_messages import RunInfo
-from caravel.protocol.errors import RunTimeoutError
+from caravel.protocol.errors import ClusterUnavailableError, RunTimeoutError
 
 TIMEOUT_EXIT_CODE = 3
+# Time to connect and to receive one reply, so that `--timeout 0` works.
+_MIN_REQUEST_TIMEOUT_S = 2.0
 
 RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run ID.")]
 TimeoutOption = Annotated[
@@ -32,6 +37,22 @@ def open_client(cluster_file: Path | None) -> Iterator[Client]:
             raise typer.Exit(TIMEOUT_EXIT_CODE) from None
 
 
-def wait_for_completion(run: Run[Any], timeout_s: float | None) -> RunInfo:
-    run.wait(timeout_s, progress=sys.stderr.isatty())
-    return run.get_info()
+def get_request_timeout(deadline: Deadline, default_s: float = REQUEST_TIMEOUT_S) -> float:
+    """Return the rest of `--timeout`, which covers all requests of a command, or `default_s`."""
+    if math.isinf(deadline.timeout_s):
+        return default_s
+    return max(deadline.remaining_s, _MIN_REQUEST_TIMEOUT_S)
+
+
+def find_run(client: Client, run_id: str, deadline: Deadline) -> Run[Any]:
+    try:
+        return client.get_run(run_id, get_request_timeout(deadline))
+    except ClusterUnavailableError as error:
+        if math.isinf(deadline.timeout_s):
+            raise
+        raise RunTimeoutError(f"the status of run {run_id} is unknown: {error}") from None
+
+
+def wait_for_completion(run: Run[Any], deadline: Deadline) -> RunInfo:
+    run.wait(round(deadline.remaining_s, 2), progress=sys.stderr.isatty())
+    return run.get_info(get_request_timeout(deadline))

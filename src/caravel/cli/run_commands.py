@@ -19,9 +19,18 @@ from caravel.cli.output import (
     print_text,
 )
 from caravel.cli.pipeline_file import build_pipeline_outputs
-from caravel.cli.run_access import RunArgument, TimeoutOption, open_client, wait_for_completion
+from caravel.cli.run_access import (
+    RunArgument,
+    TimeoutOption,
+    find_run,
+    get_request_timeout,
+    open_client,
+    wait_for_completion,
+)
 from caravel.cli.run_reports import export_trace, list_runs, show_logs, show_result, show_status
 from caravel.client.client import Client
+from caravel.client.deadline import Deadline
+from caravel.client.options import SUBMIT_TIMEOUT_S
 from caravel.client.results import describe_failure
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import load_cluster_config
@@ -33,6 +42,7 @@ FAILED_EXIT_CODE = 1
 _CONCURRENT_DELETION_COUNT = 32
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
+KeyOption = Annotated[str | None, typer.Option(help="A repeat with this key prints the first run.")]
 WaitOption = Annotated[bool, typer.Option("--wait", help="Wait; exit with 1 if the run fails.")]
 
 
@@ -61,9 +71,7 @@ def submit_pipeline(
     ] = None,
     name: Annotated[str | None, typer.Option(help="Default: the function's name.")] = None,
     priority: Annotated[int, typer.Option(help="From -100 to 100; higher starts sooner.")] = 0,
-    idempotency_key: Annotated[
-        str | None, typer.Option(help="Submitting a key again returns the first run.")
-    ] = None,
+    idempotency_key: KeyOption = None,
     assignments: Annotated[
         list[str] | None,
         typer.Option(
@@ -75,6 +83,7 @@ def submit_pipeline(
     finish_branches: Annotated[
         bool, typer.Option("--finish-branches", help="After a failure, run the unaffected tasks.")
     ] = False,
+    shared: Annotated[bool, typer.Option("--shared", help="Let every user read the run.")] = False,
     pool: Annotated[str | None, typer.Option(help="Run only on this pool's workers.")] = None,
     wait: WaitOption = False,
     timeout: TimeoutOption = None,
@@ -87,6 +96,7 @@ def submit_pipeline(
         # Standard output carries only the run ID, also when the pipeline file prints.
         with contextlib.redirect_stdout(sys.stderr):
             outputs = build_pipeline_outputs(target, arguments or [])
+        deadline = Deadline(timeout)
         run = client.submit(
             outputs,
             name=name or target.rpartition(":")[2],
@@ -95,8 +105,10 @@ def submit_pipeline(
             environment_variables=environment_variables,
             finish_branches=finish_branches,
             pool=pool,
+            shared=shared,
+            timeout=get_request_timeout(deadline, SUBMIT_TIMEOUT_S),
         )
-        _report_new_run(run, wait, timeout, as_json)
+        _report_new_run(run, wait, deadline, as_json)
 
 
 def wait_for_run(
@@ -107,7 +119,8 @@ def wait_for_run(
 ) -> None:
     """Wait for a run and print its final status. Exit with 1 if it failed."""
     with open_client(cluster_file) as client:
-        info = wait_for_completion(client.get_run(run_id), timeout)
+        deadline = Deadline(timeout)
+        info = wait_for_completion(find_run(client, run_id, deadline), deadline)
     _print_run_status(info, as_json)
     _exit_if_failed(info)
 
@@ -124,6 +137,7 @@ def cancel_run(
 
 def retry_run(
     run_id: RunArgument,
+    idempotency_key: KeyOption = None,
     wait: WaitOption = False,
     timeout: TimeoutOption = None,
     cluster_file: ClusterOption = None,
@@ -131,7 +145,11 @@ def retry_run(
 ) -> None:
     """Start a new run that reuses a failed run's durable outputs, and print its ID."""
     with open_client(cluster_file) as client:
-        _report_new_run(client.get_run(run_id).retry(), wait, timeout, as_json)
+        deadline = Deadline(timeout)
+        run = find_run(client, run_id, deadline).retry(
+            get_request_timeout(deadline, SUBMIT_TIMEOUT_S), idempotency_key=idempotency_key
+        )
+        _report_new_run(run, wait, deadline, as_json)
 
 
 def delete_runs(
@@ -180,14 +198,14 @@ def _find_finished_runs(client: Client, finished_before: float, user: str | None
     return [run.id for run in runs if run.finished_at and run.finished_at < finished_before]
 
 
-def _report_new_run(run: Run[Any], wait: bool, timeout_s: float | None, as_json: bool) -> None:
+def _report_new_run(run: Run[Any], wait: bool, deadline: Deadline, as_json: bool) -> None:
     if wait and as_json:
         # Standard output has one JSON document, and an interrupted wait must not lose the ID.
         print_text(f"Submitted run {run.id}", is_error=True)
     else:
         print_report({"id": run.id}, run.id, as_json)
     if wait:
-        info = wait_for_completion(run, timeout_s)
+        info = wait_for_completion(run, deadline)
         if as_json:
             print_json(info)
         _exit_if_failed(info)

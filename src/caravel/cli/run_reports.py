@@ -17,8 +17,15 @@ from caravel.cli.output import (
     print_table,
     print_text,
 )
-from caravel.cli.run_access import RunArgument, TimeoutOption, open_client, wait_for_completion
+from caravel.cli.run_access import (
+    RunArgument,
+    TimeoutOption,
+    find_run,
+    open_client,
+    wait_for_completion,
+)
 from caravel.client.critical_path import find_critical_path
+from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_duration, format_time
 from caravel.client.results import describe_failure
 from caravel.client.trace import build_trace
@@ -91,9 +98,11 @@ def show_result(
 ) -> None:
     """Wait for a run, then print or save its outputs."""
     with open_client(cluster_file) as client:
-        run = client.get_run(run_id)
-        wait_for_completion(run, timeout)
-        value = run.get_partial_result(timeout) if is_partial else run.result(timeout)
+        deadline = Deadline(timeout)
+        run = find_run(client, run_id, deadline)
+        wait_for_completion(run, deadline)
+        timeout_s = deadline.remaining_s
+        value = run.get_partial_result(timeout_s) if is_partial else run.result(timeout_s)
     if output_file is not None:
         _write_file(output_file, cloudpickle.dumps(value))
         print_report({"id": run.id, "file": output_file}, f"Wrote {output_file}", as_json)

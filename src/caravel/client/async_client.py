@@ -1,7 +1,6 @@
 """The asyncio client."""
 
 import asyncio
-import math
 import sys
 from collections.abc import Generator, Mapping
 from pathlib import Path
@@ -20,6 +19,7 @@ from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.client.submission import submit_compiled_graph
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
+from caravel.graph.keyed import convert_keyed_graph
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunStatus
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import parse_run_id
@@ -49,7 +49,10 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        self.router.close()
+        try:
+            await self.router.abandoned_runs.wait_for_cancellations()
+        finally:
+            self.router.close()
 
     async def submit(
         self,
@@ -63,26 +66,39 @@ class AsyncClient:
         finish_branches: bool = False,
         user: str | None = None,
         pool: str | None = None,
+        shared: bool = False,
     ) -> AsyncRun:
         options = SubmitOptions(
-            name, priority, idempotency_key, timeout, finish_branches, user, pool=pool
+            name,
+            priority,
+            idempotency_key,
+            timeout,
+            finish_branches,
+            user,
+            pool=pool,
+            shared=shared,
         )
         graph = await asyncio.to_thread(compile_outputs, outputs, environment_variables)
+        if idempotency_key is not None:
+            await asyncio.to_thread(options.bind_key, lambda: outputs)
         return await self.submit_compiled(graph, options)
 
     async def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> AsyncRun:
         run_options, compile_options = split_options(options)
         compiled = await asyncio.to_thread(compile_keyed_graph, graph, keys, **compile_options)
+        if run_options.idempotency_key is not None:
+            await asyncio.to_thread(run_options.bind_key, lambda: convert_keyed_graph(graph, keys, {}))
         return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> AsyncRun:
         self.router.bind_event_loop()
         return AsyncRun(self.router, await submit_compiled_graph(self.router, graph, options))
 
-    async def get_run(self, run_id: str) -> AsyncRun:
+    async def get_run(self, run_id: str, timeout: float | None = REQUEST_TIMEOUT_S) -> AsyncRun:
+        deadline = Deadline(timeout)
         run = AsyncRun(self.router, parse_run_id(run_id))
-        await self.router.locate_run(run.id)
-        await run.get_info()
+        await self.router.locate_run(run.id, deadline)
+        await run.get_info(deadline.remaining_s)
         return run
 
     async def list_runs(
@@ -112,17 +128,14 @@ class AsyncClient:
             None if submitted_before is None else float(submitted_before),
         )
         timeout_s = Deadline(timeout).remaining_s
-        runs: dict[str, RunInfo] = {}
+        runs: list[RunInfo] = []
         while True:
             page = await self._list_run_page(request, timeout_s, allow_partial)
-            previous_count = len(runs)
-            runs.update((run.id, run) for run in page)
+            runs += page
             if len(page) < request.limit or len(runs) >= limit:
-                return list(runs.values())[:limit]
-            # The next page overlaps this one, because several runs can have one `submitted_at`.
-            cursor = page[-1].submitted_at
-            has_advanced = len(runs) > previous_count
-            request.submitted_before = math.nextafter(cursor, math.inf) if has_advanced else cursor
+                return runs[:limit]
+            # All runs of one log entry have the same `submitted_at`.
+            request.submitted_before, request.before_run_id = page[-1].submitted_at, page[-1].id
 
     async def _list_run_page(
         self, request: ListRuns, timeout_s: float, allow_partial: bool
@@ -140,4 +153,5 @@ class AsyncClient:
                 router.refresh_shard_map(timeout_s, allow_partial=allow_partial),
             )
         runs = [run for page in shard_pages for run in page]
-        return sorted(runs, key=lambda run: run.submitted_at, reverse=True)[: request.limit]
+        runs.sort(key=lambda run: (run.submitted_at, run.id), reverse=True)
+        return runs[: request.limit]

@@ -4,7 +4,7 @@ import asyncio
 from typing import Any
 
 from caravel.client.deadline import Deadline
-from caravel.client.options import SUBMIT_TIMEOUT_S
+from caravel.client.options import SUBMIT_TIMEOUT_S, validate_idempotency_key
 from caravel.client.progress import ProgressCallback, open_progress_display
 from caravel.client.results import DownloadedResult
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
@@ -46,6 +46,7 @@ class AsyncRun:
     def __init__(self, router: ShardRouter, run_id: RunId) -> None:
         self.id = run_id
         self._router = router
+        self._read_tokens: dict[int, bytes] = {}  # By task index.
 
     def __repr__(self) -> str:
         return f"AsyncRun(id={self.id!r})"
@@ -87,8 +88,11 @@ class AsyncRun:
     async def cancel(self) -> None:
         await self._call(CancelRun(self.id), None)
 
-    async def retry(self, timeout: float | None = SUBMIT_TIMEOUT_S) -> "AsyncRun":
-        request = RetryRun(self.id, generate_retry_run_id(self.id))
+    async def retry(
+        self, timeout: float | None = SUBMIT_TIMEOUT_S, *, idempotency_key: str | None = None
+    ) -> "AsyncRun":
+        key = validate_idempotency_key(idempotency_key)
+        request = RetryRun(self.id, generate_retry_run_id(self.id), idempotency_key=key)
         run_id = await send_until_admitted(self._router, request, Deadline(timeout))
         return AsyncRun(self._router, run_id)
 
@@ -114,6 +118,7 @@ class AsyncRun:
                 if self._router.is_closed:
                     raise
                 raise self._build_timeout_error(deadline, f"is unknown ({error})") from None
+            self._read_tokens.update(result.read_tokens)
             info = result.info
             if on_progress is not None:
                 on_progress(info)
@@ -133,9 +138,9 @@ class AsyncRun:
         """Wait for the run. A failed run's outputs are downloaded only with `is_partial`."""
         result = await self.watch_until_final(deadline, on_progress, include_outputs=True)
         outputs = result.outputs if is_partial or result.info.failure is None else []
-        return DownloadedResult(result, await self._read_outputs(outputs, deadline))
+        return DownloadedResult(result, await self.read_outputs(outputs, deadline))
 
-    async def _read_outputs(
+    async def read_outputs(
         self, outputs: list[OutputReference], deadline: Deadline
     ) -> dict[int, bytes | memoryview]:
         serialized_outputs: dict[int, bytes | memoryview] = {
@@ -167,7 +172,12 @@ class AsyncRun:
         timeout_s = REQUEST_TIMEOUT_S
         while True:
             try:
-                return await self._router.blob_client.read_blob(self.id, blob_id, timeout_s)
+                return await self._router.blob_client.read_blob(
+                    self.id,
+                    blob_id,
+                    timeout_s,
+                    read_token=self._read_tokens.get(output.task_index, b""),
+                )
             except ClusterUnavailableError:
                 if deadline.is_expired:
                     raise

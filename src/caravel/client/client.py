@@ -1,12 +1,12 @@
 """The blocking, thread-safe client."""
 
-import contextlib
 import weakref
 from collections.abc import Coroutine, Mapping
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack, overload
 
 from caravel.client.async_client import DEFAULT_RUN_LIMIT, AsyncClient
+from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
 from caravel.client.loop_thread import LoopThread
 from caravel.client.options import (
@@ -15,16 +15,19 @@ from caravel.client.options import (
     SubmitOptions,
     split_options,
 )
-from caravel.client.progress import open_progress_display
-from caravel.client.results import combine_errors
+from caravel.client.progress import ProgressCallback, open_progress_display
+from caravel.client.results import DownloadedResult, combine_errors
 from caravel.client.retention import RunRetention
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
 from caravel.graph.nodes import Node
+from caravel.graph.keyed import convert_keyed_graph
 from caravel.protocol.client_messages import RunInfo, RunStatus
-from caravel.protocol.errors import CaravelError, RunFailedError
+from caravel.protocol.errors import ClusterUnavailableError, RunFailedError
+from caravel.protocol.tasks import OutputReference
+from caravel.serialization.values import deserialize_value
 
 T = TypeVar("T")
 
@@ -44,7 +47,7 @@ class Client:
     def __init__(self, config: ClusterConfig) -> None:
         self._async_client = AsyncClient(config)
         self._dask_runs = RunRetention()
-        self._loop_thread = LoopThread(on_stop=self._async_client.router.close)
+        self._loop_thread = LoopThread(on_stop=self._async_client.close)
         # Other exit handlers can still use the client, because its loop stops after them.
         weakref.finalize(self, self._loop_thread.request_stop).atexit = False
 
@@ -76,18 +79,29 @@ class Client:
         finish_branches: bool = False,
         user: str | None = None,
         pool: str | None = None,
+        shared: bool = False,
     ) -> Run[Any]:
         """Save a run that computes `outputs`: a node, or a list, tuple or dict of nodes.
 
-        A repeated `idempotency_key` returns the user's earlier run. `timeout` limits the time to
-        save the run, not to compute it. With `finish_branches`, a failed task stops only the tasks
-        that depend on it; `Run.get_partial_result` reads the other outputs. Only an admin may set
-        `user`. The run executes only on the workers of `pool`.
+        A repeated `idempotency_key` returns the user's earlier run, or raises `IdempotencyKeyError`
+        if the graph differs. `timeout` limits the time to save the run, not to compute it. With
+        `finish_branches`, a failed task stops only the tasks that depend on it;
+        `Run.get_partial_result` reads the other outputs. Only an admin may set `user`. The run
+        executes only on the workers of `pool`. With `shared`, every user may read it.
         """
         options = SubmitOptions(
-            name, priority, idempotency_key, timeout, finish_branches, user, pool=pool
+            name,
+            priority,
+            idempotency_key,
+            timeout,
+            finish_branches,
+            user,
+            pool=pool,
+            shared=shared,
         )
-        return self._submit_compiled(compile_outputs(outputs, environment_variables), options)
+        graph = compile_outputs(outputs, environment_variables)
+        options.bind_key(lambda: outputs)
+        return self._submit_compiled(graph, options)
 
     def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> Run[Any]:
         """Save a run that computes `keys` of `graph`, which is `{key: (function, *args)}`.
@@ -96,6 +110,7 @@ class Client:
         """
         run_options, compile_options = split_options(options)
         compiled_graph = compile_keyed_graph(graph, keys, **compile_options)
+        run_options.bind_key(lambda: convert_keyed_graph(graph, keys, {}))
         return self._submit_compiled(compiled_graph, run_options)
 
     def get(self, dsk: Any, keys: Any, *, progress: bool = False, **options: Any) -> Any:
@@ -104,32 +119,39 @@ class Client:
         Of its completed runs without a `name` or `idempotency_key`, it keeps the newest 64 MiB.
         """
         # Imported here because Dask is optional.
-        from caravel.graph.dask_adapter import compile_dask_graph
+        from caravel.graph.dask_adapter import compile_dask_graph, convert_dask_graph
 
         run_options, compile_options = split_options(options)
         graph = compile_dask_graph(dsk, keys, **compile_options)
+        run_options.bind_key(lambda: convert_dask_graph(dsk, keys))
+        client_steps = graph.client_steps
         data_size = len(graph.plan.arguments) + sum(map(len, graph.stored_blobs.values()))
-        run = self._run_coroutine(self._async_client.submit_compiled(graph, run_options))
-        del graph  # Frees the serialized literals during the wait.
         try:
             with open_progress_display(progress) as on_progress:
-                download = self._run_coroutine(run.download_result(Deadline(None), on_progress))
-            result = download.build_value()
+                computation = self._compute_graph(
+                    graph, run_options, on_progress, client_steps is None
+                )
+                del graph
+                run, download = self._run_coroutine(computation)
+            if client_steps is None:
+                result = download.build_value()
+            else:
+                outputs = download.list_outputs()
+                result = client_steps.compute_outputs(
+                    keys, lambda index: self._load_output(run, outputs[index])
+                )
         except RunFailedError as error:
             raise combine_errors(error, error.__cause__) from error.__cause__
-        except KeyboardInterrupt:
-            # The caller never sees the run ID, so nobody else would read the result.
-            with contextlib.suppress(CaravelError):
-                self._run_coroutine(run.cancel())
-            raise
         if run_options.name is None and run_options.idempotency_key is None:
-            data_size += sum(map(len, download.serialized_outputs.values()))
+            data_size += sum(output.size for output in download.result.outputs)
             self._run_coroutine(self._dask_runs.add_run(run, data_size))
         return result
 
-    def get_run(self, run_id: str) -> Run[Any]:
+    def get_run(self, run_id: str, timeout: float | None = REQUEST_TIMEOUT_S) -> Run[Any]:
         """Return the run with `run_id`, or raise `RunNotFoundError`."""
-        return Run(self._run_coroutine(self._async_client.get_run(run_id)), self._run_coroutine)
+        return Run(
+            self._run_coroutine(self._async_client.get_run(run_id, timeout)), self._run_coroutine
+        )
 
     def list_runs(
         self,
@@ -157,6 +179,34 @@ class Client:
                 timeout=timeout,
             )
         )
+
+    async def _compute_graph(
+        self,
+        graph: CompiledGraph,
+        options: SubmitOptions,
+        on_progress: ProgressCallback | None,
+        downloads_outputs: bool,
+    ) -> tuple[AsyncRun, DownloadedResult]:
+        """Submit and wait in one coroutine, so that no interrupt falls between the two."""
+        run_id = None
+        try:
+            run = await self._async_client.submit_compiled(graph, options)
+            run_id = run.id
+            del graph  # Frees the serialized literals during the wait.
+            if downloads_outputs:
+                return run, await run.download_result(Deadline(None), on_progress)
+            result = await run.watch_until_final(Deadline(None), on_progress, include_outputs=True)
+            return run, DownloadedResult(result, {})
+        except BaseException as error:
+            if isinstance(error, ClusterUnavailableError):
+                run_id = run_id or error.run_id
+            if run_id is not None and options.idempotency_key is None:
+                await self._async_client.router.abandoned_runs.cancel_run(run_id)
+            raise
+
+    def _load_output(self, run: AsyncRun, output: OutputReference) -> Any:
+        serialized_outputs = self._run_coroutine(run.read_outputs([output], Deadline(None)))
+        return deserialize_value(serialized_outputs[output.task_index])
 
     def _submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> Run[Any]:
         async_run = self._run_coroutine(self._async_client.submit_compiled(graph, options))

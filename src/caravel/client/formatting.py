@@ -67,6 +67,7 @@ def _convert_to_string(value: object) -> str:
 
 
 def format_duration(duration_s: float) -> str:
+    duration_s = max(0.0, duration_s)  # Its two times may come from different clocks.
     if duration_s < 1:
         return f"{duration_s * 1000:.1f} ms"
     if duration_s < 120:

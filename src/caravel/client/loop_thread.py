@@ -7,22 +7,26 @@ import os
 import queue
 import threading
 import weakref
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Generic, TypeVar
 
-import uvloop
-
 from caravel.protocol.errors import ClusterUnavailableError
+
+try:
+    from uvloop import new_event_loop
+except ImportError:  # It does not support Windows.
+    from asyncio import new_event_loop  # type: ignore[assignment]
 
 T = TypeVar("T")
 
 SHUTDOWN_TIMEOUT_S = 0.2
+_CLEANUP_TIMEOUT_S = 3.0
 _SIGNAL_CHECK_INTERVAL_S = 0.5
 _CLOSED_MESSAGE = "the client is closed; open another with caravel.connect()"
 
 
 class _Call(Generic[T]):
-    """One coroutine and its completion. Only `wait_for_task` runs in the caller's thread."""
+    """One coroutine and its completion. Only the `wait_` methods run in the caller's thread."""
 
     def __init__(self, coroutine: Coroutine[Any, Any, T]) -> None:
         self._coroutine = coroutine
@@ -30,14 +34,20 @@ class _Call(Generic[T]):
         # A `KeyboardInterrupt` can corrupt the `Condition` of a `concurrent.futures.Future`.
         # `SimpleQueue.get` is a single C call.
         self._completed_tasks: queue.SimpleQueue[asyncio.Task[T]] = queue.SimpleQueue()
+        self._is_cleaned_up = threading.Event()
 
     def start_task(self) -> None:
         self._task = asyncio.create_task(self._coroutine)
         self._task.add_done_callback(self._completed_tasks.put)
 
     def cancel_task(self) -> None:
-        if self._task is not None:
-            self._task.cancel()
+        if self._task is not None and self._task.cancel():
+            self._task.add_done_callback(lambda _: self._is_cleaned_up.set())
+        else:
+            self._is_cleaned_up.set()
+
+    def wait_for_cleanup(self) -> None:
+        self._is_cleaned_up.wait(_CLEANUP_TIMEOUT_S)
 
     def wait_for_task(self) -> asyncio.Task[T]:
         # A signal that arrives just before the thread blocks is handled only when `get` returns.
@@ -47,10 +57,10 @@ class _Call(Generic[T]):
 
 
 class LoopThread:
-    def __init__(self, on_stop: Callable[[], None]) -> None:
+    def __init__(self, on_stop: Callable[[], Awaitable[None]]) -> None:
         self._on_stop = on_stop
         self._pid = os.getpid()
-        self._loop = uvloop.new_event_loop()
+        self._loop = new_event_loop()
         self._stop_event = asyncio.Event()
         # Orders scheduling against `request_stop`, so that every scheduled coroutine is answered.
         # Reentrant because the garbage collector may call `request_stop` at any allocation.
@@ -72,6 +82,7 @@ class LoopThread:
         except BaseException:
             with contextlib.suppress(ClusterUnavailableError):
                 self._schedule_callback(call.cancel_task)
+                call.wait_for_cleanup()
             raise
         if task.cancelled():
             raise ClusterUnavailableError(_CLOSED_MESSAGE)
@@ -105,7 +116,7 @@ class LoopThread:
 
     async def _serve_until_stopped(self) -> None:
         await self._stop_event.wait()
-        self._on_stop()
+        await self._on_stop()
         # Lets a pending submission report whether its run may be saved before it is cancelled.
         if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
             await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_S)

@@ -1,9 +1,10 @@
 """Validation of the arguments that travel to the store."""
 
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, TypedDict
 
+from caravel.graph.fingerprint import compute_graph_fingerprint
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
 from caravel.protocol.resources import parse_pool_name
@@ -23,6 +24,7 @@ class SubmitKeywords(TypedDict, total=False):
     finish_branches: bool
     user: str | None
     pool: str | None
+    shared: bool
 
 
 @dataclasses.dataclass(slots=True)
@@ -34,20 +36,27 @@ class SubmitOptions:
     finish_branches: bool = False
     user: str | None = None
     pool: str | None = None
+    shared: bool = False
+    graph_fingerprint: bytes = dataclasses.field(default=b"", init=False)
 
     def __post_init__(self) -> None:
         self.name = validate_text("name", self.name)
         self.user = validate_text("user", self.user)
-        self.idempotency_key = validate_text("idempotency_key", self.idempotency_key)
+        self.idempotency_key = validate_idempotency_key(self.idempotency_key)
         self.pool = parse_pool_name(self.pool)
         validate_integer("priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
-        if self.idempotency_key == "":
-            raise InvalidArgumentError("idempotency_key='' is empty; pass None for no key")
+        if type(self.shared) is not bool:  # The string "false" must not publish a run.
+            raise InvalidArgumentError(f"shared={self.shared!r:.80} must be True or False")
+
+    def bind_key(self, get_outputs: Callable[[], object]) -> None:
+        """Bind the idempotency key, if there is one, to the graph of `get_outputs()`."""
+        if self.idempotency_key is not None:
+            self.graph_fingerprint = compute_graph_fingerprint(get_outputs())
 
 
 def split_options(options: dict[str, Any]) -> tuple[SubmitOptions, dict[str, Any]]:
     """Separate the options of the run from those of the compiler."""
-    names = {field.name for field in dataclasses.fields(SubmitOptions)}
+    names = {field.name for field in dataclasses.fields(SubmitOptions) if field.init}
     run_options = {name: value for name, value in options.items() if name in names}
     compile_options = {name: value for name, value in options.items() if name not in names}
     if "task_timeout" in compile_options:
@@ -68,6 +77,12 @@ def validate_text(parameter_name: str, value: object) -> str | None:
     except UnicodeEncodeError:
         raise InvalidArgumentError(f"{parameter_name}={value!r:.80} is not valid Unicode") from None
     return convert_to_exact_str(value)
+
+
+def validate_idempotency_key(value: object) -> str | None:
+    if (key := validate_text("idempotency_key", value)) == "":
+        raise InvalidArgumentError("idempotency_key='' is empty; pass None for no key")
+    return key
 
 
 def validate_integer(parameter_name: str, value: object, minimum: int, maximum: int) -> None:

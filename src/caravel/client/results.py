@@ -13,10 +13,12 @@ from caravel.graph.metadata import (
     build_result,
     get_task_keys,
     import_run_classes,
+    list_leaves,
 )
 from caravel.protocol.client_messages import RunFailure, RunResult
 from caravel.protocol.errors import RunFailedError, SerializationError
 from caravel.protocol.identifiers import RunId
+from caravel.protocol.tasks import OutputReference
 from caravel.serialization.values import deserialize_value
 
 _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?!    )', re.MULTILINE)
@@ -29,12 +31,20 @@ class DownloadedResult:
 
     def build_value(self) -> Any:
         """Return the outputs in the submitted shape, or raise `RunFailedError`."""
-        if (failure := self.result.info.failure) is not None:
-            raise build_run_failed_error(self.result.info.id, failure, self.result.metadata)
+        self._require_success()
         return build_result(self.result.metadata, list(self._deserialize_outputs().values()))
 
     def build_partial_value(self, default: object) -> Any:
         return build_partial_result(self.result.metadata, self._deserialize_outputs(), default)
+
+    def list_outputs(self) -> list[OutputReference]:
+        """Return the outputs in the submitted order, or raise `RunFailedError`."""
+        self._require_success()
+        return list_leaves(build_result(self.result.metadata, self.result.outputs))
+
+    def _require_success(self) -> None:
+        if (failure := self.result.info.failure) is not None:
+            raise build_run_failed_error(self.result.info.id, failure, self.result.metadata)
 
     def _deserialize_outputs(self) -> dict[int, Any]:
         try:

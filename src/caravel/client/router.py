@@ -9,6 +9,7 @@ import random
 import time
 from typing import Any
 
+from caravel.client.abandoned_runs import AbandonedRuns
 from caravel.client.deadline import Deadline
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import (
@@ -47,6 +48,7 @@ class ShardRouter:
         self.credentials = config.credentials
         self.shards = [list(addresses) for addresses in config.shards]
         self.blob_client = BlobClient(self.shards, self.credentials)
+        self.abandoned_runs = AbandonedRuns(self.call)
         self.is_closed = False
         self._connections = [ShardConnection(shard, self.credentials) for shard in self.shards]
         self._answered_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)
@@ -90,12 +92,13 @@ class ShardRouter:
     def has_leader(self, shard_index: int) -> bool:
         return self._connections[shard_index].has_leader
 
-    async def locate_run(self, run_id: RunId) -> None:
+    async def locate_run(self, run_id: RunId, deadline: Deadline) -> None:
         """Make sure that the shard of `run_id` is in the shard map."""
         shard_index = get_shard_index(run_id)
         # Only the answers of all shards prove that the shard does not exist.
-        for allow_partial, timeout_s in ((True, SHARD_MAP_TIMEOUT_S), (False, REQUEST_TIMEOUT_S)):
+        for allow_partial, timeout_s in ((True, SHARD_MAP_TIMEOUT_S), (False, math.inf)):
             if shard_index >= len(self.shards):
+                timeout_s = min(timeout_s, deadline.remaining_s)
                 await self.refresh_shard_map(timeout_s, allow_partial=allow_partial)
         if shard_index >= len(self.shards):
             raise RunNotFoundError(

@@ -79,9 +79,15 @@ class Run(Generic[T_co]):
         """Fail the run and stop its tasks. A final run keeps its status."""
         self._run_coroutine(self._async_run.cancel())
 
-    def retry(self, timeout: float | None = SUBMIT_TIMEOUT_S) -> "Run[T_co]":
-        """Return a new run of the same graph that reuses this failed run's durable outputs."""
-        return Run(self._run_coroutine(self._async_run.retry(timeout)), self._run_coroutine)
+    def retry(
+        self, timeout: float | None = SUBMIT_TIMEOUT_S, *, idempotency_key: str | None = None
+    ) -> "Run[T_co]":
+        """Return a new run of the same graph that reuses this failed run's durable outputs.
+
+        A repeated `idempotency_key` returns the earlier retry.
+        """
+        retry = self._async_run.retry(timeout, idempotency_key=idempotency_key)
+        return Run(self._run_coroutine(retry), self._run_coroutine)
 
     def delete(self) -> None:
         """Delete a final run and its outputs."""

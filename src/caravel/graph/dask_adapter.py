@@ -49,6 +49,12 @@ def compile_dask_graph(
     return CompiledDaskGraph(**fields, client_steps=client_steps)
 
 
+def convert_dask_graph(dsk: Any, keys: Any) -> Any:
+    """Return the nodes of `keys`, including those that would run in the client."""
+    graph = convert_legacy_graph(_materialize_graph(dsk))
+    return _GraphConverter(graph, _flatten_keys(keys), DEFAULT_OPTIONS).build_outputs(keys)
+
+
 class _Chain:
     """Dask tasks that become one Caravel task: each is the only reader of the one before it."""
 

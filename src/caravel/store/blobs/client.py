@@ -91,6 +91,7 @@ class BlobClient:
         timeout_s: float | None,
         allocate: Callable[[int], memoryview] | None = None,
         semaphore: asyncio.Semaphore | None = None,
+        read_token: bytes = b"",
     ) -> memoryview:
         """Return the verified content of a stored blob, or of an inline blob of the run's plan.
 
@@ -100,7 +101,7 @@ class BlobClient:
 
         async def download_blob(link: BlobLink, silence_timeout_s: float) -> memoryview:
             async with semaphore or contextlib.nullcontext():
-                download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s)
+                download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
                 return await download.read_blob(allocate)
 
         shard_index = get_shard_index(run_id)

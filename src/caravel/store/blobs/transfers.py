@@ -116,8 +116,14 @@ class ReplicaDownload:
     """One attempt to read a blob from one replica."""
 
     def __init__(
-        self, link: BlobLink, run_id: RunId | None, blob_id: BlobId, silence_timeout_s: float
+        self,
+        link: BlobLink,
+        run_id: RunId | None,
+        blob_id: BlobId,
+        silence_timeout_s: float,
+        read_token: bytes = b"",
     ) -> None:
+        self._read_token = read_token
         self._link = link
         self._run_id = run_id
         self._blob_id = blob_id
@@ -138,7 +144,7 @@ class ReplicaDownload:
         return buffer[:blob_size]
 
     async def read_chunk(self, offset: int) -> Chunk:
-        request = ReadChunk(self._run_id, self._blob_id, offset)
+        request = ReadChunk(self._run_id, self._blob_id, offset, self._read_token)
         async with self._link.read_slots:
             result = await self._link.send_request(request, self._silence_timeout_s)
         if not isinstance(result, Chunk):

@@ -115,6 +115,8 @@ class ClientGateway:
                 record = await self.queries.read_record(run_id)
                 return await self._submissions.retry_run(principal, record, new_run_id)
             case messages.CancelRun(run_id):
+                # An interrupted client cancels a run whose submission is not yet answered.
+                await self._submissions.wait_for_outcome(run_id)
                 await self._check_owner(principal, run_id, "cancel")
                 await self._batcher.execute_operation(CancelActiveRun(run_id, principal.name))
             case messages.DeleteRun():
