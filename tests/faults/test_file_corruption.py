@@ -90,7 +90,7 @@ def read_replay_state(path):
         history.open(min_index=0)
         return [
             (
-                history.get_keyed_run_id(change_index, "ada", "target-key"),
+                history.get_keyed_run(change_index, "ada", "target-key"),
                 history.get_run_state(change_index, "target-kept"),
                 history.get_run_state(change_index, "target-deleted"),
                 history.find_referenced_blobs(change_index, [b"target-kept", b"target-deleted"]),
@@ -109,7 +109,7 @@ def test_damaged_keys_tombstones_and_blob_references(tmp_path, monkeypatch):
     path = tmp_path / "history.sqlite"
     with contextlib.closing(run_history.RunHistory(path)) as history:
         history.open(min_index=0)
-        history.add_key(2, "ada", "target-key", "target-kept")
+        history.add_key(2, "ada", "target-key", "target-kept", b"fingerprint")
         for index, run_id in enumerate(["target-kept", "target-deleted"], start=3):
             info = RunInfo(run_id, None, "ada", 0, RunStatus.COMPLETED, 1, 1, 1.0, 2.0, None, [])
             history.add_run(index, RunResult(info, [], b""), b"", {run_id.encode()})

@@ -125,7 +125,7 @@ def test_zarr_regions_of_a_target_that_a_task_opens_are_checked(tmp_path):
     ("partition_count", "build_frame"),
     [
         (3, lambda frame: frame.shuffle("zone", ignore_index=True)),
-        (3, lambda frame: frame.shuffle("zone", ignore_index=True, npartitions=5).reset_index()),
+        (3, lambda frame: frame.shuffle("zone", ignore_index=True, npartitions=5)),
         (3, lambda frame: frame.sort_values("area", ignore_index=True)),
         (3, lambda frame: frame.drop_duplicates("area", split_out=2)),
         (9, lambda frame: frame.shuffle("area", ignore_index=True, max_branch=2)),

@@ -126,10 +126,10 @@ def test_version_2_file_is_migrated_with_all_its_rows(path, monkeypatch):
             "deleted": database.RunRow(3, deleted_info, {b"b"}, b"info", b"result", b"archive"),
         },
         tombstones={"deleted": (3, 4)},
-        keys={("ada", "key"): ("kept", 1)},
     )
     with contextlib.closing(database.connect_database(path)) as connection:
         connection.executescript(schema.MIGRATION_SCRIPTS[2])
+        connection.execute("INSERT INTO idempotency_keys VALUES ('ada', 'key', 'kept', 1)")
         database.write_changes(connection, changes)
 
     with contextlib.closing(RunHistory(path)) as history:
@@ -140,7 +140,7 @@ def test_version_2_file_is_migrated_with_all_its_rows(path, monkeypatch):
                 history.open(min_index=0)
         for min_index in (0, 4):
             history.open(min_index)
-            assert history.get_keyed_run_id(4, "ada", "key") == "kept"
+            assert history.get_keyed_run(4, "ada", "key") == ("kept", b"")
             assert history.get_run_state(4, "deleted") == "deleted"
             assert history.find_referenced_blobs(3, [b"a", b"b"]) == {b"a", b"b"}
             assert history.find_referenced_blobs(4, [b"a", b"b"]) == {b"a"}

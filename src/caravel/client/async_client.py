@@ -87,7 +87,9 @@ class AsyncClient:
         run_options, compile_options = split_options(options)
         compiled = await asyncio.to_thread(compile_keyed_graph, graph, keys, **compile_options)
         if run_options.idempotency_key is not None:
-            await asyncio.to_thread(run_options.bind_key, lambda: convert_keyed_graph(graph, keys, {}))
+            await asyncio.to_thread(
+                run_options.bind_key, lambda: convert_keyed_graph(graph, keys, {})
+            )
         return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> AsyncRun:

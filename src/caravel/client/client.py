@@ -22,8 +22,8 @@ from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
-from caravel.graph.nodes import Node
 from caravel.graph.keyed import convert_keyed_graph
+from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import RunInfo, RunStatus
 from caravel.protocol.errors import ClusterUnavailableError, RunFailedError
 from caravel.protocol.tasks import OutputReference

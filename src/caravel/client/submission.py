@@ -44,6 +44,8 @@ async def submit_compiled_graph(
         client_id=router.client_id,
         finish_branches=bool(options.finish_branches),
         pool=options.pool or DEFAULT_POOL,
+        is_shared=options.shared,
+        graph_fingerprint=options.graph_fingerprint,
     )
     while True:
         try:
@@ -63,6 +65,12 @@ async def send_until_admitted(
     while True:
         try:
             return RunId(await router.call(shard_index, request, RunId, deadline.remaining_s))
+        except asyncio.CancelledError:
+            # The caller never receives the run ID. With a key, it can find the run again.
+            if request.idempotency_key is None:
+                run_id = request.new_run_id if isinstance(request, RetryRun) else request.run_id
+                await router.abandoned_runs.cancel_run(run_id)
+            raise
         except ClusterOverloadedError as error:
             # Jitter keeps refused clients from returning together.
             delay_s = error.retry_after_s * random.uniform(1.0, 1.5)

@@ -145,7 +145,10 @@ def _materialize_graph(dsk: Any) -> Mapping[Any, Any]:
     if shuffles := sys.modules.get("dask.dataframe.dask_expr._shuffle"):
         while (shuffle := next(expression.find_operations(shuffles.DiskShuffle), None)) is not None:
             # A disk shuffle keeps the index whatever `ignore_index` is, as its metadata says.
-            operands = shuffle.substitute_parameters({"ignore_index": False}).operands
+            parameters: dict[str, Any] = {"ignore_index": False}
+            if shuffle._filtered:  # A shuffle in several stages cannot select partitions.
+                parameters["options"] = {"max_branch": shuffle.npartitions}
+            operands = shuffle.substitute_parameters(parameters).operands
             rewritten = expression.substitute(shuffle, shuffles.TaskShuffle(*operands))
             if rewritten._name == expression._name:
                 break  # `StepBuilder` refuses the remaining shuffle.

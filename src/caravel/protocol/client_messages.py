@@ -51,6 +51,7 @@ class RunInfo(Record):
     functions: list[FunctionProgress]
     stall_reason: str | None = None  # Why an unfinished run is not moving.
     pool: str = DEFAULT_POOL
+    is_shared: bool = False  # Whether every user may read the run.
 
 
 class TaskInfo(Record):
@@ -72,6 +73,8 @@ class TaskInfo(Record):
     commit_index: int | None
     loss_count: int  # Owners that were lost while they held the task.
     restore_count: int  # Recomputations of the committed output.
+    parent_index: int | None = None  # The task that returned the graph with this task.
+    result_index: int | None = None  # If the task returned a graph: the task with its value.
 
 
 class TaskLog(Record):
@@ -89,6 +92,7 @@ class RunResult(Record):
     info: RunInfo
     outputs: list[OutputReference]
     metadata: bytes
+    read_tokens: dict[int, bytes] = {}  # By task index: the caller's `ReadChunk.read_token`.
 
 
 class WorkerInfo(Record):
@@ -102,6 +106,8 @@ class WorkerInfo(Record):
     reported_at: float = 0.0  # Unix time at which the leader received the load figures.
     pool: str = DEFAULT_POOL
     memory_limit: int = 0
+    local_failure_count: int = 0  # Tasks that failed here and then succeeded on another worker.
+    local_failure_text: str | None = None
 
 
 class ReplicaStatus(Record):
@@ -146,6 +152,9 @@ class SubmitRun(Message):
     pool: str = DEFAULT_POOL
     client_id: bytes = b""  # Random, and the same for all runs of one `Client`.
     package_versions: str = ""  # The client's, of the packages that the tasks use.
+    is_shared: bool = False
+    graph_fingerprint: bytes = b""  # Must equal that of the first run with `idempotency_key`.
+    parent_run_id: RunId | None = None  # Set if a task submits the run.
 
 
 class RetryRun(Message):
@@ -153,6 +162,7 @@ class RetryRun(Message):
 
     run_id: RunId
     new_run_id: RunId
+    idempotency_key: str | None = None
 
 
 class WatchRun(Message):
@@ -171,6 +181,7 @@ class ListRuns(Message):
     status: RunStatus | None = None
     name_prefix: str | None = None
     submitted_before: float | None = None
+    before_run_id: RunId = ""  # Runs with a lower ID also match at exactly `submitted_before`.
 
 
 class ListTasks(Message):

@@ -94,6 +94,14 @@ class InvalidArgumentError(CaravelError, ValueError):
     """An argument of a client method or a command has a wrong type or value."""
 
 
+class IdempotencyKeyError(InvalidArgumentError):
+    """The key belongs to the run `run_id`, which has another graph. Nothing was saved."""
+
+    @property
+    def run_id(self) -> str:
+        return str(self).removeprefix("run_id=").partition(" ")[0]
+
+
 class StorageFullError(CaravelError):
     """An object fits neither in a worker's memory nor on its disk."""
 

@@ -15,7 +15,12 @@ from caravel.protocol.client_messages import (
     SetShardAddresses,
     UserInfo,
 )
-from caravel.protocol.errors import RunNotFoundError, RunStateError, StaleReceiptsError
+from caravel.protocol.errors import (
+    IdempotencyKeyError,
+    RunNotFoundError,
+    RunStateError,
+    StaleReceiptsError,
+)
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.structs import Record
 from caravel.protocol.worker_messages import StoreToWorker, TaskCommand
@@ -173,10 +178,10 @@ class ShardState:
 
     def _apply_operation(self, operation: ClientOperation) -> Outcome:
         match operation:
-            case AddRun(header=header, idempotency_key=key):
-                return self.find_saved_run(header, key) or self._add_run(operation)
-            case AddRetry(header):
-                return self.find_saved_run(header, None) or self._add_retry(operation)
+            case AddRun(header=header, idempotency_key=key, graph_fingerprint=fingerprint):
+                return self.find_saved_run(header, key, fingerprint) or self._add_run(operation)
+            case AddRetry(header=header, idempotency_key=key, graph_fingerprint=fingerprint):
+                return self.find_saved_run(header, key, fingerprint) or self._add_retry(operation)
             case CancelActiveRun(run_id, user_name):
                 self.table.cancel_run(run_id, user_name)
             case DeleteRun(run_id):
@@ -189,14 +194,13 @@ class ShardState:
         return None
 
     def _add_run(self, operation: AddRun) -> Outcome:
-        header, plan, key = operation.header, operation.plan, operation.idempotency_key
+        header, plan = operation.header, operation.plan
         if not self.ledger.are_receipts_current(operation.receipts, plan.stored_blob_ids):
             return StaleReceiptsError(
                 f"run_id={header.run_id} was not saved: its blob receipts are outdated; "
                 "upload the blobs again"
             )
-        if key is not None:
-            self.history.add_key(self._advance_change_index(), header.user, key, header.run_id)
+        self._add_key(operation)
         self.table.add_run(header, plan, operation.slot_count)
         self._effects.added_run_ids.append(header.run_id)
         return header.run_id
@@ -206,11 +210,19 @@ class ShardState:
         # The failed run's references keep the blobs alive, so a retry needs no receipts.
         if self.get_history_state(failed_record.header.run_id) != "finished":
             return self.build_missing_run_error(failed_record.header.run_id)
+        self._add_key(operation)
         self.table.add_run(
             operation.header, failed_record.plan, operation.slot_count, failed_record
         )
         self._effects.added_run_ids.append(operation.header.run_id)
         return operation.header.run_id
+
+    def _add_key(self, operation: AddRun | AddRetry) -> None:
+        if (key := operation.idempotency_key) is not None:
+            header, index = operation.header, self._advance_change_index()
+            self.history.add_key(
+                index, header.user, key, header.run_id, operation.graph_fingerprint
+            )
 
     def _delete_run(self, run_id: RunId) -> Outcome:
         if run_id in self.table.runs:
@@ -220,13 +232,24 @@ class ShardState:
             self.history.delete_run(self._advance_change_index(), run_id)
         return None
 
-    def find_saved_run(self, header: RunHeader, key: str | None) -> RunId | None:
+    def find_saved_run(
+        self, header: RunHeader, key: str | None, fingerprint: bytes
+    ) -> RunId | IdempotencyKeyError | None:
         """Return the run that an earlier submission with this run ID or idempotency key saved."""
         if self.is_saved(header.run_id):
             return header.run_id
         if key is None:
             return None
-        return self.history.get_keyed_run_id(self.change_index, header.user, key)
+        if (keyed_run := self.history.get_keyed_run(self.change_index, header.user, key)) is None:
+            return None
+        run_id, first_fingerprint = keyed_run
+        # A key from before 0.3.0 has no fingerprint.
+        if first_fingerprint in (fingerprint, b""):
+            return run_id
+        return IdempotencyKeyError(
+            f"run_id={run_id} already has idempotency_key={key!r} and differs in its functions, "
+            "structure or arguments, or in the run that it retries; use another key"
+        )
 
     def get_history_state(self, run_id: RunId) -> HistoryState:
         return self.history.get_run_state(self.change_index, run_id)

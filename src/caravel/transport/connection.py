@@ -45,6 +45,7 @@ class Connection(asyncio.Protocol):
         unsent_proof: bytes = b"",
     ) -> None:
         self.principal = principal
+        self.signing_key: bytes  # Set on an accepted connection. The same on every node.
         self.is_closed = False
         self.is_writing_paused = False
         self.on_message: Callable[[Any], None] = _ignore_event

@@ -54,6 +54,7 @@ class Listener:
 
         def attach_protocol(transport: asyncio.Transport, principal: Principal) -> Connection:
             connection = Connection(transport, principal, message_type)
+            connection.signing_key = self.credentials.secret
             on_connection(connection)
             return connection
 

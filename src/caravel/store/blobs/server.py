@@ -18,6 +18,7 @@ from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
 from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.storage import BlobStorage
 from caravel.store.blobs.uploads import UploadTable
+from caravel.store.read_tokens import may_read_blob
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Principal
 from caravel.transport.listener import Listener
@@ -97,7 +98,13 @@ class BlobServer:
             self._collector.handle_request(message)
 
     def _handle_request(self, session: _Session, request: messages.BlobRequest) -> None:
-        body = request.body
+        body, principal = request.body, session.connection.principal
+        if isinstance(body, messages.ReadChunk) and not may_read_blob(
+            session.connection.signing_key, principal, body.blob_id, body.read_token
+        ):
+            refusal = messages.RequestRefused(f"user={principal.name!r} has no valid read_token")
+            session.connection.send(messages.BlobReply(request.request_id, refusal))
+            return
         if isinstance(body, messages.ReadChunk) and (
             chunk := self._reader.get_resident_chunk(body)
         ):
@@ -146,6 +153,7 @@ class BlobServer:
         if receipt.replica_index == OBJECT_STORAGE_INDEX and not request.is_sole_recipient:
             return messages.SoleRecipientRequired()
         if isinstance(body, messages.FindBlobs):
+            _check_write_permission(session.connection.principal, body.blob_ids)
             durable_ids = await self._storage.find_durable_blobs(body.blob_ids)
             return messages.BlobsSaved(durable_ids, receipt)
         if isinstance(body, messages.WriteBlobs):

@@ -44,8 +44,8 @@ class ChangeSet:
     runs: dict[RunId, RunRow] = dataclasses.field(default_factory=dict)
     # run_id -> (finished_index, deleted_index)
     tombstones: dict[RunId, tuple[int, int]] = dataclasses.field(default_factory=dict)
-    # (user, key) -> (run_id, change_index)
-    keys: dict[tuple[str, str], tuple[RunId, int]] = dataclasses.field(default_factory=dict)
+    # (user, key) -> (run_id, change_index, fingerprint)
+    keys: dict[tuple[str, str], tuple[RunId, int, bytes]] = dataclasses.field(default_factory=dict)
     min_replay_index: int = 0
     size: int = 0
 
@@ -212,15 +212,15 @@ def _verify_absence(connection: sqlite3.Connection, run_id: RunId) -> None:
         raise CorruptStateError(f"only one of two indices has run_id={run_id}")
 
 
-def read_keyed_run_id(
+def read_keyed_run(
     connection: sqlite3.Connection, user: str, key: str, max_index: int
-) -> RunId | None:
+) -> tuple[RunId, bytes] | None:
     statement = (
-        "SELECT run_id FROM idempotency_keys {idempotency_keys} "
+        "SELECT run_id, fingerprint FROM idempotency_keys {idempotency_keys} "
         "WHERE user = ?1 AND key = ?2 AND change_index <= ?3"
     )
     rows = _select_mirrored(connection, statement, (user, key, max_index))
-    return str(rows[0][0]) if rows else None
+    return rows[0] if rows else None
 
 
 def read_detail(
@@ -240,10 +240,14 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
         "user": query.user,
         "status": query.status,
         "before": float("inf") if query.submitted_before is None else query.submitted_before,
+        "before_run_id": query.before_run_id,
         "limit": limit,
     }
     equal_columns = [column for column in ("user", "status") if parameters[column] is not None]
-    conditions = ["submitted_at < :before", *(f"{column} = :{column}" for column in equal_columns)]
+    conditions = [
+        "submitted_at <= :before AND (submitted_at < :before OR run_id < :before_run_id)",
+        *(f"{column} = :{column}" for column in equal_columns),
+    ]
     index_suffix = "_".join(equal_columns) or "time"
     if query.name_prefix:
         prefix = query.name_prefix.encode()
@@ -259,7 +263,7 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
     rows = connection.execute(
         f"SELECT run_id, info FROM runs WHERE rowid IN (SELECT rowid FROM runs "
         f"INDEXED BY runs_by_{index_suffix} WHERE {' AND '.join(conditions)} "
-        "ORDER BY submitted_at DESC LIMIT :limit)",
+        "ORDER BY submitted_at DESC, run_id DESC LIMIT :limit)",
         parameters,
     ).fetchall()
     return [_unpack_value(run_id, value) for run_id, value in rows]

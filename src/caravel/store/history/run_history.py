@@ -37,7 +37,10 @@ def matches_query(info: RunInfo, query: ListRuns) -> bool:
         query.user in (None, info.user)
         and query.status in (None, info.status)
         and (info.name or "").startswith(query.name_prefix or "")
-        and (query.submitted_before is None or info.submitted_at < query.submitted_before)
+        and (
+            query.submitted_before is None
+            or (info.submitted_at, info.id) < (query.submitted_before, query.before_run_id)
+        )
     )
 
 
@@ -120,8 +123,10 @@ class RunHistory:
         changes.runs[result.info.id] = row
         changes.size += len(archive) + len(row.result)
 
-    def add_key(self, change_index: int, user: str, key: str, run_id: RunId) -> None:
-        self._get_change_set(change_index).keys[user, key] = (run_id, change_index)
+    def add_key(
+        self, change_index: int, user: str, key: str, run_id: RunId, fingerprint: bytes
+    ) -> None:
+        self._get_change_set(change_index).keys[user, key] = (run_id, change_index, fingerprint)
 
     def delete_run(self, change_index: int, run_id: RunId) -> None:
         """Replace a finished run by a tombstone."""
@@ -155,12 +160,13 @@ class RunHistory:
         with self._abort_on_corruption():
             return database.read_run_indices(self._loop_connection, run_id)
 
-    def get_keyed_run_id(self, change_index: int, user: str, key: str) -> RunId | None:
+    def get_keyed_run(self, change_index: int, user: str, key: str) -> tuple[RunId, bytes] | None:
+        """Return the run ID and the graph fingerprint of an idempotency key."""
         for changes in self._changes:
             if (user, key) in changes.keys:
-                return changes.keys[user, key][0]
+                return changes.keys[user, key][::2]
         with self._abort_on_corruption():
-            return database.read_keyed_run_id(self._loop_connection, user, key, change_index)
+            return database.read_keyed_run(self._loop_connection, user, key, change_index)
 
     async def read_detail(self, run_id: RunId, column: DetailColumn) -> bytes | None:
         """Return the encoded result or the archive of a finished run."""

@@ -61,9 +61,20 @@ PRAGMA application_id = 3;
 COMMIT;
 """
 
+_VERSION_4_SCRIPT = """
+BEGIN;
+ALTER TABLE idempotency_keys ADD COLUMN fingerprint BLOB NOT NULL DEFAULT x'';
+DROP INDEX idempotency_keys_mirror;
+CREATE INDEX idempotency_keys_mirror
+    ON idempotency_keys (user, key, run_id, change_index, fingerprint);
+PRAGMA user_version = 4;
+PRAGMA application_id = 4;
+COMMIT;
+"""
+
 # Each script is one transaction that produces its version from the one before. Any change to the
 # text of a CREATE statement needs a new version: see `verify_schema`.
-MIGRATION_SCRIPTS = {2: _VERSION_2_SCRIPT, 3: _VERSION_3_SCRIPT}
+MIGRATION_SCRIPTS = {2: _VERSION_2_SCRIPT, 3: _VERSION_3_SCRIPT, 4: _VERSION_4_SCRIPT}
 
 # A mirror is a covering index: a second copy of a table's lookup columns, on other pages. Unlike a
 # checksum per row, a comparison with it also detects a row that a damaged page no longer yields.

@@ -17,6 +17,7 @@ from caravel.store.leader.permissions import require_admin, require_owner
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.submissions import RunSubmissions
+from caravel.store.read_tokens import add_read_tokens
 from caravel.store.runs.reports import list_tasks
 from caravel.store.state import ShardState
 from caravel.transport.addresses import split_address
@@ -95,6 +96,8 @@ class ClientGateway:
             message = f"the store failed with {error!r}; see the log of the shard leader"
             send_error(connection, request.request_id, errors.CaravelError(message))
         else:
+            if isinstance(value, messages.RunResult):
+                value = add_read_tokens(connection.signing_key, connection.principal, value)
             send_reply(connection, request.request_id, value)
 
     async def _execute_request(self, principal: Principal, body: messages.RequestBody) -> Any:
@@ -102,18 +105,18 @@ class ClientGateway:
             case messages.SubmitRun():
                 return await self._submissions.submit_run(principal, body)
             case messages.WatchRun():
-                return await self.queries.watch_run(body)
+                return await self.queries.watch_run(principal, body)
             case messages.ListRuns():
-                return await self.queries.list_runs(body)
+                return await self.queries.list_runs(principal, body)
             case messages.ListTasks(run_id, start, stop):
-                return list_tasks(await self.queries.read_record(run_id), start, stop)
+                return list_tasks(await self.queries.read_record(principal, run_id), start, stop)
             case messages.GetLogs(run_id):
-                return (await self.queries.read_record(run_id)).logs
+                return (await self.queries.read_record(principal, run_id)).logs
             case messages.RetryRun(run_id, new_run_id):
                 if self._state.is_saved(new_run_id):
                     return new_run_id
-                record = await self.queries.read_record(run_id)
-                return await self._submissions.retry_run(principal, record, new_run_id)
+                record = await self.queries.read_record(principal, run_id)
+                return await self._submissions.retry_run(principal, record, body)
             case messages.CancelRun(run_id):
                 # An interrupted client cancels a run whose submission is not yet answered.
                 await self._submissions.wait_for_outcome(run_id)
@@ -145,7 +148,7 @@ class ClientGateway:
         return None
 
     async def _check_owner(self, principal: Principal, run_id: str, verb: str) -> None:
-        require_owner(principal, (await self.queries.read_result(run_id)).info.user, verb)
+        require_owner(principal, await self.queries.read_owner(run_id), verb)
 
     async def _delete_run(self, principal: Principal, request: messages.DeleteRun) -> None:
         try:

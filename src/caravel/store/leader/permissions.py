@@ -1,5 +1,6 @@
-"""Who may do what. Every authenticated user may read every run."""
+"""Who may do what. Only its owner and admins may read a run that is not shared."""
 
+from caravel.protocol.client_messages import RunInfo
 from caravel.protocol.errors import PermissionDeniedError
 from caravel.transport.credentials import Principal
 
@@ -12,3 +13,36 @@ def require_admin(principal: Principal, action: str) -> None:
 def require_owner(principal: Principal, owner: str, verb: str) -> None:
     if principal.name != owner:
         require_admin(principal, f"{verb} a run of user={owner!r}")
+
+
+def require_reader(principal: Principal, owner: str, is_shared: bool) -> None:
+    if not _may_read(principal, owner, is_shared):
+        raise PermissionDeniedError(
+            f"user={principal.name!r} may not read a private run of user={owner!r}; ask an admin, "
+            "or ask the owner to submit it with shared=True or --shared"
+        )
+
+
+def redact_run_info(principal: Principal, info: RunInfo) -> RunInfo:
+    """Return `info`, or for another user's private run only the columns of `caravel runs`."""
+    if _may_read(principal, info.user, info.is_shared):
+        return info
+    # The public fields are listed, so that a new field is private.
+    return RunInfo(
+        id=info.id,
+        name=info.name,
+        user=info.user,
+        priority=info.priority,
+        status=info.status,
+        task_count=info.task_count,
+        committed_count=info.committed_count,
+        submitted_at=info.submitted_at,
+        finished_at=info.finished_at,
+        failure=None,
+        functions=[],
+        pool=info.pool,
+    )
+
+
+def _may_read(principal: Principal, owner: str, is_shared: bool) -> bool:
+    return is_shared or principal.name == owner or principal.role != "user"

@@ -12,16 +12,20 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_LISTED_RUN_COUNT
 from caravel.raft.node import RaftNode
 from caravel.store.history.run_history import matches_query
+from caravel.store.leader.permissions import redact_run_info, require_reader
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.stalls import describe_stall
 from caravel.store.runs.record import RunRecord, decode_record
 from caravel.store.runs.reports import build_run_info
 from caravel.store.state import ShardState
+from caravel.transport.credentials import Principal
 
 MAX_WATCH_S = 600.0
 
 
 class RunQueries:
+    """Every method that returns a run's data takes the `principal` to authorize."""
+
     def __init__(self, state: ShardState, raft: RaftNode, registry: WorkerRegistry) -> None:
         self._state = state
         self._raft = raft
@@ -35,13 +39,18 @@ class RunQueries:
             if not future.cancelled():
                 future.set_result(result)
 
-    async def watch_run(self, request: WatchRun) -> RunResult:
+    async def watch_run(self, principal: Principal, request: WatchRun) -> RunResult:
         result = None
-        if request.timeout_s > 0 and request.run_id in self._state.table.runs:
+        if request.timeout_s > 0 and (run := self._state.table.runs.get(request.run_id)):
+            require_reader(principal, run.record.header.user, run.record.header.is_shared)
             result = await self._wait_until_final(request.run_id, request.timeout_s)
         if result is None:
-            result = await self.read_result(request.run_id)
+            result = await self._read_result(request.run_id)
+        require_reader(principal, result.info.user, result.info.is_shared)
         return result if request.include_outputs else RunResult(result.info, [], b"")
+
+    async def read_owner(self, run_id: RunId) -> str:
+        return (await self._read_result(run_id)).info.user
 
     async def _wait_until_final(self, run_id: RunId, timeout_s: float) -> RunResult | None:
         future: asyncio.Future[RunResult] = asyncio.Future()
@@ -55,7 +64,7 @@ class RunQueries:
             futures.discard(future)
         return None
 
-    async def read_result(self, run_id: RunId) -> RunResult:
+    async def _read_result(self, run_id: RunId) -> RunResult:
         await self._raft.confirm_read()
         if run := self._state.table.runs.get(run_id):
             return RunResult(self._add_stall_reason(build_run_info(run.record)), [], b"")
@@ -63,7 +72,12 @@ class RunQueries:
             raise self._state.build_missing_run_error(run_id)
         return msgspec.msgpack.decode(data, type=RunResult)
 
-    async def read_record(self, run_id: RunId) -> RunRecord:
+    async def read_record(self, principal: Principal, run_id: RunId) -> RunRecord:
+        record = await self._read_record(run_id)
+        require_reader(principal, record.header.user, record.header.is_shared)
+        return record
+
+    async def _read_record(self, run_id: RunId) -> RunRecord:
         await self._raft.confirm_read()
         if run := self._state.table.runs.get(run_id):
             return run.record
@@ -74,7 +88,7 @@ class RunQueries:
         self._record_cache = {run_id: decode_record(archive)}
         return self._record_cache[run_id]
 
-    async def list_runs(self, query: ListRuns) -> list[RunInfo]:
+    async def list_runs(self, principal: Principal, query: ListRuns) -> list[RunInfo]:
         if not 0 <= query.limit <= MAX_LISTED_RUN_COUNT:
             raise InvalidArgumentError(f"limit={query.limit} is not in 0..{MAX_LISTED_RUN_COUNT}")
         await self._raft.confirm_read()
@@ -82,8 +96,10 @@ class RunQueries:
         infos = {info.id: info for info in active_infos if matches_query(info, query)}
         # A run that finishes meanwhile may be in both, and its final status wins.
         infos.update((info.id, info) for info in await self._state.history.list_runs(query))
-        newest = heapq.nlargest(query.limit, infos.values(), key=lambda info: info.submitted_at)
-        return [self._add_stall_reason(info) for info in newest]
+        newest = heapq.nlargest(
+            query.limit, infos.values(), key=lambda info: (info.submitted_at, info.id)
+        )
+        return [redact_run_info(principal, self._add_stall_reason(info)) for info in newest]
 
     def _add_stall_reason(self, info: RunInfo) -> RunInfo:
         if run := self._state.table.runs.get(info.id):

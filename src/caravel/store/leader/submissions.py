@@ -8,10 +8,11 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from caravel.protocol import limits
-from caravel.protocol.client_messages import RunStatus, SubmitRun
+from caravel.protocol.client_messages import RetryRun, RunStatus, SubmitRun
 from caravel.protocol.errors import (
     CaravelError,
     GraphTooLargeError,
+    IdempotencyKeyError,
     IncompatibleVersionError,
     InvalidArgumentError,
     RunStateError,
@@ -33,6 +34,7 @@ from caravel.transport.credentials import Principal
 
 # Validating a larger plan on the event loop would delay commits and heartbeats.
 MAX_INLINE_VALIDATION_SIZE = 1 * limits.MIB
+MAX_FINGERPRINT_SIZE = 32
 MAX_OPERATION_SIZE = limits.MAX_RAFT_PAYLOAD_SIZE - limits.KIB
 
 
@@ -67,6 +69,8 @@ class RunSubmissions:
             request.finish_branches,
             pool=parse_pool_name(request.pool),
         )
+        header.is_shared = request.is_shared
+        fingerprint = request.graph_fingerprint
 
         async def prepare_operation() -> AddRun:
             self._check_python_version(request.python_version)
@@ -77,17 +81,18 @@ class RunSubmissions:
                 client_key=_compute_client_key(principal, user, request.client_id),
             )
             slot_count = self._registry.estimate_slot_count()
-            operation = AddRun(header, plan, slot_count, request.receipts, key)
+            operation = AddRun(header, plan, slot_count, request.receipts, key, fingerprint)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
                 await asyncio.to_thread(validate_plan, plan)
             else:
                 validate_plan(plan)
             return operation
 
-        return await self._save_run(header, plan, key, prepare_operation)
+        return await self._save_run(header, plan, key, fingerprint, prepare_operation)
 
-    async def retry_run(self, principal: Principal, record: RunRecord, new_run_id: RunId) -> RunId:
-        run_id = record.header.run_id
+    async def retry_run(self, principal: Principal, record: RunRecord, request: RetryRun) -> RunId:
+        run_id, new_run_id, key = request.run_id, request.new_run_id, request.idempotency_key
+        fingerprint = run_id.encode()  # The key matches only another retry of the same run.
         require_owner(principal, record.header.user, "retry")
         if record.status is not RunStatus.FAILED:
             raise RunStateError(f"{run_id=} is {record.status}; only a failed run can be retried")
@@ -101,25 +106,38 @@ class RunSubmissions:
 
         async def prepare_operation() -> AddRetry:
             archive = await asyncio.to_thread(zlib.compress, encode_record(record), 1)
-            operation = AddRetry(header, archive, self._registry.estimate_slot_count())
+            operation = AddRetry(
+                header, archive, self._registry.estimate_slot_count(), key, fingerprint
+            )
             _check_operation_size(operation)
             return operation
 
-        return await self._save_run(header, record.plan, None, prepare_operation)
+        return await self._save_run(header, record.plan, key, fingerprint, prepare_operation)
+
+    async def wait_for_outcome(self, identity: RunId | tuple[str, str]) -> None:
+        """Return when no submission with this run ID, or this user and key, is in flight."""
+        while (submission := self._in_flight.get(identity)) is not None:
+            await submission.wait()
 
     async def _save_run(
         self,
         header: RunHeader,
         plan: Plan,
         key: str | None,
+        fingerprint: bytes,
         prepare_operation: Callable[[], Awaitable[AddRun | AddRetry]],
     ) -> RunId:
         self._check_header(header, key)
+        if len(fingerprint) > MAX_FINGERPRINT_SIZE:
+            raise InvalidArgumentError(
+                f"graph_fingerprint has size={len(fingerprint)}, over {MAX_FINGERPRINT_SIZE}"
+            )
         identity = header.run_id if key is None else (header.user, key)
-        while (earlier_submission := self._in_flight.get(identity)) is not None:
-            await earlier_submission.wait()
-        if saved_run_id := self._state.find_saved_run(header, key):
-            return saved_run_id
+        await self.wait_for_outcome(identity)
+        if outcome := self._state.find_saved_run(header, key, fingerprint):
+            if isinstance(outcome, IdempotencyKeyError):
+                raise outcome
+            return outcome
         self._in_flight[identity] = asyncio.Event()
         try:
             self._admission.admit_run(header.run_id, header.user, plan)

@@ -28,6 +28,7 @@ def build_run_info(record: RunRecord) -> RunInfo:
         finished_at=record.finished_at,
         failure=record.failure,
         functions=list(functions.values()),
+        is_shared=header.is_shared,
         pool=header.pool,
     )
 

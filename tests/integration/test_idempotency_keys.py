@@ -1,0 +1,134 @@
+import dataclasses
+import functools
+import operator
+import os
+import subprocess
+import sys
+
+import dask.array as da
+import numpy as np
+import pandas as pd
+import pytest
+
+import caravel
+from caravel.graph.fingerprint import compute_graph_fingerprint
+from tests.integration.client_tasks import add, read_file
+
+PROGRAM = """
+import dataclasses, enum, pathlib, sys, uuid
+import dask, dask.array as da, dask.bag as db, dask.dataframe as dd
+import numpy as np, pandas as pd, xarray as xr
+import caravel
+
+LAUNCH_ID = uuid.uuid4()
+Band = enum.Enum("Band", "RED GREEN")
+
+@dataclasses.dataclass
+class Request:
+    bands: set
+    source: object
+
+@caravel.task
+def describe(*args):
+    return len(args), str(LAUNCH_ID)
+
+table = pd.DataFrame({"zone": list("abcabc"), "area": range(6)})
+request = Request({"red", "green", "blue", Band.RED}, describe.bind(table, np.arange(99_999)))
+array = da.arange(100, chunks=10)
+terms = [dask.delayed(abs)(-index) for index in range(8)]
+collections = [
+    (array * array[::-1] + 1).map_blocks(lambda block: block * 2).std(),
+    dask.delayed(sum)(terms),
+    dd.from_pandas(table, npartitions=3).shuffle("zone").groupby("zone").area.sum(),
+    db.from_sequence(range(9), npartitions=3).map(str).frequencies(),
+    xr.open_dataset(sys.argv[2], engine="scipy", chunks=1).depth.mean(),
+]
+with caravel.connect(sys.argv[1]) as client:
+    node = describe.bind(request, pathlib.Path("scene"), lambda band: band in {"x", "y", "z"})
+    print(client.submit({"map": node}, idempotency_key="program").id)
+    for index, collection in enumerate(collections):
+        print(collection.compute(scheduler=client.get, idempotency_key=f"program-{index}"))
+"""
+
+
+@dataclasses.dataclass
+class Window:
+    size: object
+
+
+def build_distinct_graphs():
+    def build_scaler(factor):
+        def scale(value):
+            return value * factor
+
+        return caravel.task(scale)
+
+    node = add.bind(1, 2)
+    literals = [
+        *(3, 2.0, "2", b"2", [2], (2,), {2}, {"a": 2}, {"a": 3}, node, [node], range(2), range(3)),
+        *(Window(1), Window(2), Window(node), Window(add.bind(1, 3)), int, float, np.sin, np.cos),
+        *(np.zeros(99_999), np.ones(99_999), np.zeros(99_999, "i8"), np.zeros((3, 33_333))),
+        *(np.arange(6).reshape(2, 3).T, np.arange(6).reshape(3, 2), np.sum, np.mean),
+        *(pd.DataFrame({"a": ["x"]}), pd.DataFrame({"a": ["y"]}), pd.DataFrame({"b": ["x"]})),
+    ]
+    return [
+        *(node, [node], (node,), {"a": node}, {"b": node}, [node, node], [node, add.bind(1, 2)]),
+        *(add.bind(2, 1), add.bind(left=1, right=2), add.bind(right=1, left=2)),
+        *(add.bind(1, literal) for literal in literals),
+        *(caravel.task(function).bind(1, 2) for function in (operator.mul, operator.sub)),
+        *(caravel.task(functools.partial(pow, base)).bind(2) for base in (2, 3)),
+        *(build_scaler(factor).bind(1) for factor in (2, 3)),
+        caravel.task(lambda value: value + 1).bind(1),
+        caravel.task(lambda value: value - 1).bind(1),
+    ]
+
+
+def test_fingerprints_are_equal_only_for_equal_graphs():
+    fingerprints, repeated_fingerprints = (
+        [compute_graph_fingerprint(graph) for graph in build_distinct_graphs()] for _ in range(2)
+    )
+    assert list(map(fingerprints.index, repeated_fingerprints)) == list(range(len(fingerprints)))
+
+
+def test_key_of_another_graph_is_refused_also_after_deletion(client):
+    run = client.submit(add.bind(10, 1), idempotency_key="reused")
+    assert run.result() == 11
+    for _ in range(2):
+        with pytest.raises(caravel.IdempotencyKeyError, match=run.id) as raised:
+            client.submit(add.bind(10, 5), idempotency_key="reused")
+        assert raised.value.run_id == run.id
+        assert client.submit(add.bind(10, 1), idempotency_key="reused").id == run.id
+        run.delete()
+
+
+def test_key_of_another_dask_graph_is_refused(client):
+    array, options = da.arange(10, chunks=5), {"scheduler": client.get, "idempotency_key": "dask"}
+    assert array.sum().compute(**options) == 45
+    for other in (array.mean(), (array + 1).sum(), da.arange(1, 11, chunks=5).sum()):
+        with pytest.raises(caravel.IdempotencyKeyError):
+            other.compute(**options)
+
+
+def test_same_program_matches_in_another_process_and_directory(cluster, tmp_path):
+    import xarray as xr
+
+    xr.Dataset({"depth": ("x", [1.0, 2.0])}).to_netcdf(tmp_path / "map.nc", engine="scipy")
+    outputs = []
+    for seed in (1, 2):
+        (path := tmp_path / f"program_{seed}.py").write_text("\n" * seed + PROGRAM)
+        command = [sys.executable, path, cluster.cluster_file, tmp_path / "map.nc"]
+        outputs.append(
+            subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": str(seed)})
+        )
+    assert outputs[0] == outputs[1]
+
+
+def test_retry_with_a_key_starts_one_run(client):
+    run, other_run = (
+        client.submit(read_file.bind(key), idempotency_key=key) for key in ("absent-1", "absent-2")
+    )
+    assert run.wait() == other_run.wait() == "failed"
+    retry_id = run.retry(idempotency_key="retry").id
+    assert run.retry(idempotency_key="retry").id == retry_id != run.retry().id
+    with pytest.raises(caravel.IdempotencyKeyError, match=retry_id):
+        other_run.retry(idempotency_key="retry")

@@ -1,0 +1,116 @@
+"""What one user can read of another user's runs."""
+
+import asyncio
+import contextlib
+import os
+
+import pytest
+
+import caravel
+from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
+from caravel.graph.compiler import compile_outputs
+from caravel.protocol.identifiers import build_output_blob_id
+from caravel.store.blobs.client import BlobClient
+from caravel.store.read_tokens import create_read_token
+from caravel.transport.credentials import issue_credentials
+from tests.integration.client_tasks import read_file, wait_for_file
+from tests.support import run_caravel
+
+
+@caravel.task
+def print_and_repeat(text):
+    print(text)
+    return text * 100_000
+
+
+@pytest.fixture
+def owner(cluster):
+    with cluster.connect("private-owner") as owner_client:
+        yield owner_client
+
+
+@pytest.fixture
+def reader_file(cluster, tmp_path):
+    config = load_cluster_config(cluster.cluster_file)
+    config.credentials = issue_credentials(config.credentials, "private-reader")
+    save_cluster_config(config, tmp_path / "reader.toml")
+    return tmp_path / "reader.toml"
+
+
+def test_every_request_for_a_private_run_is_denied(owner, client, reader_file, tmp_path):
+    completed_run = owner.submit(print_and_repeat.bind("SECRET"))
+    failed_run = owner.submit(read_file.bind("SECRET"))
+    active_run = owner.submit(wait_for_file.bind(tmp_path / "SECRET"))
+    assert completed_run.result() == client.get_run(completed_run.id).result() == "SECRET" * 100_000
+    assert failed_run.wait() == "failed"
+
+    async def check_requests(run_id):
+        async with caravel.connect_async(reader_file) as reader:
+            run = caravel.AsyncRun(reader.router, run_id)
+            for method in (
+                run.get_info,
+                run.wait,
+                run.result,
+                run.get_partial_result,
+                run.get_logs,
+                run.list_tasks,
+                run.retry,
+            ):
+                with pytest.raises(caravel.PermissionDeniedError, match="shared=True"):
+                    await method()
+            infos = await reader.list_runs(user="private-owner")
+            assert run_id in [info.id for info in infos]
+            assert all(info.failure is None and not info.functions for info in infos)
+
+    for run in (completed_run, failed_run, active_run):
+        asyncio.run(check_requests(run.id))
+    active_run.cancel()
+    assert "SECRET" in repr(owner.list_runs(user="private-owner"))
+    assert "SECRET" not in run_caravel("runs", "--json", "--cluster", reader_file).stdout
+    process = run_caravel("status", failed_run.id, "--cluster", reader_file, exit_code=1)
+    assert "PermissionDeniedError" in process.stderr
+
+
+def test_shared_run_and_its_retry_are_readable_but_not_changeable(owner, reader_file):
+    completed_run = owner.submit(print_and_repeat.bind("text"), shared=True)
+    failed_run = owner.submit(read_file.bind("absent"), shared=True)
+    failed_run.wait()
+    with caravel.connect(reader_file) as reader:
+        run = reader.get_run(completed_run.id)
+        assert run.result() == "text" * 100_000
+        assert [log.text for log in run.get_logs()] == ["text\n"]
+        run = reader.get_run(failed_run.retry().id)
+        with pytest.raises(caravel.RunFailedError, match="absent"):
+            run.result()
+        for method in (run.retry, run.cancel, run.delete):
+            with pytest.raises(caravel.PermissionDeniedError):
+                method()
+    with pytest.raises(caravel.InvalidArgumentError, match="True or False"):
+        owner.submit(read_file.bind("absent"), shared="false")
+
+
+def test_submit_command_shares_a_run(cluster, reader_file, tmp_path):
+    (tmp_path / "job.py").write_text("import caravel\nbuild = lambda: caravel.task(abs).bind(-3)")
+    options = "--shared", "--cluster", cluster.cluster_file
+    run_id = run_caravel("submit", f"{tmp_path}/job.py:build", *options).stdout.strip()
+    assert run_caravel("result", run_id, "--cluster", reader_file).stdout == "3\n"
+
+
+def test_blob_id_or_another_users_token_does_not_grant_a_read(cluster, owner, reader_file):
+    node = caravel.task(bytes).bind(os.urandom(300_000))
+    run = owner.submit(node)
+    run.wait()
+    output_id = build_output_blob_id(run.id, bytes.fromhex(run.list_tasks()[0].digest))
+    [literal_id] = compile_outputs(node).plan.literal_blob_ids
+    config = load_cluster_config(cluster.cluster_file)
+    owner_credentials = issue_credentials(config.credentials, "private-owner")
+    token = create_read_token(config.credentials.secret, owner_credentials.principal, output_id)
+
+    async def read_blob(credentials, blob_id, timeout_s):
+        with contextlib.closing(BlobClient(config.shards, credentials)) as blob_client:
+            return await blob_client.read_blob(run.id, blob_id, timeout_s, read_token=token)
+
+    assert len(asyncio.run(read_blob(owner_credentials, output_id, 60))) > 300_000
+    for blob_id in (output_id, literal_id):
+        with pytest.raises(caravel.CaravelError, match="no valid read_token"):
+            asyncio.run(read_blob(load_cluster_config(reader_file).credentials, blob_id, 2))
