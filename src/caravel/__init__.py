@@ -112,6 +112,11 @@ if not TYPE_CHECKING:
     def __getattr__(name: str) -> object:
         if name not in __all__:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        if _MODULE_NAMES.get(name) == "caravel.cluster.local":
+            from caravel.platforms import can_run_nodes, raise_platform_error
+
+            if not can_run_nodes():
+                return raise_platform_error
         module = importlib.import_module(_MODULE_NAMES.get(name, _ERRORS_MODULE_NAME))
         value = globals()[name] = getattr(module, name)
         return value

@@ -7,16 +7,12 @@ from typing import Annotated
 
 import typer
 
-from caravel.cli import (
-    local_commands,
-    node_commands,
-    run_commands,
-    service_commands,
-    shard_commands,
-    user_commands,
-)
+from caravel.cli import node_commands, run_commands
 from caravel.cli.output import print_text
+from caravel.platforms import can_run_nodes, raise_platform_error
 from caravel.protocol.errors import CaravelError
+
+_LINUX_COMMAND_NAMES = ("up", "down", "init", "store", "worker", "shard", "user")
 
 # Typer's tracebacks can print local variables, which include secrets.
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -37,12 +33,19 @@ def parse_global_options(
     """Caravel: a workflow engine with no central scheduler."""
 
 
-local_commands.register_commands(app)
-run_commands.register_commands(app)
-service_commands.register_commands(app)
-node_commands.register_commands(app)
-shard_commands.register_commands(app)
-user_commands.register_commands(app)
+def _register_commands(command_name: str | None) -> None:
+    """Import the commands that need Linux only if `command_name` may be one of them."""
+    run_commands.register_commands(app)
+    node_commands.register_commands(app)
+    if any(command.name == command_name for command in app.registered_commands):
+        return
+    if can_run_nodes():
+        from caravel.cli import local_commands, service_commands, shard_commands, user_commands
+
+        for module in (local_commands, service_commands, shard_commands, user_commands):
+            module.register_commands(app)
+    elif command_name in _LINUX_COMMAND_NAMES:
+        raise_platform_error()
 
 
 def _configure_stdout() -> None:
@@ -60,7 +63,12 @@ def _configure_stdout() -> None:
 def main() -> None:
     _configure_stdout()
     try:
+        _register_commands(next(iter(sys.argv[1:]), None))
         app(prog_name="caravel")
+    except UnicodeEncodeError as error:  # Arguments and paths are bytes, and messages are UTF-8.
+        text = error.object[max(error.start - 80, 0) : error.end + 80]
+        print_text(f"InvalidArgumentError: {text!r} is not valid UTF-8; rename it", is_error=True)
+        sys.exit(1)
     except (CaravelError, OSError) as error:
         print_text(f"{type(error).__name__}: {error}", is_error=True)
         sys.exit(1)

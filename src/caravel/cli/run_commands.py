@@ -146,7 +146,7 @@ def retry_run(
     """Start a new run that reuses a failed run's durable outputs, and print its ID."""
     with open_client(cluster_file) as client:
         deadline = Deadline(timeout)
-        run = find_run(client, run_id, deadline).retry(
+        run = client.get_run(run_id, get_request_timeout(deadline)).retry(
             get_request_timeout(deadline, SUBMIT_TIMEOUT_S), idempotency_key=idempotency_key
         )
         _report_new_run(run, wait, deadline, as_json)

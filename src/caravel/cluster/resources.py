@@ -135,7 +135,13 @@ def _find_routable_host(config: ClusterConfig) -> str:
 
 
 def validate_directory_path(directory: Path) -> None:
-    path_size = len(os.fsencode(os.path.realpath(directory)))
+    try:
+        os.path.abspath(directory).encode()
+        path_size = len(os.path.realpath(directory).encode())
+    except UnicodeEncodeError as error:
+        raise ConfigurationError(
+            f"directory={error.object!r} is not valid UTF-8; rename it, or choose another directory"
+        ) from None
     if path_size > MAX_DIRECTORY_PATH_SIZE:
         raise ConfigurationError(
             f"{path_size=} bytes exceeds max_path_size={MAX_DIRECTORY_PATH_SIZE}; "

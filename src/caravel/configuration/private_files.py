@@ -1,7 +1,6 @@
 """Files that only their owner can read."""
 
 import ctypes
-import fcntl
 import os
 import tempfile
 from pathlib import Path
@@ -48,6 +47,8 @@ def _write_replacement(file: BinaryIO, path: Path, content: bytes) -> None:
 
 def _exchange_content(path: Path, content: bytes) -> None:
     """Unlike a rename, an exchange keeps the mounts that hide both files from task code."""
+    import fcntl  # Clients import this module, and Windows has no `fcntl`.
+
     staging_path = get_staging_path(path)
     directory_descriptor = os.open(path.parent, os.O_RDONLY)
     try:

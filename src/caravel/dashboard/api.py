@@ -54,7 +54,7 @@ class DashboardApi:
             runs += [run for run in await list_runs(SCANNED_RUN_COUNT) if _contains_text(run, text)]
             with contextlib.suppress(PermissionDeniedError):
                 runs += await list_runs(DISPLAYED_RUN_COUNT, user=text)
-            with contextlib.suppress(RunNotFoundError):
+            with contextlib.suppress(RunNotFoundError, PermissionDeniedError):
                 runs.append(await (await self._client.get_run(text)).get_info())
         runs.sort(key=lambda run: run.submitted_at, reverse=True)
         summaries = {

@@ -11,6 +11,7 @@ def select_congestion_control(transport: asyncio.Transport, client: Principal) -
 
     A system's default may be BBR, whose pacing limits transfers on a fast link.
     """
-    if client.role == "node":
+    # An operator may use the nodes' cluster file on macOS or Windows.
+    if client.role == "node" and hasattr(socket, "TCP_CONGESTION"):
         peer_socket = transport.get_extra_info("socket")
         peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")

@@ -180,4 +180,4 @@ class ReplicaDownload:
 def _allocate_buffer(size: int) -> memoryview:
     # `bytearray` zeroes all its pages at once, which would stall the event loop for a large blob.
     is_large = size > BLOB_CHUNK_SIZE
-    return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE) if is_large else bytearray(size))
+    return memoryview(mmap.mmap(-1, size, access=mmap.ACCESS_COPY) if is_large else bytearray(size))
