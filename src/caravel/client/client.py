@@ -193,10 +193,14 @@ class Client:
             run = await self._async_client.submit_compiled(graph, options)
             run_id = run.id
             del graph  # Frees the serialized literals during the wait.
-            if downloads_outputs:
-                return run, await run.download_result(Deadline(None), on_progress)
-            result = await run.watch_until_final(Deadline(None), on_progress, include_outputs=True)
-            return run, DownloadedResult(result, {})
+            download = await _wait_for_result(run, on_progress, downloads_outputs)
+            failure = download.result.info.failure
+            if failure and failure.failure.kind == "digest_mismatch":
+                # The caller has no run to retry. The retry checkpoints the function.
+                run = await run.retry(idempotency_key=options.idempotency_key and run.id)
+                run_id = run.id
+                download = await _wait_for_result(run, on_progress, downloads_outputs)
+            return run, download
         except BaseException as error:
             if isinstance(error, ClusterUnavailableError):
                 run_id = run_id or error.run_id
@@ -215,3 +219,12 @@ class Client:
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
         # Each `Run` holds this bound method, which keeps the client from being finalized.
         return self._loop_thread.run_coroutine(coroutine)
+
+
+async def _wait_for_result(
+    run: AsyncRun, on_progress: ProgressCallback | None, downloads_outputs: bool
+) -> DownloadedResult:
+    if downloads_outputs:
+        return await run.download_result(Deadline(None), on_progress)
+    result = await run.watch_until_final(Deadline(None), on_progress, include_outputs=True)
+    return DownloadedResult(result, {})
