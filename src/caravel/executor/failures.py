@@ -1,7 +1,9 @@
 """Describes any exception of user code, even one that cannot be printed or pickled."""
 
+import errno
 import traceback
 
+from caravel.protocol.errors import SharedGeneratorError
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.tasks import FailureKind, TaskFailure
 from caravel.serialization.values import serialize_value
@@ -10,6 +12,19 @@ _MAX_TYPE_NAME_SIZE = 256
 _MAX_MESSAGE_SIZE = MAX_ERROR_SIZE // 8
 _MAX_TRACEBACK_SIZE = MAX_ERROR_SIZE * 3 // 8
 _MAX_PICKLE_SIZE = MAX_ERROR_SIZE // 4
+# A disk or a mount of this machine has failed.
+_MACHINE_ERROR_NUMBERS = (errno.EIO, errno.ENODEV, errno.ENOTCONN, errno.ESTALE)
+
+
+def select_failure_kind(error: BaseException, message_prefix: str) -> FailureKind:
+    """`message_prefix` names the step that raised `error`. It is empty for the function."""
+    if isinstance(error, OSError) and error.errno in _MACHINE_ERROR_NUMBERS:
+        return "worker_fault"
+    if isinstance(error, ImportError) and message_prefix.startswith("cannot load"):
+        return "declined"
+    is_from_function = not message_prefix and not isinstance(error, SharedGeneratorError)
+    is_retryable = is_from_function or isinstance(error, OSError | MemoryError)
+    return "exception" if is_retryable else "serialization"
 
 
 def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) -> TaskFailure:

@@ -12,7 +12,7 @@ from typing import NoReturn
 from caravel.executor.batches import advance_batch
 from caravel.executor.channel import WorkerChannel
 from caravel.executor.child_processes import exit_forked_child
-from caravel.executor.failures import build_failure, set_arguments_text
+from caravel.executor.failures import build_failure, select_failure_kind, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
@@ -24,7 +24,7 @@ from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
 from caravel.executor.variables import variable_tracker
-from caravel.protocol.errors import PermissionDeniedError, SharedGeneratorError
+from caravel.protocol.errors import PermissionDeniedError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
@@ -39,7 +39,6 @@ from caravel.protocol.executor_messages import (
 )
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
-from caravel.protocol.tasks import FailureKind
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.values import deserialize_value, serialize_output
 
@@ -111,7 +110,7 @@ class Executor:
                 f"{exposure}"
             )
             # The worker expects this process to have cached the function and read the inputs.
-            return TaskFailed(build_failure("serialization", error, ""), should_retire=True)
+            return TaskFailed(build_failure("declined", error, ""), should_retire=True)
         if settings_tracker.context:  # An earlier task has set a context variable.
             reply = contextvars.Context().run(self.execute_task, task)
         else:
@@ -196,9 +195,7 @@ class Executor:
         except BaseException as error:
             if os.getpid() != self.pid:
                 exit_forked_child(error)
-            is_from_function = not error_prefix and not isinstance(error, SharedGeneratorError)
-            is_retryable = is_from_function or isinstance(error, OSError | MemoryError)
-            kind: FailureKind = "exception" if is_retryable else "serialization"
+            kind = select_failure_kind(error, error_prefix)
             return TaskFailed(build_failure(kind, error, error_prefix))
 
     def _allocate_output(self, size: int) -> FileRange:

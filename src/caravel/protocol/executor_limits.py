@@ -21,3 +21,8 @@ MAX_TEMPLATE_MODULE_COUNT = 1024
 MAX_TEMPLATE_VARIABLES_SIZE = 64 * KIB
 TEMPLATE_IMPORT_TIMEOUT_S = 120.0
 TEMPLATE_IMPORT_RETRY_DELAY_S = 600.0
+
+# A run's successful attempts and its failed ones each have `MAX_RUN_LOG_SIZE`. Further failed
+# attempts keep the end of their log, up to the total. The failure that ends the run always does.
+MIN_FAILURE_LOG_LENGTH = 1024
+MAX_TOTAL_RUN_LOG_SIZE = 16 * MIB

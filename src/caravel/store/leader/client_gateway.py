@@ -18,7 +18,7 @@ from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.read_tokens import add_read_tokens
-from caravel.store.runs.reports import list_tasks
+from caravel.store.runs.reports import list_logs, list_tasks
 from caravel.store.state import ShardState
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import Connection
@@ -111,7 +111,7 @@ class ClientGateway:
             case messages.ListTasks(run_id, start, stop):
                 return list_tasks(await self.queries.read_record(principal, run_id), start, stop)
             case messages.GetLogs(run_id):
-                return (await self.queries.read_record(principal, run_id)).logs
+                return list_logs(await self.queries.read_record(principal, run_id))
             case messages.RetryRun(run_id, new_run_id):
                 if self._state.is_saved(new_run_id):
                     return new_run_id

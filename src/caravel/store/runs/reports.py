@@ -1,6 +1,6 @@
 """Read-only views of a run record, finished or not."""
 
-from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResult, TaskInfo
+from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResult, TaskInfo, TaskLog
 from caravel.protocol.identifiers import BlobId, build_output_blob_id
 from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
@@ -48,6 +48,15 @@ def list_blob_ids(record: RunRecord) -> list[BlobId]:
         for output in record.outputs
         if output is not None and output.is_stored
     ]
+
+
+def list_logs(record: RunRecord) -> list[TaskLog]:
+    """Include the log of the run's failure, also if the record had no room for it."""
+    failure = record.failure
+    if failure is None or failure.task_index is None or not failure.failure.log_text:
+        return record.logs
+    log = TaskLog(failure.task_index, failure.task_name or "", failure.failure.log_text)
+    return record.logs if log in record.logs else [*record.logs, log]
 
 
 def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:

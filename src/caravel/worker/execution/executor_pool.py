@@ -287,7 +287,7 @@ class ExecutorPool(Generic[ExecutionT]):
             message = f"host={socket.gethostname()} cannot start an executor: {error!r}"
             for execution in self._list_waiting_executions(key)[:1]:
                 self._waiting_executions.remove(execution)
-                failure = TaskFailure("crash", type(error).__name__, message)
+                failure = TaskFailure("worker_fault", type(error).__name__, message)
                 self._listener.handle_execution_failure(execution, failure)
             return
         self._starting_keys.remove(key)
