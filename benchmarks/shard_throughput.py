@@ -19,6 +19,7 @@ from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol import client_messages as requests
 from caravel.protocol import worker_messages as messages
 from caravel.protocol.identifiers import compute_digest, generate_run_id, generate_worker_id
+from caravel.protocol.placement import list_task_epochs
 from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.store.connection import ShardConnection
@@ -45,9 +46,9 @@ class SimulatedWorker:
         self.link.start()
 
     def _handle_message(self, message: messages.StoreToWorker) -> None:
-        if isinstance(message, messages.Delegate):
+        if isinstance(message, messages.Offer):
             self._send_command(
-                messages.ClaimTasks, message.run_id, [ticket[1:] for ticket in message.tickets]
+                messages.ClaimTasks, message.summary.run_id, list_task_epochs(message.tickets)
             )
         elif isinstance(message, messages.CommandResult):
             for spec in message.specs:

@@ -10,7 +10,6 @@ import pytest
 
 import caravel
 from caravel.protocol.limits import ISOLATION_LOSS_COUNT, MAX_ISOLATED_LOSS_COUNT
-from caravel.worker.overlay import MIN_NEIGHBOR_COUNT
 from tests.faults.harness import faults, patches
 from tests.faults.harness.graphs import (
     Graph,
@@ -27,6 +26,7 @@ FAILPOINTS = [
     patches.signal_after_return,
     patches.signal_after_commit,
     patches.signal_after_claim,
+    patches.signal_offer_receiver,
     patches.signal_delegation_sender,
     patches.signal_delegation_receiver,
     patches.signal_transfer_sender,
@@ -166,8 +166,8 @@ def test_full_payloads_under_a_tight_memory_limit(start_scenario, fault):
     assert scenario.assert_promises()["runs completed"] == 1
 
 
-def test_draining_workers_find_a_recipient_beyond_their_draining_neighbors(start_scenario):
-    scenario = start_scenario(workers=MIN_NEIGHBOR_COUNT + 6)
+def test_draining_workers_find_the_only_worker_that_is_not_draining(start_scenario):
+    scenario = start_scenario(workers=20)
     cluster = scenario.cluster
     inputs = [Task([], 6_000) for _ in range(300)] + [Task([0], barrier="last")]
     run = scenario.submit_graph(Graph([*inputs, Task(list(range(len(inputs))))]))

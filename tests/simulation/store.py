@@ -93,11 +93,7 @@ class StoreApplication:
 
     def _handle_effects(self, effects):
         self._batcher.propose_batches()
-        self.gateway.send_messages(effects.outbox)
-        for run_id in effects.added_run_ids:
-            self.gateway.offers.offer_run(run_id)
-        if effects.released_worker_ids:
-            self.gateway.handle_releases(effects.released_worker_ids)
+        self.gateway.handle_effects(effects)
         for request_id, outcome in effects.outcomes:
             self._outcome_callbacks[request_id](outcome)
 

@@ -33,7 +33,7 @@ class System:
         self.max_tombstone_count = choose([1, 1000])
         self.collection_rate = choose([0, 0.03, 0.3])
         self.fetch_latency_s = choose([0.002, 0.05, 0.4])
-        self.neighbor_count = choose([1, 2, 14])
+        self.validates_workers = True
         self.is_memory_scarce = self.clock.draw_boolean(0.2)
         self.workloads = {}
         self.workers = {}  # Every incarnation, dead or alive.

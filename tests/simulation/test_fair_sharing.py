@@ -8,8 +8,8 @@ import pytest
 from caravel.protocol.client_messages import RunStatus
 from caravel.raft.replication import FlowLimits
 from caravel.store.commands import AddRun
+from caravel.worker.scheduling import policy
 from caravel.worker.scheduling.dispatcher import Dispatcher
-from caravel.worker.scheduling.placement import Placer
 from tests.faults.harness.graphs import build_chain, build_fan_in, build_fork_join, build_layers
 from tests.simulation.replica import Replica
 from tests.simulation.system_scenario import System, patch_global_state
@@ -41,7 +41,7 @@ def test_small_run_takes_at_most_twice_its_idle_time(shape, task_duration_s, idl
 
 
 def test_missing_slot_reservation_exceeds_the_limit(monkeypatch):
-    monkeypatch.setattr(Dispatcher, "_needs_reservation", lambda *_: False)
+    monkeypatch.setattr(Dispatcher, "_should_reserve_slot", lambda *_: False)
     assert measure_small_run(build_chain(30), 0.1, seed=0) / 3.0 > MAX_SLOWDOWN
 
 
@@ -52,14 +52,8 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
 
     duration_s, idle_duration_s = measure_total_duration(), 2.0 * len(SEEDS)
     assert duration_s / idle_duration_s < MAX_MEAN_LAYERS_SLOWDOWN
-    compute_keep_count = Placer._compute_keep_count
-
-    def keep_small_range(placer, run, delegation, *counts):
-        keep_count = compute_keep_count(placer, run, delegation, *counts)
-        ticket_count = len(delegation.tickets)
-        return ticket_count if keep_count and ticket_count <= SLOTS_PER_WORKER else keep_count
-
-    monkeypatch.setattr(Placer, "_compute_keep_count", keep_small_range)
+    monkeypatch.setattr(policy, "_count_batch", lambda *_: SLOTS_PER_WORKER)
+    monkeypatch.setattr(policy, "MOVE_COST_S", 1.0)
     assert duration_s < measure_total_duration()
 
 
@@ -89,7 +83,7 @@ def start_fault_free_system(seed):
         network.stop_faults()
         network.latency_s = 0.0005
     system.worker_nodes = [f"machine-{index}:1" for index in range(WORKER_COUNT)]
-    system.slot_count, system.neighbor_count = SLOTS_PER_WORKER, WORKER_COUNT - 1
+    system.slot_count, system.validates_workers = SLOTS_PER_WORKER, False
     system.fetch_latency_s, system.collection_rate, system.is_memory_scarce = 0.002, 0, False
     # PromiseChecker reads all 8,001 tasks at each entry. tests/faults checks these runs' promises.
     system.checker = SimpleNamespace(check_entry=lambda *_: None, check_execution=lambda _: None)

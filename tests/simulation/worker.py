@@ -1,15 +1,14 @@
-"""The production scheduler, with models of its runner, its overlay and its leader link."""
+"""The production scheduler, with models of its runner and its leader link."""
 
 import itertools
 from functools import partial
 
 from caravel.protocol.identifiers import build_output_blob_id
-from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE
-from caravel.protocol.peer_messages import HandOver
+from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MIB
 from caravel.protocol.tasks import TaskFailure, TaskOutput
 from caravel.protocol.worker_messages import (
     ClaimTasks,
-    Membership,
+    HandOver,
     Register,
     StoreToWorker,
     WorkerToStore,
@@ -23,7 +22,7 @@ from tests.simulation.workload import RETRY_COUNT, Behavior
 
 LEADER_PROBE_INTERVAL_S = 0.25
 BATCH_DURATION_S = 0.003
-NEIGHBOR_TIMEOUT_S = 1.0
+LINK_RATE = 1e9
 
 
 class FakeRunner:
@@ -38,39 +37,33 @@ class FakeRunner:
         key = run_id, output.task_index, output.digest
         return output.inline_data is not None or key in self.objects
 
-    def copy_output(self, run_id, output, source_hint=None):
+    def copy_output(self, run_id, output):
         """Try to make `output` local, and return whether it is."""
         key = run_id, output.task_index, output.digest
-        peers = [
-            self._system.workers[peer_id] for peer_id in (output.holder, source_hint) if peer_id
-        ]
+        holder = self._system.workers.get(output.holder)
         # The checker proves separately that every stored output has a copy.
-        if output.is_stored or any(
-            self._worker.can_reach(peer) and key in peer.runner.objects for peer in peers
+        if output.is_stored or (
+            holder and self._worker.can_reach(holder) and key in holder.runner.objects
         ):
             self.objects.add(key)
         return self._is_local(run_id, output)
 
-    def fetch_inputs(self, spec, source_hint):
+    def fetch_inputs(self, spec, deadline_s):
         if all(self._is_local(spec.run_id, output) for output in spec.inputs):
             return True
         delay = self._clock.random.expovariate(1 / self._system.fetch_latency_s)
-        self._worker.process.call_later(
-            delay, self._finish_fetch, spec, list(spec.inputs), source_hint
-        )
+        self._worker.process.call_later(delay, self._finish_fetch, spec, list(spec.inputs))
         return False
 
-    def prefetch_outputs(self, run_id, references, source_hint):
+    def prefetch_outputs(self, run_id, references, deadline_s):
         for output in references:
-            self.copy_output(run_id, output, source_hint)
+            self.copy_output(run_id, output)
 
-    def cancel_prefetches(self, run_id, references):
-        self._system.counters["cancelled prefetches"] += 1
+    def release_inputs(self, spec):
+        self._system.counters["released inputs"] += 1
 
-    def _finish_fetch(self, spec, inputs, source_hint):
-        missing = [
-            output for output in inputs if not self.copy_output(spec.run_id, output, source_hint)
-        ]
+    def _finish_fetch(self, spec, inputs):
+        missing = [output for output in inputs if not self.copy_output(spec.run_id, output)]
         self._system.counters["unreachable inputs"] += len(missing)
         self.events.handle_inputs_fetched(spec, missing)
 
@@ -151,12 +144,6 @@ class FakeRunner:
         blob_id = build_output_blob_id(spec.run_id, output.digest)
         upload_blob(self._system, self._worker.node, self._worker.process, blob_id, report_success)
 
-    def export_outputs(self, run_id, keys):
-        return [(*key, key[1]) for key in keys if (run_id, *key) in self.objects]
-
-    def import_outputs(self, run_id, outputs):
-        self.objects.update((run_id, task_index, digest) for task_index, digest, _ in outputs)
-
     def discard_output(self, run_id, task_index, digest):
         self.objects.discard((run_id, task_index, digest))
 
@@ -171,6 +158,9 @@ class FakeRunner:
     def is_memory_scarce(self):
         return self._system.is_memory_scarce
 
+    def get_link_rate(self):
+        return LINK_RATE
+
     def get_memory_size(self):
         return 0
 
@@ -182,16 +172,15 @@ class Worker:
         self.node, self.worker_id = node, worker_id
         self._system, self._clock, self._network = system, system.clock, system.network
         self._slot_count = system.slot_count or self._clock.random.randint(1, 3)
-        self._neighbors = {}
-        self._worker_count = 1
+        self._memory_limit = (64 if system.is_memory_scarce else 4096) * MIB
         self._connection = None
         self._leader_term = 0
         self.was_killed_by_task = False
         self.isolated_claims = {}  # Request ID to run ID and task index.
-        self.process = Process(self._clock)
+        self.process = Process(self._clock, self._validate_state)
         self.runner = FakeRunner(self, system)
         self.scheduler = Scheduler(
-            worker_id, self._slot_count, self, self.runner, self._clock.random
+            worker_id, self._slot_count, self._memory_limit, self, self.runner
         )
         self.runner.events = self.dispatcher = self.scheduler.dispatcher
         self.process.call_later(0, self._follow_leader)
@@ -211,33 +200,23 @@ class Worker:
         if self._connection is not None:
             self._connection.send(message)
 
-    def send_to_peer(self, peer_id, message):
-        peer = self._system.workers[peer_id]
-        if not self.can_reach(peer):
-            self._clock.call_later(NEIGHBOR_TIMEOUT_S, self._close_link, peer)
-        receive = partial(peer.receive_peer_message, self.worker_id, message)
-        self._network.send(self.node, peer.node, peer.process.run_step, receive)
-
-    def needs_peers(self):
-        return len(self._neighbors) < min(self._system.neighbor_count, self._worker_count - 1)
-
     def can_reach(self, peer):
         return peer.process.is_alive and self._network.can_connect(self.node, peer.node)
 
     def is_idle(self):
-        return not self.dispatcher.runs and self.dispatcher.count_spare_slots() == self._slot_count
+        state = self.scheduler.state
+        return not (state.runs or state.is_draining) and state.free_slot_count == self._slot_count
+
+    def _validate_state(self):
+        if self._system.validates_workers:
+            self.scheduler.state.validate_invariants()
 
     def kill(self, closes_connections):
         self.process.is_alive = False
-        if closes_connections:
-            for peer in list(self._neighbors.values()):
-                self._close_link(peer)
-            if self._connection is not None:
-                self._connection.close()
+        if closes_connections and self._connection is not None:
+            self._connection.close()
 
     def start_drain(self):
-        for peer in self._neighbors.values():
-            peer.process.call_later(self._network.draw_latency(), peer.remove_neighbor, self)
         self.scheduler.start_drain()
         self._exit_when_drained()
 
@@ -272,36 +251,13 @@ class Worker:
         local.peer, remote.peer, local.on_message = remote, local, self._handle_store_message
         self._connection, self._leader_term = local, leader.core.state.term
         leader.process.run_step(leader.application.accept_connection, remote)
-        local.send(Register(self.worker_id, self.node, self._slot_count, "3.11"))
+        local.send(
+            Register(self.worker_id, self.node, self._slot_count, "3.11", self._memory_limit)
+        )
         self.scheduler.handle_store_connect(0)
 
     def _handle_store_message(self, message):
-        if isinstance(message, Membership):
-            self._worker_count = message.worker_count
-            for peer in map(self._system.workers.get, message.peer_ids):
-                if self.needs_peers() and self.can_reach(peer):
-                    self.add_neighbor(peer)
-                    peer.process.call_later(self._network.draw_latency(), peer.add_neighbor, self)
+        if isinstance(message, HandOver) and not self.scheduler.state.is_draining:
+            outputs = filter(partial(self.runner.copy_output, message.run_id), message.outputs)
+            self.scheduler.adopt_outputs(message.run_id, list(outputs))
         self.scheduler.handle_store_message(0, message)
-
-    def add_neighbor(self, peer):
-        if peer.worker_id not in self._neighbors and not peer.dispatcher.is_draining:
-            self._neighbors[peer.worker_id] = peer
-            self.scheduler.add_neighbor(peer.worker_id)
-
-    def remove_neighbor(self, peer):
-        if self._neighbors.pop(peer.worker_id, None):
-            self.scheduler.remove_neighbor(peer.worker_id)
-
-    def _close_link(self, peer):
-        self.process.run_step(self.remove_neighbor, peer)
-        peer.process.call_later(self._network.draw_latency(), peer.remove_neighbor, self)
-
-    def receive_peer_message(self, peer_id, message):
-        if not isinstance(message, HandOver):
-            self.scheduler.handle_peer_message(peer_id, message)
-        elif not self.dispatcher.is_draining:
-            outputs = list(
-                filter(partial(self.runner.copy_output, message.run_id), message.outputs)
-            )
-            self.scheduler.adopt_outputs(message.run_id, outputs)

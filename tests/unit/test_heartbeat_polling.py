@@ -1,13 +1,19 @@
 """Which of many shards a worker sends heartbeats to."""
 
-from random import Random
 from unittest.mock import Mock
 
 import pytest
 
 from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.limits import POLLED_SHARD_COUNT
-from caravel.protocol.worker_messages import CommandResult, Heartbeat, Ownership
+from caravel.protocol.placement import RunSummary, Ticket
+from caravel.protocol.worker_messages import (
+    CommandResult,
+    Heartbeat,
+    Ownership,
+    RequestOffer,
+    RunOwnership,
+)
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.scheduler import Scheduler
 
@@ -19,11 +25,11 @@ class PollingWorker:
 
     def __init__(self):
         self.time_s = 0.0
-        self.host = Mock(get_time=lambda: self.time_s, needs_peers=lambda: False)
+        self.host = Mock(get_time=lambda: self.time_s)
         self.scheduler = Scheduler(
-            "local:1/a", 1, self.host, Mock(get_memory_size=lambda: 0), Random(0)
+            "local:1/a", 1, 1 << 30, self.host, Mock(get_memory_size=lambda: 0)
         )
-        self.runs = [self.scheduler.track_run(generate_run_id(i)) for i in range(SHARD_COUNT)]
+        self.runs = [self.scheduler.state.track_run(generate_run_id(i)) for i in range(SHARD_COUNT)]
         for shard_index in range(SHARD_COUNT):
             self.scheduler.handle_store_connect(shard_index)
         self.answer_heartbeats()
@@ -33,7 +39,8 @@ class PollingWorker:
         shard_indices = [call.args[0] for call in calls if isinstance(call.args[1], Heartbeat)]
         self.host.send_to_store.reset_mock()
         for run in map(self.runs.__getitem__, shard_indices):
-            ownership = Ownership({run.run_id: [(0.0, index, 1) for index in run.tasks]}, [], {})
+            report = RunOwnership(RunSummary(run.run_id, "user", 0, 1.0), len(run.tasks), 0)
+            ownership = Ownership([report], [], {})
             self.scheduler.handle_store_message(run.shard_index, ownership)
         return shard_indices
 
@@ -54,22 +61,23 @@ def test_shards_without_owned_tasks_are_polled_in_turn(worker):
 
 
 def test_shard_of_a_long_task_gets_every_heartbeat(worker):
-    worker.runs[-1].tasks[0] = Mock()
+    worker.scheduler.state.task_counts[SHARD_COUNT - 1] = 1
     assert all(SHARD_COUNT - 1 in worker.run_tick() for _ in range(20))
 
 
-def test_owned_task_that_is_not_held_is_checked_at_the_next_tick(worker):
-    worker.scheduler.adopt_outputs(worker.runs[-1].run_id, [])
-    shard_index, command = worker.host.send_to_store.call_args.args
-    result = CommandResult(command.request_id, [], [(0.0, 0, 1)])
-    worker.scheduler.handle_store_message(shard_index, result)
-    assert shard_index in worker.run_tick()
-    assert shard_index not in worker.run_tick()
+def test_owned_task_that_is_not_held_is_requested_again(worker):
+    summary = RunSummary(worker.runs[0].run_id, "user", 0, 1.0)
+    for _ in range(2):
+        worker.scheduler.handle_store_message(0, Ownership([RunOwnership(summary, 1, 0)], [], {}))
+    worker.host.call_later.call_args.args[1]()
+    assert worker.host.send_to_store.call_args.args[1].audited_run_ids == [summary.run_id]
+    report = RunOwnership(summary, 1, 0, [Ticket(7, 2)])
+    worker.scheduler.handle_store_message(0, Ownership([report], [], {}))
+    assert worker.host.send_to_store.call_args.args[1] == RequestOffer(summary.run_id, [(7, 2)])
 
 
 def test_drain_waits_for_a_heartbeat_that_follows_the_last_adoption(worker):
     scheduler = worker.scheduler
-    scheduler.add_neighbor("peer:1/a")
     scheduler.adopt_outputs(worker.runs[0].run_id, [])
     shard_index, adoption = worker.host.send_to_store.call_args.args
     scheduler.start_drain()

@@ -1,20 +1,10 @@
 """Inputs move before their task can start, but only into spare memory."""
 
-from unittest.mock import Mock
-
 import pytest
 
-from caravel.graph.compiler import compile_keyed_graph
-from caravel.protocol.limits import KIB, LARGE_JOIN_SIZE, MIB, WIDE_JOIN_INPUT_COUNT
-from caravel.protocol.tasks import TaskOutput
-from caravel.protocol.worker_messages import CommitTask, JoinInputsCommitted
-from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.large_joins import WIDE_JOIN_BATCH_COUNT
-from caravel.store.runs.record import RunHeader
-from caravel.store.runs.table import RunTable
+from caravel.protocol.limits import KIB, MIB
 from tests.data_support import RUN_ID, build_key, run_in_event_loop, start_nodes
 from tests.support import wait_until_async
-from tests.unit import test_placement_by_size, test_stealing_by_size
 
 
 async def prefetch_outputs(node, references):
@@ -78,87 +68,6 @@ async def test_abandoned_prefetches_leave_no_memory_and_block_no_later_one(tmp_p
         await prefetch_outputs(reader, [later_reference])
         await wait_until_async(lambda: reader.store.memory.used_size == MIB)
         assert count_stored_outputs(reader, [later_reference]) == 1
-
-
-def create_join_table(input_count):
-    graph = {f"tile-{index}": (max,) for index in range(input_count)}
-    plan = compile_keyed_graph(graph | {"join": (max, *graph)}, "join").plan
-    table = RunTable(ApplyContext(lambda receipts, blob_ids: True))
-    table.add_run(RunHeader(RUN_ID, None, "user", 0), plan, slot_count=8)
-    return table
-
-
-def commit_input(table, worker_id, task_index, size):
-    """Return the recipient and the input indices of each announcement that the commit causes."""
-    table.context.outbox.clear()
-    output = TaskOutput(b"", size, None, 0.0, 0.0)
-    table.apply_command(
-        CommitTask(worker_id, task_index, RUN_ID, task_index, None, output, False, 1)
-    )
-    return [
-        (recipient, [item.task_index for item in message.outputs])
-        for recipient, message in table.context.outbox
-        if type(message) is JoinInputsCommitted
-    ]
-
-
-def test_large_join_goes_to_the_worker_that_prefetched_its_inputs():
-    table = create_join_table(4)
-    assert commit_input(table, "first", 0, LARGE_JOIN_SIZE - MIB) == []
-    assert commit_input(table, "second", 1, MIB) == [("first", [0, 1])]
-    assert commit_input(table, "second", 2, 2 * LARGE_JOIN_SIZE) == [("first", [2])]
-    assert commit_input(table, "second", 3, MIB) == []
-    committer, host = test_placement_by_size.create_scheduler("second")
-    task = Mock(run=committer.track_run(RUN_ID))
-    committer.placer.accept_result(task, table.context.outbox[-1][1])
-    assert [call.args[0] for call in host.send_to_peer.call_args_list] == ["first"]
-
-
-def test_large_join_stays_with_a_last_input_that_exceeds_all_others():
-    table = create_join_table(2)
-    assert commit_input(table, "first", 0, LARGE_JOIN_SIZE) == [("first", [0])]
-    commit_input(table, "second", 1, 2 * LARGE_JOIN_SIZE)
-    committer, host = test_placement_by_size.create_scheduler("second")
-    task = Mock(run=committer.track_run(RUN_ID))
-    committer.placer.accept_result(task, table.context.outbox[-1][1])
-    assert not host.send_to_peer.called
-
-
-@pytest.mark.parametrize("first_size", [LARGE_JOIN_SIZE - MIB, LARGE_JOIN_SIZE])
-def test_lost_worker_gets_no_announcement_and_no_join(first_size):
-    table = create_join_table(3)
-    commit_input(table, "first", 0, first_size)
-    table.release_worker("first")
-    assert "first" not in dict(commit_input(table, "second", 1, MIB))
-    commit_input(table, "second", 2, MIB)
-    assert table.context.outbox[-1][1].specs[0].prefetching_worker != "first"
-
-
-def test_next_queued_tasks_prefetch_until_they_are_pulled():
-    scheduler, host = test_stealing_by_size.create_scheduler([0] + [MIB] * 6)
-    runner = scheduler._runner
-    calls = runner.prefetch_outputs.call_args_list
-    assert [call.args[1][0].task_index for call in calls][:1] == [101]
-    assert len(calls) == 3
-    assert test_stealing_by_size.pull_task_indices(scheduler, host) == [1]
-    assert runner.cancel_prefetches.call_args.args[1][0].task_index == 101
-
-
-def test_small_inputs_of_a_wide_join_are_announced_in_batches_to_one_worker():
-    table = create_join_table(WIDE_JOIN_INPUT_COUNT)
-    announcements = []
-    for index in range(2 * WIDE_JOIN_BATCH_COUNT + 1):
-        announcements += commit_input(table, f"worker-{index}", index, 2 * KIB - index)
-    assert announcements == [
-        ("worker-0", list(range(start, start + WIDE_JOIN_BATCH_COUNT)))
-        for start in (0, WIDE_JOIN_BATCH_COUNT)
-    ]
-
-
-def test_small_inputs_of_a_narrower_join_are_not_announced():
-    input_count = WIDE_JOIN_INPUT_COUNT - 1
-    table = create_join_table(input_count)
-    assert not any(commit_input(table, "first", index, KIB) for index in range(input_count))
 
 
 @run_in_event_loop

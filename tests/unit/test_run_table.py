@@ -8,6 +8,7 @@ from caravel.protocol import limits
 from caravel.protocol.client_messages import RunStatus
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import generate_retry_run_id, generate_run_id
+from caravel.protocol.placement import list_task_epochs
 from caravel.protocol.plan import pack_indices
 from caravel.protocol.tasks import BlobReceipt, TaskFailure, TaskOutput
 from caravel.protocol.worker_messages import (
@@ -53,11 +54,11 @@ class DiamondRun:
         return self.apply_command(CommitTask, worker_id, task_index, None, output, is_restore, 8, 0)
 
     def list_unowned_tickets(self):
-        return [ticket[1:] for ticket in self.table.list_unowned_tickets(self.header.run_id)]
+        return list_task_epochs(self.table.list_unowned_tickets(self.header.run_id))
 
 
 def list_indices(result):
-    return [spec.task_index for spec in result.specs] + [ticket[1] for ticket in result.tickets]
+    return [item.task_index for item in (*result.specs, *result.tickets)]
 
 
 def test_repeated_commit_does_not_fire_a_join():

@@ -54,7 +54,7 @@ def build_add_run(run_id, key=None, blob_ids=(), gc_epoch=0, user="ada"):
 
 
 def build_add_retry(run_id, new_run_id):
-    record = create_record(RunHeader(run_id, None, "ada", 0), PLAN, 0.0, 0.0, 0.0)
+    record = create_record(RunHeader(run_id, None, "ada", 0), PLAN, 0.0)
     return AddRetry(RunHeader(new_run_id, None, "ada", 0), zlib.compress(encode_record(record)), 1)
 
 

@@ -30,23 +30,6 @@ def test_fork_server_socket_is_private(fork_server):
     assert os.stat(os.path.dirname(fork_server.path)).st_mode & 0o077 == 0
 
 
-def test_exported_output_is_an_input_after_its_import_unless_it_is_corrupt(run_scenario):
-    async def check_import(harness):
-        runner, run_id = harness.runner, harness.run_id
-        small = await harness.produce_output(harness.build_spec(lambda: bytes(2000)))
-        large = await harness.produce_output(harness.build_spec(lambda: bytes(MIB)))
-        keys = [(output.task_index, output.digest) for output in (small, large)]
-        [(task_index, digest, data)] = runner.export_outputs(run_id, [*keys, (99, small.digest)])
-        runner.release_run(run_id)
-        runner.import_outputs(run_id, [(task_index, digest, data + b"\0")])
-        assert runner.export_outputs(run_id, keys) == []
-        runner.import_outputs(run_id, [(task_index, digest, data)])
-        spec = harness.build_spec(lambda first, second: second, [small, small])
-        assert (await harness.produce_output(spec)).digest == small.digest
-
-    run_scenario(check_import)
-
-
 def test_function_is_read_once_for_concurrent_fetches_and_later_runs(run_scenario):
     async def check_reads(harness):
         for _ in range(3):

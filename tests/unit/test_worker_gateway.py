@@ -1,41 +1,55 @@
-"""What the leader tells workers about the cluster's size and their tasks' code."""
+"""What the leader tells workers about tasks and their code, and when it releases workers."""
 
 from unittest.mock import Mock
 
+from caravel.graph.compiler import compile_keyed_graph
+from caravel.protocol.placement import Ticket
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.worker_messages import CodeBlobs, CommandResult, Delegate, Register
+from caravel.protocol.worker_messages import CodeBlobs, CommandResult, Offer, Register
 from caravel.store.leader.stalls import describe_stall
 from caravel.store.leader.worker_gateway import (
     ACTIVE_SILENCE_TICK_COUNT,
     MAX_PENDING_RELEASE_COUNT,
     WorkerGateway,
 )
+from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.record import RunHeader
+from caravel.store.runs.table import RunTable
+
+RUN_ID = "00" * 14
 
 
-def test_early_worker_learns_the_final_worker_count_once():
-    gateway = WorkerGateway(Mock(table=Mock(runs={}, worker_ids=set())), Mock(), list)
-    connections = [Mock() for _ in range(50)]
-    for index, connection in enumerate(connections):
-        gateway.accept_connection(connection)
-        connection.on_message(Register(f"host:{index}/a", f"worker-{index}", 8, "3.11"))
-    gateway.handle_tick()
-    gateway.handle_tick()
-    assert [call.args[0].worker_count for call in connections[0].send.call_args_list] == [1, 50]
+def create_table():
+    """Return a table with one run of two roots."""
+    table = RunTable(ApplyContext(lambda *_: True))
+    plan = compile_keyed_graph({"a": (max,), "b": (min,)}, ["a", "b"]).plan
+    table.add_run(RunHeader(RUN_ID, None, "user", 0), plan, 0)
+    return table
+
+
+def register_worker(gateway, worker_id, python_version="3.11"):
+    """Return the list of the messages that the worker receives."""
+    messages = []
+    connection = Mock(send=messages.append)
+    gateway.accept_connection(connection)
+    connection.on_message(Register(worker_id, "worker", 8, python_version))
+    return messages
 
 
 def test_inline_code_precedes_its_first_spec_on_each_connection():
-    run = Mock(record=Mock(plan=Mock(inline_blobs={b"function": b"1", b"environment": b"2"})))
-    gateway = WorkerGateway(Mock(table=Mock(runs={"run": run}, worker_ids=set())), Mock(), list)
+    table = create_table()
+    run, gateway = table.runs[RUN_ID], WorkerGateway(Mock(table=table), Mock(), list)
+    run.record.plan.inline_blobs = {b"function": b"1", b"environment": b"2"}
     gateway.offers = Mock()
     results = []
     for environment_id in (None, b"environment", b"environment", b"stored"):
-        template = TaskTemplate("name", b"function", environment_id, 0, None, False)
-        results.append(CommandResult(0, [Mock(run_id="run", template=template)], []))
-    for connection in (Mock(), Mock()):
-        gateway.accept_connection(connection)
-        connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
+        spec = run.build_spec(0)
+        spec.template = TaskTemplate("name", b"function", environment_id, 0, None, False)
+        results.append(CommandResult(0, [spec], [], run_id=RUN_ID))
+    for _ in range(2):
+        messages = register_worker(gateway, "host:1/a")
         gateway.send_messages([("host:1/a", result) for result in results])
-        assert [call.args[0] for call in connection.send.call_args_list[1:]] == [
+        assert messages[1:] == [
             CodeBlobs({b"function": b"1"}),
             results[0],
             CodeBlobs({b"environment": b"2"}),
@@ -44,44 +58,29 @@ def test_inline_code_precedes_its_first_spec_on_each_connection():
 
 
 def test_new_leader_assumes_the_previous_cluster_size_for_one_silence_timeout():
-    worker_ids = {f"host:{index}/a" for index in range(50)}
-    table = Mock(runs={}, worker_ids=worker_ids)
-    table.is_participant = table.is_owner = lambda worker_id: False
-    gateway, connection = WorkerGateway(Mock(table=table), Mock(), list), Mock()
-    assert gateway.registry.estimate_slot_count() == 50
-    gateway.accept_connection(connection)
-    connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
-    assert gateway.registry.estimate_slot_count() == 400
+    table = create_table()
+    table.worker_ids = {f"host:{index}/a" for index in range(50)}
+    gateway = WorkerGateway(Mock(table=table), Mock(), list)
+    register_worker(gateway, "host:1/a")
+    assert gateway.registry.count_pool_slots(table.runs[RUN_ID].record) == 400
     for _ in range(ACTIVE_SILENCE_TICK_COUNT + 1):
         gateway.handle_tick()
-    assert gateway.registry.estimate_slot_count() == 8
-    assert [call.args[0].worker_count for call in connection.send.call_args_list] == [50, 1]
+    assert gateway.registry.count_pool_slots(table.runs[RUN_ID].record) == 8
 
 
 def test_run_reaches_only_workers_of_its_python_version():
-    record = Mock(plan=Mock(python_version="3.12"))
-    table = Mock(
-        runs={"run": Mock(record=record)},
-        list_unowned_tickets=lambda _: [(0.0, 0, 1)],
-        worker_ids=set(),
-    )
-    gateway = WorkerGateway(Mock(table=table), Mock(), list)
-
-    def register_worker(worker_id, python_version):
-        messages = []
-        connection = Mock(send=messages.append)
-        gateway.accept_connection(connection)
-        connection.on_message(Register(worker_id, "worker", 8, python_version))
-        return messages
-
-    incompatible_messages = register_worker("host:1/a", "3.11")
+    table = create_table()
+    record, gateway = table.runs[RUN_ID].record, WorkerGateway(Mock(table=table), Mock(), list)
+    record.plan.python_version = "3.12"
+    incompatible_messages = register_worker(gateway, "host:1/a", "3.11")
     assert "Python 3.12" in describe_stall(record, gateway.registry)
-    membership, offer = register_worker("host:2/a", "3.12")
-    assert (membership.peer_ids, membership.worker_count, offer.run_id) == ([], 1, "run")
-    assert register_worker("host:3/a", "3.12")[0].peer_ids == ["host:2/a"]
+    messages = register_worker(gateway, "host:2/a", "3.12")
+    assert (messages[-1].summary.run_id, messages[-1].loads) == (RUN_ID, [])
+    register_worker(gateway, "host:3/a", "3.12")
     for _ in range(50):
-        gateway.offers.offer_all_runs()
-    assert Delegate not in map(type, incompatible_messages)
+        gateway.offers.offer_run(RUN_ID)
+    assert [load.worker_id for load in messages[-1].loads] == ["host:3/a"]
+    assert Offer not in map(type, incompatible_messages)
 
 
 def test_releases_wait_for_returning_workers_and_are_bounded_until_they_apply():
@@ -100,14 +99,11 @@ def test_releases_wait_for_returning_workers_and_are_bounded_until_they_apply():
 
 
 def test_release_offers_only_the_tickets_that_are_not_on_offer():
-    tickets = [(0.0, 0, 1)]
-    table = Mock(runs={"run": Mock()}, worker_ids=set(), list_unowned_tickets=lambda _: tickets)
-    gateway, connection = WorkerGateway(Mock(table=table), Mock(), list), Mock()
-    gateway.registry.get_compatible_ids = lambda plan: ["host:1/a"]
-    gateway.accept_connection(connection)
-    connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
-    tickets.append((0.0, 1, 2))
+    table, tickets = create_table(), [Ticket(0, 1)]
+    table.list_unowned_tickets = lambda _: tickets
+    gateway = WorkerGateway(Mock(table=table), Mock(), list)
+    messages = register_worker(gateway, "host:1/a")
+    tickets.append(Ticket(1, 2))
     for worker_id in ("host:2/a", "host:3/a"):
         gateway.handle_releases([worker_id])
-    offers = [call.args[0] for call in connection.send.call_args_list[1:]]
-    assert offers == [Delegate("run", [ticket]) for ticket in tickets]
+    assert [offer.tickets for offer in messages[1:]] == [[ticket] for ticket in tickets]

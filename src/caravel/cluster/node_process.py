@@ -20,7 +20,6 @@ from caravel.protocol.blob_messages import BlobServerToClient
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.executor_messages import ExecutorReply
 from caravel.protocol.limits import MAX_ERROR_SIZE
-from caravel.protocol.peer_messages import PeerMessage
 from caravel.protocol.worker_messages import StoreToWorker
 from caravel.store.node import run_store_node
 from caravel.transport.credentials import SECRET_SIZE
@@ -35,7 +34,6 @@ def initialize_shared_state() -> None:
     """Do in the launcher the lazy initialization that each worker would otherwise repeat."""
     for message_type in (
         StoreToWorker,
-        PeerMessage,
         ExecutorReply,
         ReaderMessage,
         BlobServerToClient,

@@ -132,17 +132,14 @@ MAX_DIRECTORY_PATH_SIZE = 400
 
 # --- Scheduling ---
 
-# From this size on, an output affects queue order and placement.
-LARGE_OUTPUT_SIZE = 512 * KIB
-# Up to this many readers of one large input stay on its worker.
-MAX_COLOCATED_TASK_COUNT = 16
-# Once the committed inputs of a waiting task have this size, one worker starts to fetch them.
-LARGE_JOIN_SIZE = 128 * MIB
-# From this many inputs on, the small ones are fetched early too: each costs a round trip.
-WIDE_JOIN_INPUT_COUNT = 400
-MAX_LARGE_JOIN_READER_COUNT = 4  # An input with more readers is not a part of that size.
-MAX_ATTACHMENT_COUNT = 8
+LOAD_SAMPLE_SIZE = 12  # Random workers per sample, and one more for each offered task.
+MAX_REPORTED_BACKLOG_COUNT = 4  # A load counts the queued tasks of further runs with the last.
+MAX_SUMMARIZED_INPUT_COUNT = 9
+MAX_OFFERED_PROFILE_COUNT = 16_384  # Further profiles of an offer omit the inputs.
+MAX_FUNCTION_ESTIMATE_COUNT = 16_384
 MAX_CLAIM_TICKET_COUNT = 1024
+MAX_PENDING_CLAIM_TASK_COUNT = 2048  # Per run.
+MAX_HEARTBEAT_RUN_COUNT = 64  # A worker with more runs on a shard lists them in turn.
 # Per heartbeat interval, a worker polls this many shards in turn, besides those that need a
 # heartbeat now. Polling every shard would make the cost per task grow with the shard count.
 POLLED_SHARD_COUNT = 2
@@ -153,6 +150,8 @@ POLLED_SHARD_COUNT = 2
 MAX_TASK_BATCH_COUNT = 32
 MAX_TASK_BATCH_SIZE = 64 * KIB
 MAX_SHORT_TEMPLATE_COUNT = 4096
+# From this size on, an executor keeps the heap pages of a task's values for its next task.
+LARGE_OUTPUT_SIZE = 512 * KIB
 # An executor copies an input up to this size, and maps a larger one.
 MAX_COPIED_INPUT_SIZE = 256 * KIB
 MIN_TASK_LOAD_TIMEOUT_S = 60.0  # For the imports and arguments of a task that has a timeout.

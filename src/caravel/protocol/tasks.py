@@ -1,18 +1,16 @@
 """Records that describe one task to the workers."""
 
-from collections import Counter
+from collections.abc import Iterable
+from operator import attrgetter
 from typing import Literal
 
+import msgspec
+
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
-from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE
+from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
+from caravel.protocol.placement import InputSummary, TaskEstimate
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.structs import FrozenRecord, Record
-
-Ticket = tuple[float, int, int]
-"""`(deadline, task_index, epoch)`: the right to claim a task while its epoch is unchanged."""
-
-Attachment = tuple[int, bytes, bytes]
-"""`(task_index, digest, data)`: a small input that travels with tickets, to save a fetch."""
 
 
 class BlobReceipt(FrozenRecord, frozen=True):
@@ -45,12 +43,26 @@ class OutputReference(Record):
         return self.is_stored or self.inline_data is not None
 
 
-def sum_sizes_by_holder(outputs: list[OutputReference]) -> Counter[WorkerId | None]:
-    """Return the transfer that one reader of `outputs` saves by running on each holder."""
-    sizes: Counter[WorkerId | None] = Counter()
+def summarize_inputs(outputs: Iterable[OutputReference]) -> list[InputSummary]:
+    """Describe where the bytes of one task's inputs are, in a bounded number of entries."""
+    summaries: dict[WorkerId | int | None, InputSummary] = {}
     for output in outputs:
-        sizes[output.holder] += output.size_per_reader
-    return sizes
+        if output.inline_data is None:
+            key = output.task_index if output.reader_count > 1 else output.holder
+            if summary := summaries.get(key):
+                summary.size += output.size
+            else:
+                summaries[key] = InputSummary(
+                    output.task_index, output.holder, output.size, output.reader_count
+                )
+    items = list(summaries.values())
+    if len(items) > MAX_SUMMARIZED_INPUT_COUNT:
+        items.sort(key=attrgetter("size"), reverse=True)
+        remainder = items[MAX_SUMMARIZED_INPUT_COUNT - 1]
+        remainder.holder = None
+        while items[-1] is not remainder:
+            remainder.size += items.pop().size
+    return items
 
 
 class TaskSpec(Record):
@@ -59,7 +71,7 @@ class TaskSpec(Record):
     run_id: RunId
     task_index: int
     epoch: int
-    deadline: float  # Queue order only; no safety property depends on it.
+    stage: float  # The leader sets it. A run's tasks start in this order.
     template: TaskTemplate
     arguments: bytes
     literal_blob_ids: list[BlobId]
@@ -68,11 +80,15 @@ class TaskSpec(Record):
     expected_digest: bytes | None = None  # Set for a restore.
     is_isolated: bool = False  # See `ISOLATION_LOSS_COUNT`.
     max_inline_size: int = MAX_INLINE_OUTPUT_SIZE  # An output up to this size is in its commit.
-    is_in_narrow_stage: bool = False  # Its run has few ready tasks, so its delay delays the run.
-    prefetching_worker: WorkerId | None = None  # The recipient of its `JoinInputsCommitted`.
     # The worker claims the task again as it starts it, so the store knows what ran at a loss.
     must_claim_start: bool = False
     excluded_worker_ids: tuple[WorkerId, ...] = ()  # They failed or declined it. A placement hint.
+    # The leader adds the remaining fields, which are hints too.
+    estimate: TaskEstimate = msgspec.field(default_factory=TaskEstimate)
+    join_index: int = -1  # See `Ticket`.
+    collector: WorkerId | None = None  # See `TaskProfile`.
+    successor_probability: float = 0.0  # That its commit makes a task ready.
+    sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.
 
 
 class TaskOutput(Record):

@@ -3,14 +3,14 @@
 from caravel.protocol.client_messages import Redirect
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
-from caravel.protocol.structs import Message
+from caravel.protocol.placement import Backlog, Load, RunSummary, TaskProfile, Ticket
+from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import (
-    Attachment,
     OutputReference,
     TaskFailure,
     TaskOutput,
     TaskSpec,
-    Ticket,
 )
 
 WORKER_CHANNEL = "worker"
@@ -31,7 +31,7 @@ class CommitTask(TaskCommand):
     epoch: int | None  # At which the execution started. None, as in format 1, matches any epoch.
     output: TaskOutput
     is_restore: bool
-    spec_count: int  # How many of the ready successors the worker can start at once.
+    spec_count: int  # How many of the ready successors the worker needs specs for.
     # Part of the command, so that a replay fails a run at the same entry in every release.
     mismatch_timeout_s: int = RESTORE_MISMATCH_TIMEOUT_S
 
@@ -59,17 +59,60 @@ class Register(Message):
     name: str
     slot_count: int
     python_version: str
+    memory_limit: int = 0
+    pool: str = DEFAULT_POOL
 
 
 class Heartbeat(Message):
     """Asks, outside the log, what the worker owns. The reply is `Ownership`."""
 
-    run_ids: list[RunId]  # The shard's runs for which the worker has any state.
+    run_ids: list[RunId]  # Some of the shard's runs for which the worker has any state.
     busy_slot_count: int
     queued_task_count: int
     memory_size: int
-    needs_peers: bool  # Also reply with `Membership`.
-    is_draining: bool  # Offer it nothing, and leave it out of peer samples.
+    is_draining: bool = False  # Offer it nothing, and leave it out of samples.
+    is_complete: bool = False  # `run_ids` has all those runs, and the reply lists every ticket.
+    audited_run_ids: list[RunId] = []  # The reply lists the tickets of these runs.
+    deferred_run_ids: list[RunId] = []  # The reply has a `MemoryNeed` for these runs.
+
+
+class Delegation(Record):
+    worker_id: WorkerId
+    tasks: list[tuple[int, int]]  # (task_index, epoch)
+    backlog: Backlog  # What the tasks add to that worker's load.
+
+
+class Delegate(Message):
+    """The sender's placement decisions. The leader logs a claim on behalf of each recipient.
+
+    The tasks of an unavailable recipient return to the sender in an `Offer`.
+    """
+
+    run_id: RunId
+    delegations: list[Delegation]
+    is_pinned: bool = False  # See `Offer`.
+
+
+class RequestOffer(Message):
+    """Asks for an `Offer` of tasks that the sender owns but does not hold."""
+
+    run_id: RunId
+    tasks: list[tuple[int, int]]  # (task_index, epoch)
+
+
+class CollectInputs(Message):
+    """Subscribes to the inputs of a wide join, which the sender fetches as they commit."""
+
+    run_id: RunId
+    task_index: int
+
+
+class HandOver(Message):
+    """Asks `recipient` to copy and adopt the outputs of the draining sender. It is relayed."""
+
+    run_id: RunId
+    recipient: WorkerId
+    outputs: list[OutputReference]
 
 
 class AdoptOutputs(TaskCommand):
@@ -79,17 +122,23 @@ class AdoptOutputs(TaskCommand):
 
 
 AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs
-WorkerToStore = AnyTaskCommand | Register | Heartbeat
+UnloggedMessage = Register | Heartbeat | Load | Delegate | RequestOffer | CollectInputs | HandOver
+WorkerToStore = AnyTaskCommand | UnloggedMessage
 
 
 class CommandResult(Message):
-    """The tasks that a command made the sender's own. Those in `tickets` need a claim to run."""
+    """The tasks that a command made a worker's own. The leader sends `tickets` as an `Offer`."""
 
-    request_id: int
+    request_id: int  # Negative for the claim of a delegation.
     specs: list[TaskSpec]
     tickets: list[Ticket]
     is_output_rejected: bool = False  # Another output is the committed one.
     are_receipts_stale: bool = False  # Upload the output again, then commit again.
+    run_id: RunId = ""
+    committed_index: int | None = None  # Set by the first commit of that task.
+    summary: RunSummary | None = None  # Set with `specs`, unless the run has finished.
+    loads: list[Load] = []
+    is_pinned: bool = False  # See `Offer`.
     retry_delay_s: float = 0.0
 
 
@@ -114,10 +163,18 @@ class OutputsConsumed(Message):
 
 
 class JoinInputsCommitted(Message):
-    """A task that is not ready yet reads `outputs`, and the recipient has most of its input."""
+    """A waiting join reads `outputs`. The recipient collects it or owns its last input."""
 
     run_id: RunId
     outputs: list[OutputReference]
+    last_input_index: int | None = None
+
+
+class WideJoinOpened(Message):
+    """The recipient holds the first input of a wide join, and may answer with `CollectInputs`."""
+
+    run_id: RunId
+    task_index: int
 
 
 class HoldersSuspected(Message):
@@ -126,16 +183,31 @@ class HoldersSuspected(Message):
     worker_ids: list[WorkerId]
 
 
+class MemoryNeed(Record):
+    frontier_index: (
+        int  # The first unfinished task in depth-first order. It never waits for memory.
+    )
+    required_size: int  # The peak size of the outputs of a sequential execution, per worker.
+
+
+class RunOwnership(Record):
+    summary: RunSummary
+    task_count: int
+    delegated_count: int  # Of those tasks, the ones whose delegation has no result yet.
+    tickets: list[Ticket] | None = None
+    memory_need: MemoryNeed | None = None
+
+
 class Ownership(Message):
-    owned_tickets: dict[RunId, list[Ticket]]
+    runs: list[RunOwnership]
     finished_run_ids: list[RunId]
     # For a draining worker: the outputs it holds that an uncommitted task still needs.
     needed_outputs: dict[RunId, list[OutputReference]]
+    loads: list[Load] = []
+    has_peers: bool = True  # For a draining worker: another could take its tasks and outputs.
 
 
 class Membership(Message):
-    peer_ids: list[WorkerId]  # A random sample of at most 32 other live workers.
-    worker_count: int
     shards: list[list[str]]
 
 
@@ -143,17 +215,16 @@ class DrainRequest(Message):
     """Tells the worker to hand over its tasks and outputs, then exit."""
 
 
-class Delegate(Message):
-    """Tasks for the recipient to place. A shard leader offers unowned tasks the same way."""
+class Offer(Message):
+    """Tasks for the recipient to place: its own, or unowned ones."""
 
-    run_id: RunId
+    summary: RunSummary
     tickets: list[Ticket]
-    forward_count: int = 0  # Grows with each full worker that passes the tickets on.
-    share_count: int = 0  # The whole fan-out's size per worker; 0 at its origin.
-    attachments: list[Attachment] = []
-    is_for_holder: bool = False  # The recipient has most of the tasks' inputs, so it queues them.
-    has_large_data: bool = False  # Ranges are then cut between the inputs of two joins.
-    is_pinned: bool = False  # Other workers may be unsuitable, so the recipient forwards nothing.
+    profiles: list[TaskProfile]
+    loads: list[Load]
+    is_pinned: bool = (
+        False  # Other workers may be unsuitable, so the tasks stay with the recipient.
+    )
 
 
 StoreToWorker = (
@@ -166,6 +237,8 @@ StoreToWorker = (
     | Ownership
     | Membership
     | DrainRequest
-    | Delegate
+    | Offer
+    | HandOver
+    | WideJoinOpened
     | Redirect
 )

@@ -80,12 +80,12 @@ class LeaderLink:
         if self._task is None:
             self.reconnect()
 
-    def send(self, message: Any) -> None:
+    def send(self, message: Any, expects_reply: bool = True) -> None:
         """Send `message`, or drop it while disconnected."""
         if self._connection is None:
             return
         expects_more = True
-        if self._silent_since is None:
+        if expects_reply and self._silent_since is None:
             now = self._silent_since = time.monotonic()
             expects_more = now - self._exchange_started_at < MAX_COALESCED_INTERVAL_S
             self._exchange_started_at = now

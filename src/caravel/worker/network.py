@@ -1,4 +1,4 @@
-"""The scheduler's host: the event loop's clock, the shard leaders and the overlay."""
+"""The scheduler's host: the event loop's clock and the shard leaders."""
 
 import asyncio
 import functools
@@ -10,34 +10,48 @@ from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.versions import PYTHON_VERSION
-from caravel.protocol.worker_messages import WORKER_CHANNEL, Register, StoreToWorker, WorkerToStore
+from caravel.protocol.worker_messages import (
+    WORKER_CHANNEL,
+    Heartbeat,
+    Register,
+    StoreToWorker,
+    TaskCommand,
+    WorkerToStore,
+)
 from caravel.store.leader_link import LeaderLink
-from caravel.worker.overlay import Overlay
+
+_ANSWERED_TYPES = TaskCommand, Heartbeat, Register
 
 
 class WorkerNetwork:
     def __init__(
-        self, worker_id: WorkerId, config: ClusterConfig, settings: WorkerSettings, overlay: Overlay
+        self, worker_id: WorkerId, config: ClusterConfig, settings: WorkerSettings
     ) -> None:
         self.on_store_connect: Callable[[int], None]
         self.on_store_message: Callable[[int, StoreToWorker], None]
         self.on_fatal_error: Callable[[CaravelError], None]
         self.shards: list[list[str]] = []
         self._credentials = config.credentials
-        self._overlay = overlay
         self._loop = asyncio.get_running_loop()
         self.get_time = time.monotonic
-        self.send_to_peer = overlay.send_message
-        self.needs_peers = overlay.needs_peers
         self._links: list[LeaderLink] = []
-        self._registration = Register(worker_id, settings.name, settings.slots, PYTHON_VERSION)
+        self._registration = Register(
+            worker_id,
+            settings.name,
+            settings.slots,
+            PYTHON_VERSION,
+            settings.memory_limit,
+            settings.pool,
+        )
 
-    def update_shards(self, shards: list[list[str]]) -> None:
-        self.shards[: len(shards)] = shards
+    def update_shards(self, shards: list[list[str]], sender_index: int | None = None) -> None:
         for shard_index, addresses in enumerate(shards):
             if shard_index < len(self._links):
-                self._links[shard_index].addresses = addresses
+                # Another shard's copy of the addresses can be outdated.
+                if shard_index == sender_index or not self._links[shard_index].is_connected:
+                    self.shards[shard_index] = self._links[shard_index].addresses = addresses
                 continue
+            self.shards.append(addresses)
             link = LeaderLink(
                 addresses,
                 self._credentials,
@@ -70,6 +84,4 @@ class WorkerNetwork:
         self._loop.call_later(delay_s, callback)
 
     def send_to_store(self, shard_index: int, message: WorkerToStore) -> None:
-        # A neighbor can learn of a new shard, and delegate its tasks, before this worker does.
-        if shard_index < len(self._links):
-            self._links[shard_index].send(message)
+        self._links[shard_index].send(message, isinstance(message, _ANSWERED_TYPES))

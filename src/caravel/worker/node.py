@@ -17,10 +17,10 @@ from caravel.heap_trimming import trim_heap_periodically
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
-from caravel.protocol.peer_messages import HandOver
 from caravel.protocol.worker_messages import (
     CodeBlobs,
     DrainRequest,
+    HandOver,
     HoldersSuspected,
     Membership,
     StoreToWorker,
@@ -30,7 +30,6 @@ from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
 from caravel.worker.execution.task_runner import TaskRunner
 from caravel.worker.network import WorkerNetwork
-from caravel.worker.overlay import Overlay
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.scheduler import Scheduler
 
@@ -47,22 +46,17 @@ class WorkerNode:
         worker_id = generate_worker_id(listener.address)
         self._config = config
         self._loop = asyncio.get_running_loop()
-        self._overlay = Overlay(worker_id, config.credentials, listener)
-        self._network = WorkerNetwork(worker_id, config, settings, self._overlay)
+        self._network = WorkerNetwork(worker_id, config, settings)
         blob_client = BlobClient(self._network.shards, config.credentials)
         self._runner = TaskRunner(settings, worker_id, config.credentials, listener, blob_client)
         self._scheduler = Scheduler(
-            worker_id, settings.slots, self._network, self._runner, random.Random()
+            worker_id, settings.slots, settings.memory_limit, self._network, self._runner
         )
         self._registration: asyncio.Future[None] = self._loop.create_future()
         self._drain_request = asyncio.Event()
-        self._adoptions: dict[tuple[WorkerId, RunId], asyncio.Task[None]] = {}
+        self._adoptions: dict[tuple[WorkerId | None, RunId], asyncio.Task[None]] = {}
 
         self._runner.events = self._scheduler.dispatcher
-        self._overlay.on_placement_message = self._scheduler.handle_peer_message
-        self._overlay.on_hand_over = self._handle_hand_over
-        self._overlay.on_neighbor_added = self._scheduler.add_neighbor
-        self._overlay.on_neighbor_removed = self._scheduler.remove_neighbor
         self._network.on_store_connect = self._scheduler.handle_store_connect
         self._network.on_store_message = self._handle_store_message
         self._network.on_fatal_error = self._handle_fatal_error
@@ -79,13 +73,11 @@ class WorkerNode:
             await self._drain_request.wait()
             await self._drain_worker()
         finally:
-            self._overlay.close()
             self._network.close()
             self._runner.close()
 
     async def _drain_worker(self) -> None:
         logger.info("draining")
-        self._overlay.announce_leave()
         self._scheduler.start_drain()
         try:
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
@@ -96,7 +88,6 @@ class WorkerNode:
 
     def _handle_tick(self) -> None:
         self._loop.call_later(HEARTBEAT_INTERVAL_S, self._handle_tick)
-        self._overlay.close_silent_links()
         self._network.poll_links()
         self._scheduler.handle_tick()
 
@@ -106,12 +97,13 @@ class WorkerNode:
                 self._runner.blobs.add_code(blob_id, data)
             return
         if type(message) is Membership:
-            self._network.update_shards(message.shards)
-            self._overlay.handle_membership(message)
+            self._network.update_shards(message.shards, shard_index)
             if not self._registration.done():
                 self._registration.set_result(None)
         elif type(message) is HoldersSuspected:
             self._runner.data_plane.pool.shorten_timeouts(message.worker_ids)
+        elif type(message) is HandOver:
+            self._handle_hand_over(message)
         elif type(message) is DrainRequest:
             self._drain_request.set()
         self._scheduler.handle_store_message(shard_index, message)
@@ -122,29 +114,28 @@ class WorkerNode:
         else:
             self._registration.set_exception(error)
 
-    def _handle_hand_over(self, peer_id: WorkerId, message: HandOver) -> None:
-        if (key := (peer_id, message.run_id)) not in self._adoptions:
+    def _handle_hand_over(self, message: HandOver) -> None:
+        if (key := (message.outputs[0].holder, message.run_id)) not in self._adoptions:
             task = self._adoptions[key] = self._loop.create_task(self._adopt_outputs(message))
             task.add_done_callback(lambda _: self._adoptions.pop(key))
 
     async def _adopt_outputs(self, message: HandOver) -> None:
-        self._scheduler.track_run(message.run_id)
+        self._scheduler.state.track_run(message.run_id)
         outputs = await self._runner.copy_outputs(message.run_id, message.outputs)
         if not self._drain_request.is_set():
             self._scheduler.adopt_outputs(message.run_id, outputs)
 
     async def _collect_metrics(self) -> NodeMetrics:
-        dispatcher = self._scheduler.dispatcher
+        state, dispatcher = self._scheduler.state, self._scheduler.dispatcher
         values: dict[str, float] = {
-            "worker_slots": dispatcher.slots.count,
-            "worker_busy_slots": dispatcher.slots.count - dispatcher.slots.count_free(),
-            "worker_queued_tasks": len(dispatcher.queue.entries),
-            "worker_runs": len(dispatcher.runs),
+            "worker_slots": state.slot_count,
+            "worker_busy_slots": state.slot_count - state.free_slot_count,
+            "worker_queued_tasks": state.queue.task_count,
+            "worker_deferred_tasks": sum(map(len, state.deferred_tasks.values())),
+            "worker_runs": len(state.runs),
             "worker_memory_bytes": self._runner.get_memory_size(),
-            "worker_neighbors": len(self._overlay.neighbor_ids),
             "worker_tasks_executed_total": dispatcher.executed_task_count,
             "worker_delegations_total": self._scheduler.placer.delegation_count,
-            "worker_peer_messages_total": self._overlay.sent_message_count,
             **self._runner.data_plane.get_metrics(),
         }
         unhealthy_reason = None if self._network.is_connected() else "no shard is reachable"

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 from unittest.mock import patch
 
-from caravel.protocol.peer_messages import Delegate
+from caravel.protocol.worker_messages import Delegate
 from caravel.raft import compaction, core
 from caravel.raft.directory import WalFile
 from caravel.store.blobs import collector
@@ -15,10 +15,9 @@ from caravel.worker.data.download import Download
 from caravel.worker.data.server import _ReaderConnection
 from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.task_runner import TaskRunner
-from caravel.worker.overlay import Overlay
+from caravel.worker.network import WorkerNetwork
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.placement import Placer
-from caravel.worker.scheduling.scheduler import Scheduler
 
 BLOCKED_SYNC_FILE_NAME = "blocked-sync"
 
@@ -55,7 +54,7 @@ def signal_after_commit():
 
 
 def signal_after_claim():
-    return _patch_method(signal_after_claim, Placer, "_handle_claim_result")
+    return _patch_method(signal_after_claim, Placer, "accept_delegation")
 
 
 def signal_during_restore():
@@ -66,24 +65,33 @@ def signal_during_restore():
 
 
 def signal_delegation_receiver():
-    def is_delegation(peer_id, message):
-        return isinstance(message, Delegate)
+    accept_delegation = Placer.accept_delegation
 
-    return _patch_method(
-        signal_delegation_receiver, Scheduler, "handle_peer_message", is_delegation
-    )
+    def signal_and_accept(placer, result):
+        holders = {output.holder for spec in result.specs for output in spec.inputs}
+        if holders - {None, placer._state.worker_id}:
+            _trigger_failpoint(signal_delegation_receiver)
+        accept_delegation(placer, result)
+
+    return patch.object(Placer, "accept_delegation", signal_and_accept)
+
+
+def signal_offer_receiver():
+    return _patch_method(signal_offer_receiver, Placer, "place_offer")
 
 
 def signal_delegation_sender():
-    send_message = Overlay.send_message
+    send_to_store = WorkerNetwork.send_to_store
 
-    def send_and_signal(overlay, peer_id, message):
-        send_message(overlay, peer_id, message)
-        if isinstance(message, Delegate):
+    def send_and_signal(network, shard_index, message):
+        send_to_store(network, shard_index, message)
+        if isinstance(message, Delegate) and any(
+            item.worker_id != network._registration.worker_id for item in message.delegations
+        ):
             # Connections write at the end of the loop iteration.
             asyncio.get_running_loop().call_soon(_trigger_failpoint, signal_delegation_sender)
 
-    return patch.object(Overlay, "send_message", send_and_signal)
+    return patch.object(WorkerNetwork, "send_to_store", send_and_signal)
 
 
 def signal_transfer_receiver():

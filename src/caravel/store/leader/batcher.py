@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import LARGE_OUTPUT_SIZE, MIB
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MIB
 from caravel.protocol.worker_messages import CommitTask
 from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
 from caravel.store.commands import (
@@ -73,8 +73,11 @@ class CommandBatcher:
             self._mean_interval_s = interval_s
             if interval_s > duration_s * MAX_OWN_DURATION_FRACTION:
                 interval_s = duration_s * MAX_OWN_DURATION_FRACTION
-            # After a large output, the worker's slot is idle until the result arrives.
-            if interval_s < self._backlog_interval_s and command.output.size < LARGE_OUTPUT_SIZE:
+            # Tasks that load data may be waiting for the memory that this commit frees.
+            if (
+                interval_s < self._backlog_interval_s
+                and command.output.size <= MAX_HEAP_OBJECT_SIZE
+            ):
                 interval_s = self._backlog_interval_s
             self._command_interval_s = min(MAX_ROUND_INTERVAL_S, interval_s)
             if interval_s < MAX_POLLED_INTERVAL_S:

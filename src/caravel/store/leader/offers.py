@@ -3,15 +3,17 @@
 import dataclasses
 import random
 import time
+from collections.abc import Callable, Container
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.worker_messages import Delegate
-from caravel.store.leader.sessions import WorkerRegistry
+from caravel.protocol.placement import Ticket, list_task_epochs
+from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.table import RunTable
 
 FIRST_BACKOFF_S = 0.4
 MAX_BACKOFF_S = 2.0
 MIN_JITTER_FACTOR = 0.75
+PLACEMENT_TIME_PER_TASK_S = 2e-5
 
 
 @dataclasses.dataclass(slots=True)
@@ -23,7 +25,13 @@ class _Offer:
 
 
 class TaskOffers:
-    def __init__(self, table: RunTable, registry: WorkerRegistry) -> None:
+    def __init__(
+        self,
+        table: RunTable,
+        registry: WorkerRegistry,
+        send_offer: Callable[[WorkerSession, RunId, list[Ticket]], None],
+    ) -> None:
+        self._send_offer = send_offer
         self._table = table
         self._registry = registry
         self._offers: dict[RunId, _Offer] = {}
@@ -34,6 +42,7 @@ class TaskOffers:
         offer = _Offer(time.monotonic(), min(2 * backoff_s, MAX_BACKOFF_S))
         if self._extend_offer(run_id, offer):
             offer.due_at += backoff_s * random.uniform(MIN_JITTER_FACTOR, 1)
+            offer.due_at += PLACEMENT_TIME_PER_TASK_S * len(offer.epochs)
             self._offers[run_id] = offer
 
     def offer_all_runs(self) -> None:
@@ -45,20 +54,27 @@ class TaskOffers:
             else:
                 self.offer_run(run_id)
 
-    def repeat_due_offers(self, delay_s: float) -> None:
+    def repeat_due_offers(self, delay_s: float, claimed_run_ids: Container[RunId]) -> None:
+        """Claims for `claimed_run_ids` are being logged, so their offers are not repeated yet."""
         due_before = time.monotonic() - delay_s
         for run_id, offer in list(self._offers.items()):
-            if offer.due_at <= due_before:
+            if offer.due_at <= due_before and run_id not in claimed_run_ids:
                 self.offer_run(run_id, offer.backoff_s)
 
     def _extend_offer(self, run_id: RunId, offer: _Offer) -> bool:
         """Send the unowned tickets that `offer` lacks, and return whether there were any."""
         run = self._table.runs.get(run_id)
-        worker_ids = self._registry.get_compatible_ids(run.record.plan) if run else []
-        tickets = self._table.list_unowned_tickets(run_id) if worker_ids else []
-        if tickets := [ticket for ticket in tickets if offer.epochs.get(ticket[1]) != ticket[2]]:
-            session = self._registry.choose_session(worker_ids)
-            session.connection.send(Delegate(run_id, tickets))
+        group = run and self._registry.find_group(run.record.header.pool, run.record.plan)
+        if not group or not group.sessions:
+            return False
+        tickets = [
+            ticket
+            for ticket in self._table.list_unowned_tickets(run_id)
+            if offer.epochs.get(ticket.task_index) != ticket.epoch
+        ]
+        if tickets:
+            session = group.choose_session()
+            self._send_offer(session, run_id, tickets)
             offer.recipient_ids.add(session.registration.worker_id)
-            offer.epochs.update(ticket[1:] for ticket in tickets)
+            offer.epochs.update(list_task_epochs(tickets))
         return bool(tickets)

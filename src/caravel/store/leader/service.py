@@ -45,11 +45,7 @@ class LeaderService:
 
     def handle_effects(self, effects: BatchEffects) -> None:
         self.batcher.propose_batches()
-        self.workers.send_messages(effects.outbox)
-        for run_id in effects.added_run_ids:
-            self.workers.offers.offer_run(run_id)
-        if effects.released_worker_ids:
-            self.workers.handle_releases(effects.released_worker_ids)
+        self.workers.handle_effects(effects)
         for request_id, outcome in effects.outcomes:
             self.batcher.set_outcome(request_id, outcome)
         for result in effects.final_results:

@@ -1,34 +1,79 @@
 """The workers that are connected to the leader."""
 
 import dataclasses
+import itertools
 import random
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 from caravel.protocol.client_messages import WorkerInfo
-from caravel.protocol.identifiers import BlobId, WorkerId
-from caravel.protocol.limits import MAX_SENT_CODE_BLOB_COUNT
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT, MAX_SENT_CODE_BLOB_COUNT
+from caravel.protocol.placement import Backlog, Load
 from caravel.protocol.plan import Plan, TaskTemplate
 from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register
+from caravel.store.runs.record import RunRecord
 from caravel.transport.connection import Connection
 
-PEER_SAMPLE_SIZE = 32
+# A worker with tasks sends something more often, so samples leave it out after this silence.
+MAX_SAMPLED_SILENCE_TICK_COUNT = 13
 
 
 def get_minor_version(python_version: str) -> str:
     return ".".join(python_version.split(".")[:2])
 
 
-@dataclasses.dataclass(slots=True)
+@dataclasses.dataclass(slots=True, eq=False)
 class WorkerSession:
     connection: Connection
     registration: Register
-    heartbeat: Heartbeat = dataclasses.field(
-        default_factory=lambda: Heartbeat([], 0, 0, 0, needs_peers=False, is_draining=False)
-    )
+    group: "WorkerGroup"
+    load: Load  # The last report, and the delegations that it may not include.
+    heartbeat: Heartbeat = dataclasses.field(default_factory=lambda: Heartbeat([], 0, 0, 0))
     heartbeat_at: float = 0.0
     silent_tick_count: int = 0
-    announced_worker_count: int = 0
+    is_available: bool = True  # Connected, and not draining.
+    needs_sample: bool = False  # It has reported a queue since its last sample of loads.
+    run_ids: set[RunId] = dataclasses.field(default_factory=set)  # Those that it may take part in.
     known_blob_ids: set[BlobId | None] = dataclasses.field(default_factory=set)
+    # The tasks whose claims have no result yet: those that it delegated, and those sent to it.
+    delegated_counts: Counter[RunId] = dataclasses.field(default_factory=Counter)
+    incoming: Backlog = dataclasses.field(default_factory=lambda: Backlog(0.0, 0, 0.0))
+
+    def is_idle(self) -> bool:
+        return self.load.free_slot_count == self.load.slot_count and not self.load.backlogs
+
+    def set_load(self, load: Load) -> None:
+        self.load, self.needs_sample = load, bool(load.backlogs)
+        if self.incoming.slot_count:
+            self._extend_load(self.incoming)
+
+    def add_incoming_backlog(self, backlog: Backlog) -> None:
+        if self.is_idle():  # It had no reason to send anything.
+            self.silent_tick_count = 0
+        self.incoming.deadline_s = backlog.deadline_s
+        self.incoming.slot_count += backlog.slot_count
+        self.incoming.work_s += backlog.work_s
+        self._extend_load(backlog)
+
+    def remove_incoming_backlog(self, backlog: Backlog) -> None:
+        self.incoming.slot_count -= backlog.slot_count
+        self.incoming.work_s -= backlog.work_s
+
+    def _extend_load(self, backlog: Backlog) -> None:
+        backlogs = self.load.backlogs
+        if len(backlogs) < 2 * MAX_REPORTED_BACKLOG_COUNT:
+            backlogs.append(Backlog(backlog.deadline_s, 0, 0.0))
+        backlogs[-1].slot_count += backlog.slot_count
+        backlogs[-1].work_s += backlog.work_s
+
+    def list_peer_loads(self, peers: Iterable["WorkerSession"]) -> list[Load]:
+        return [
+            peer.load
+            for peer in dict.fromkeys(peers)
+            if peer is not self
+            and (peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT or peer.is_idle())
+        ]
 
     def send_code(self, template: TaskTemplate, inline_blobs: dict[BlobId, bytes]) -> None:
         """Send the inline code that is new to the worker, which reads any other code itself."""
@@ -53,58 +98,88 @@ class WorkerSession:
             memory_size=heartbeat.memory_size,
             is_draining=heartbeat.is_draining,
             reported_at=self.heartbeat_at,
+            pool=registration.pool,
+            memory_limit=registration.memory_limit,
         )
+
+
+class WorkerGroup:
+    """The available workers of one pool and one Python version. A run stays within its group."""
+
+    def __init__(self) -> None:
+        self.sessions: list[WorkerSession] = []  # In random order, so that a slice is a sample.
+        self.slot_count = 0
+        # (slot_count, memory_limit) of every worker that has connected to this leader.
+        self.known_capacities: set[tuple[int, int]] = set()
+
+    def sample_sessions(self, count: int) -> list[WorkerSession]:
+        sessions = self.sessions
+        start = int(random.random() * len(sessions))
+        sample = sessions[start : start + count]
+        return sample + sessions[: min(count - len(sample), start)]
+
+    def sample_capable_sessions(
+        self, count: int, cpu_count: int, memory_size: int
+    ) -> list[WorkerSession]:
+        capable_sessions = (
+            session
+            for session in self.sample_sessions(len(self.sessions))
+            if session.load.slot_count >= cpu_count and session.load.memory_limit >= memory_size
+        )
+        return list(itertools.islice(capable_sessions, count))
+
+    def choose_session(self) -> WorkerSession:
+        """Return the more recently heard of two random workers."""
+        sessions = random.choices(self.sessions, k=2)
+        return min(sessions, key=lambda session: session.silent_tick_count)
 
 
 class WorkerRegistry:
     def __init__(self) -> None:
         self.sessions: dict[WorkerId, WorkerSession] = {}
-        # Workers that are not draining, by Python version. Pickled code loads under one version
-        # only, so each version's workers form an overlay of their own.
-        self.available_ids: defaultdict[str, list[WorkerId]] = defaultdict(list)
-        self.slot_count = 0
+        # By pool, then by Python version: pickled code loads under one version only.
+        self.groups: defaultdict[str, defaultdict[str, WorkerGroup]] = defaultdict(
+            lambda: defaultdict(WorkerGroup)
+        )
         self.python_versions: Counter[str] = Counter()
         self.previous_worker_count = 0  # Of the previous leader, until its workers have returned.
 
-    def estimate_worker_count(self, python_version: str) -> int:
-        return max(len(self.available_ids[python_version]), self.previous_worker_count)
+    def find_group(self, pool: str, plan: Plan) -> WorkerGroup:
+        """Return the workers that may run the tasks of `plan`."""
+        groups: dict[str, WorkerGroup] = self.groups.get(pool) or {}
+        if (version := plan.python_version) is None and groups:
+            return max(groups.values(), key=lambda group: group.slot_count)
+        return groups.get(version or "") or WorkerGroup()
 
     def estimate_slot_count(self) -> int:
-        if not (session_count := len(self.sessions)):
-            return self.previous_worker_count  # A resent submission can precede every worker.
-        return self.slot_count * max(self.previous_worker_count, session_count) // session_count
+        return 0
 
-    def add_session(self, session: WorkerSession) -> None:
-        registration = session.registration
-        self.sessions[registration.worker_id] = session
-        self.available_ids[registration.python_version].append(registration.worker_id)
-        self.slot_count += registration.slot_count
+    def count_pool_slots(self, record: RunRecord) -> int:
+        slot_count = self.find_group(record.header.pool, record.plan).slot_count
+        if self.previous_worker_count > len(self.sessions) > 0:
+            slot_count = slot_count * self.previous_worker_count // len(self.sessions)
+        return max(slot_count, 1)
+
+    def add_session(self, connection: Connection, registration: Register) -> WorkerSession:
+        worker_id, slot_count = registration.worker_id, registration.slot_count
+        group = self.groups[registration.pool][registration.python_version]
+        load = Load(worker_id, slot_count, registration.memory_limit, slot_count)
+        session = self.sessions[worker_id] = WorkerSession(connection, registration, group, load)
+        group.sessions.insert(random.randint(0, len(group.sessions)), session)
+        group.slot_count += slot_count
+        group.known_capacities.add((slot_count, registration.memory_limit))
         self.python_versions[registration.python_version] += 1
+        return session
 
     def remove_session(self, worker_id: WorkerId) -> WorkerSession:
-        session = self.sessions.pop(worker_id)
         self.mark_unavailable(worker_id)
-        self.slot_count -= session.registration.slot_count
+        session = self.sessions.pop(worker_id)
         self.python_versions -= Counter([session.registration.python_version])
         return session
 
     def mark_unavailable(self, worker_id: WorkerId) -> None:
-        for worker_ids in self.available_ids.values():
-            if worker_id in worker_ids:
-                worker_ids.remove(worker_id)
-
-    def get_compatible_ids(self, plan: Plan) -> list[WorkerId]:
-        """Return the available workers that can load the code of `plan`."""
-        if plan.python_version is None:
-            return max(self.available_ids.values(), key=len, default=[])
-        return self.available_ids[plan.python_version]
-
-    def sample_peers(self, worker_id: WorkerId) -> list[WorkerId]:
-        peer_ids = self.available_ids[self.sessions[worker_id].registration.python_version]
-        sample = random.sample(peer_ids, min(PEER_SAMPLE_SIZE + 1, len(peer_ids)))
-        return [peer_id for peer_id in sample if peer_id != worker_id][:PEER_SAMPLE_SIZE]
-
-    def choose_session(self, worker_ids: list[WorkerId]) -> WorkerSession:
-        """Return the more recently heard of two random workers of `worker_ids`."""
-        sessions = map(self.sessions.__getitem__, random.choices(worker_ids, k=2))
-        return min(sessions, key=lambda session: session.silent_tick_count)
+        session = self.sessions[worker_id]
+        if session.is_available:
+            session.is_available = False
+            session.group.sessions.remove(session)
+            session.group.slot_count -= session.registration.slot_count

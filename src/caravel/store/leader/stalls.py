@@ -2,7 +2,11 @@
 
 import itertools
 import time
+from collections.abc import Collection, Iterable
 
+from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.plan import Plan, TaskTemplate
+from caravel.protocol.resources import DEFAULT_POOL
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
 
@@ -10,13 +14,53 @@ MIN_STALL_AGE_S = 1.0
 MAX_INSPECTED_TASK_COUNT = 256
 
 
+def describe_unmet_need(
+    templates: Iterable[TaskTemplate], capacities: Collection[tuple[int, int]], pool: str
+) -> str | None:
+    """Name a function that fits none of `capacities`, which are (slot_count, memory_limit)."""
+    for template in templates:
+        cpus, memory = template.cpu_count, template.memory_size
+        if not any(cpus <= slots and memory <= limit for slots, limit in capacities):
+            slots, memory_limit = max(capacities, key=lambda item: (min(item[0], cpus), item[1]))
+            return (
+                f"{template.name} needs {cpus=}{f' and {memory=}' if memory else ''}, but the "
+                f"closest worker of {pool=} has {slots=} and {memory_limit=}; lower the need, or "
+                "start a larger worker with `caravel worker --slots N --memory-limit SIZE`"
+            )
+    return None
+
+
+def check_needs(plan: Plan, pool: str, registry: WorkerRegistry) -> None:
+    """Refuse a run that fits no worker of its pool. A pool without workers may yet get one."""
+    group = registry.find_group(pool, plan)
+    if registry.previous_worker_count > len(registry.sessions) or not group.sessions:
+        return
+    if reason := describe_unmet_need(plan.templates, group.known_capacities, pool):
+        raise InvalidArgumentError(reason)
+
+
 def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:
+    pool = record.header.pool
+    command = "caravel worker" if pool == DEFAULT_POOL else f"caravel worker --pool {pool}"
     if not registry.sessions:
-        return "no workers are connected; start one with `caravel worker`"
-    if not any(registry.available_ids.values()):
-        return "all workers are draining; start one with `caravel worker`"
-    if not registry.get_compatible_ids(record.plan):
+        return f"no workers are connected; start one with `{command}`"
+    if not (sessions := registry.find_group(pool, record.plan).sessions):
+        members = [item for item in registry.sessions.values() if item.registration.pool == pool]
+        if not members:
+            return f"no worker of {pool=} is connected; start one with `{command}`"
+        if not any(session.is_available for session in members):
+            return f"all workers are draining; start one with `{command}`"
         return f"no available worker runs Python {record.plan.python_version}, as the client did"
+    templates = [
+        template
+        for index, template in enumerate(record.plan.templates)
+        if (template.cpu_count > 1 or template.memory_size)
+        and record.template_commit_counts[index] < record.template_task_counts[index]
+    ]
+    if templates:
+        capacities = {(item.load.slot_count, item.load.memory_limit) for item in sessions}
+        if reason := describe_unmet_need(templates, capacities, pool):
+            return reason
     if time.time() - record.submitted_at < MIN_STALL_AGE_S:
         return None
     assignments = dict(itertools.islice(record.assignments.items(), MAX_INSPECTED_TASK_COUNT))

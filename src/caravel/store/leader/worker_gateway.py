@@ -5,21 +5,31 @@ import math
 import time
 from collections.abc import Callable
 
-from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.limits import LOAD_SAMPLE_SIZE, MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
+from caravel.protocol.placement import Load, Ticket
 from caravel.protocol.worker_messages import (
+    CollectInputs,
     CommandResult,
+    Delegate,
+    HandOver,
     Heartbeat,
     Membership,
     Register,
-    StoreToWorker,
+    RequestOffer,
+    TaskCommand,
+    UnloggedMessage,
     WorkerToStore,
 )
 from caravel.store.commands import ReleaseWorker
 from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.delegations import DelegationRelay
+from caravel.store.leader.heartbeat_replies import build_ownership
+from caravel.store.leader.hints.joins import Outbox
+from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.offers import TaskOffers
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
-from caravel.store.state import ShardState
+from caravel.store.state import BatchEffects, ShardState
 from caravel.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
@@ -36,8 +46,6 @@ RETURN_INTERVAL_TICK_COUNT = 5
 MAX_RETURN_TICK_COUNT = 100
 # On an overloaded shard, the claim of an offer is probably among the queued commands.
 OVERLOAD_OFFER_DELAY_S = 4.0
-# Workers divide a fan-out by the worker count, so it is sent again beyond this relative error.
-WORKER_COUNT_TOLERANCE = 0.2
 
 
 class WorkerGateway:
@@ -46,14 +54,15 @@ class WorkerGateway:
     ) -> None:
         self.registry = WorkerRegistry()
         self.registry.previous_worker_count = len(state.table.worker_ids)
-        self.offers = TaskOffers(state.table, self.registry)
+        self.hints = ShardHints(state.table, self.registry)
+        self._relay = DelegationRelay(self.registry, batcher.add_command, self._return_tasks)
+        self.offers = TaskOffers(state.table, self.registry, self.send_offer)
         self.suspicion_count = 0
         self.on_activity: Callable[[], None] = lambda: None
         self._state = state
         self._batcher = batcher
         self._get_shards = get_shards
         self._shards = get_shards()
-        self._worker_counts: dict[str, int] = {}  # By Python version, at the last tick.
         self._releasing_ids: set[WorkerId] = set()
         self._tick_count = 0
         self._last_return_tick = ACTIVE_SILENCE_TICK_COUNT
@@ -61,30 +70,79 @@ class WorkerGateway:
     def accept_connection(self, connection: Connection) -> None:
         def handle_first_message(message: WorkerToStore) -> None:
             if isinstance(message, Register):
-                self._start_session(WorkerSession(connection, message))
+                self._start_session(connection, message)
             else:
                 connection.close()
 
         connection.on_message = handle_first_message
 
-    def send_messages(self, outbox: list[tuple[WorkerId, StoreToWorker]]) -> None:
+    def handle_effects(self, effects: BatchEffects) -> None:
+        for result in effects.final_results:
+            self.hints.remove_run(result.info.id)
+        self.send_messages(effects.outbox)
+        for run_id in effects.added_run_ids:
+            self.offers.offer_run(run_id)
+        if effects.released_worker_ids:
+            self.handle_releases(effects.released_worker_ids)
+
+    def send_messages(self, outbox: Outbox) -> None:
         sessions = self.registry.sessions
-        for worker_id, message in outbox:
-            if (session := sessions.get(worker_id)) is None:
-                continue
+        for worker_id, message in outbox:  # It grows by the notices about joins.
             if type(message) is CommandResult:
-                known_ids = session.known_blob_ids
-                for spec in message.specs:
-                    template = spec.template
-                    if (
-                        template.function_blob_id not in known_ids
-                        or template.environment_blob_id not in known_ids
-                    ) and (run := self._state.table.runs.get(spec.run_id)):
-                        session.send_code(template, run.record.plan.inline_blobs)
-            session.connection.send(message)
+                self._send_result(sessions.get(worker_id), message, outbox)
+            elif session := sessions.get(worker_id):
+                session.connection.send(message)
+
+    def send_offer(
+        self, session: WorkerSession, run_id: RunId, tickets: list[Ticket], is_pinned: bool = False
+    ) -> None:
+        if hints := self.hints.get_run_hints(run_id):
+            offer = self.hints.build_offer(hints, tickets, session)
+            offer.is_pinned = is_pinned
+            session.connection.send(offer)
+
+    def _send_result(
+        self, session: WorkerSession | None, result: CommandResult, outbox: Outbox
+    ) -> None:
+        if result.request_id < 0:
+            self._relay.handle_result(result)
+        hints = self.hints.get_run_hints(result.run_id)
+        if hints and result.committed_index is not None:
+            self.hints.record_commit(hints, result.committed_index, outbox)
+        if session is None:
+            return
+        if hints and result.specs:
+            session.run_ids.add(result.run_id)
+            self.hints.annotate_result(hints, result, session)
+            known_ids = session.known_blob_ids
+            for spec in result.specs:
+                template = spec.template
+                if (
+                    template.function_blob_id not in known_ids
+                    or template.environment_blob_id not in known_ids
+                ):
+                    session.send_code(template, hints.run.record.plan.inline_blobs)
+        if session.needs_sample and result.request_id >= 0:
+            session.needs_sample = False
+            peers = () if result.loads else session.group.sample_sessions(LOAD_SAMPLE_SIZE)
+            result.loads += session.list_peer_loads(peers)
+        tickets, result.tickets = result.tickets, []
+        session.connection.send(result)
+        if tickets:
+            session.run_ids.add(result.run_id)
+            self.send_offer(session, result.run_id, tickets, result.is_pinned)
+
+    def _return_tasks(self, session: WorkerSession, request: RequestOffer) -> None:
+        tickets = [Ticket(task_index, epoch) for task_index, epoch in request.tasks]
+        self.send_offer(session, request.run_id, tickets)
 
     def handle_releases(self, worker_ids: list[WorkerId]) -> None:
         self._releasing_ids.difference_update(worker_ids)
+        for worker_id in worker_ids:
+            self.hints.remove_worker(worker_id)
+            if (session := self.registry.sessions.get(worker_id)) and session.heartbeat_at:
+                session.heartbeat.is_complete = True
+                self._answer_heartbeat(session)
         self.offers.offer_all_runs()
 
     def handle_tick(self) -> None:
@@ -94,35 +152,22 @@ class WorkerGateway:
             self.registry.previous_worker_count = 0
             self._release_absent_workers()
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
-        self.offers.repeat_due_offers(offer_delay_s)
-        self._update_memberships()
+        self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
+        if self._shards != (shards := self._get_shards()):
+            self._shards = shards
+            for session in self.registry.sessions.values():
+                session.connection.send(Membership(shards))
 
-    def _update_memberships(self) -> None:
-        previous_shards, self._shards = self._shards, self._get_shards()
-        has_new_shards = self._shards != previous_shards
-        previous_counts = self._worker_counts
-        worker_counts = self._worker_counts = {
-            version: self.registry.estimate_worker_count(version)
-            for version in self.registry.python_versions
-        }
-        if worker_counts == previous_counts and not has_new_shards:
-            return
-        for session in self.registry.sessions.values():
-            worker_count = worker_counts[session.registration.python_version]
-            max_error = WORKER_COUNT_TOLERANCE * worker_count
-            if has_new_shards or abs(worker_count - session.announced_worker_count) > max_error:
-                self._send_membership(session)
-
-    def _start_session(self, session: WorkerSession) -> None:
-        worker_id, connection = session.registration.worker_id, session.connection
+    def _start_session(self, connection: Connection, registration: Register) -> None:
+        worker_id = registration.worker_id
         add_command, queue = self._batcher.add_command, self._batcher.queued_commands
 
         def handle_message(message: WorkerToStore) -> None:
             session.silent_tick_count = 0
             self.on_activity()
-            if isinstance(message, Heartbeat):
-                self._answer_heartbeat(session, message)
-            elif isinstance(message, Register) or len(queue) >= MAX_QUEUED_COMMAND_COUNT:
+            if not isinstance(message, TaskCommand):
+                self._handle_unlogged_message(session, message)
+            elif len(queue) >= MAX_QUEUED_COMMAND_COUNT:
                 connection.close()
             else:
                 add_command(message)
@@ -138,31 +183,40 @@ class WorkerGateway:
             self._last_return_tick = max(self._last_return_tick, tick)
         if worker_id in self.registry.sessions:
             self.registry.remove_session(worker_id).connection.close()
-        self.registry.add_session(session)
+        session = self.registry.add_session(connection, registration)
         connection.on_message, connection.on_close = handle_message, handle_close
-        self._send_membership(session)
-        if len(self.registry.available_ids[session.registration.python_version]) == 1:
+        connection.send(Membership(self._shards))
+        if len(session.group.sessions) == 1:
             self.offers.offer_all_runs()
 
-    def _answer_heartbeat(self, session: WorkerSession, heartbeat: Heartbeat) -> None:
+    def _handle_unlogged_message(self, session: WorkerSession, message: UnloggedMessage) -> None:
         worker_id = session.registration.worker_id
-        session.heartbeat, session.heartbeat_at = heartbeat, time.time()
-        if heartbeat.is_draining:
-            self.registry.mark_unavailable(worker_id)
-        ownership = self._state.table.get_ownership(worker_id, heartbeat)
-        # A deposed leader does not know the newer runs, and must not report them as finished.
-        ownership.finished_run_ids = list(
-            filter(self._state.is_finished, ownership.finished_run_ids)
-        )
-        session.connection.send(ownership)
-        if heartbeat.needs_peers:
-            self._send_membership(session)
+        match message:
+            case Load():
+                session.set_load(message)
+            case Heartbeat():
+                session.heartbeat, session.heartbeat_at = message, time.time()
+                if message.is_draining:
+                    self.registry.mark_unavailable(worker_id)
+                # A reply before its release would confirm tasks that the worker is about to lose.
+                if worker_id not in self._releasing_ids:
+                    self._answer_heartbeat(session)
+            case Delegate():
+                self._relay.relay_delegations(session, message)
+            case RequestOffer():
+                self._return_tasks(session, message)
+            case HandOver():
+                self.send_messages([(message.recipient, message)])
+            case CollectInputs():
+                if hints := self.hints.get_run_hints(message.run_id):
+                    self.send_messages(hints.joins.add_collector(message.task_index, worker_id))
+            case Register():
+                session.connection.close()
 
-    def _send_membership(self, session: WorkerSession) -> None:
-        peer_ids = self.registry.sample_peers(session.registration.worker_id)
-        worker_count = self.registry.estimate_worker_count(session.registration.python_version)
-        session.announced_worker_count = worker_count
-        session.connection.send(Membership(peer_ids, worker_count, self._shards))
+    def _answer_heartbeat(self, session: WorkerSession) -> None:
+        ownership = build_ownership(self._state, self.hints, session)
+        ownership.has_peers = bool(session.group.sessions or self.registry.previous_worker_count)
+        session.connection.send(ownership)
 
     def _close_silent_connections(self) -> None:
         for worker_id, session in self.registry.sessions.items():
@@ -178,11 +232,14 @@ class WorkerGateway:
     def _is_overdue(self, worker_id: WorkerId, silent_tick_count: int) -> bool:
         if silent_tick_count >= IDLE_SILENCE_TICK_COUNT:
             return True
+        session, table = self.registry.sessions[worker_id], self._state.table
+        run_ids = session.run_ids if session.heartbeat_at else table.runs
+        runs = filter(None, map(table.runs.get, run_ids))
         # A worker that only holds outputs polls the shards in turn.
         turn_count = math.ceil(len(self._shards) / POLLED_SHARD_COUNT)
         if silent_tick_count >= turn_count * ACTIVE_SILENCE_TICK_COUNT:
-            return self._state.table.is_participant(worker_id)
-        return self._state.table.is_owner(worker_id)
+            return any(run.ownership.is_participant(worker_id) for run in runs)
+        return any(run.ownership.is_owner(worker_id) for run in runs)
 
     def _release_absent_workers(self) -> None:
         if (release_count := MAX_PENDING_RELEASE_COUNT - len(self._releasing_ids)) <= 0:

@@ -3,14 +3,13 @@
 from collections import defaultdict
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.tasks import Ticket
+from caravel.protocol.placement import Ticket
 from caravel.protocol.worker_messages import ClaimTasks
 from caravel.store.runs.record import Assignment, RunRecord
 
 
 class TaskOwnership:
     def __init__(self, record: RunRecord) -> None:
-        self.size_slack_s = 0.0  # Added to the deadline of each assignment when it is read.
         self.released_ids: set[WorkerId] = set()  # A hint, which no snapshot holds.
         self._assignments = record.assignments
         self._epochs = record.epochs
@@ -20,10 +19,10 @@ class TaskOwnership:
         for output in filter(None, record.outputs):
             self.add_participant(output.holder)
 
-    def assign_task(self, task_index: int, owner: WorkerId | None, deadline: float) -> Assignment:
+    def assign_task(self, task_index: int, owner: WorkerId | None) -> Assignment:
         self._epochs[task_index] += 1
         self._tasks_by_owner[owner].add(task_index)
-        assignment = self._assignments[task_index] = Assignment(owner, deadline)
+        assignment = self._assignments[task_index] = Assignment(owner, 0.0)
         return assignment
 
     def unassign_task(self, task_index: int) -> Assignment:
@@ -58,12 +57,14 @@ class TaskOwnership:
         return won_indices
 
     def get_ticket(self, task_index: int) -> Ticket:
-        deadline = self._assignments[task_index].deadline + self.size_slack_s
-        return deadline, task_index, self._epochs[task_index]
+        return Ticket(task_index, self._epochs[task_index])
 
     def list_tickets(self, owner: WorkerId | None) -> list[Ticket]:
         task_indices = self._tasks_by_owner.get(owner)
         return [self.get_ticket(index) for index in sorted(task_indices)] if task_indices else []
+
+    def count_tasks(self, worker_id: WorkerId) -> int:
+        return len(self._tasks_by_owner.get(worker_id, ()))
 
     def is_owner(self, worker_id: WorkerId) -> bool:
         return bool(self._tasks_by_owner.get(worker_id))

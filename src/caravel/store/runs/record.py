@@ -11,7 +11,6 @@ from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.versions import remove_format_version
-from caravel.store.runs.deadlines import compute_levels
 
 RECORD_FORMAT_VERSION = 1
 
@@ -84,9 +83,7 @@ class RunRecord(Record):
     task_cost_s: float = 0.0  # Scales the part of each deadline that the remaining tasks add.
 
 
-def create_record(
-    header: RunHeader, plan: Plan, now: float, base_deadline: float, task_cost_s: float
-) -> RunRecord:
+def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
     template_task_counts = [0] * len(plan.templates)
     for template_index in unpack_indices(plan.template_indices):
         template_task_counts[template_index] += 1
@@ -94,8 +91,8 @@ def create_record(
         header,
         plan,
         submitted_at=now,
-        base_deadline=base_deadline,
-        levels=compute_levels(plan),
+        base_deadline=0.0,
+        levels=[],
         pending_input_counts=_compute_lengths(plan.input_offsets),
         pending_reader_counts=_compute_lengths(plan.successor_offsets),
         epochs=[0] * plan.task_count,
@@ -105,7 +102,6 @@ def create_record(
         template_task_counts=template_task_counts,
         template_commit_counts=[0] * len(plan.templates),
         pending_output_count=len(unpack_indices(plan.output_indices)),
-        task_cost_s=task_cost_s,
     )
 
 

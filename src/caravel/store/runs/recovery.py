@@ -13,7 +13,6 @@ from caravel.protocol.worker_messages import (
     OutputsMoved,
     RestoreOutputs,
 )
-from caravel.store.runs.record import Assignment
 from caravel.store.runs.run import ActiveRun
 
 FIRST_RETRY_DELAY_S = 0.1
@@ -67,9 +66,8 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> CommandResult:
         faults.failure_count += 1
         can_retry = failure.kind in ("exception", "timeout") and faults.failure_count <= retries
     if can_retry:
-        deadline = record.assignments[task_index].deadline
         waiters = run.ownership.unassign_task(task_index).waiters
-        run.ownership.assign_task(task_index, command.worker_id, deadline).waiters = waiters
+        run.ownership.assign_task(task_index, command.worker_id).waiters = waiters
         result.specs.append(run.build_spec(task_index))
         exponent = min(faults.failure_count + faults.crash_count - 1, 16)
         result.retry_delay_s = min(FIRST_RETRY_DELAY_S * 2**exponent, MAX_RETRY_DELAY_S)
@@ -91,7 +89,7 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> CommandResult:
             continue
         assignment = run.record.assignments.get(task_index)
         if assignment is None:
-            assignment = _start_restore(run, task_index, command.worker_id)
+            assignment = run.ownership.assign_task(task_index, command.worker_id)
             result.tickets.append(run.ownership.get_ticket(task_index))
         if assignment.waiters is None:
             assignment.waiters = []
@@ -114,7 +112,8 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, live_ids: set[WorkerId])
     """Make the tasks of a suspected worker unowned. Tickets in flight stay valid."""
     record = run.record
     run.ownership.released_ids.add(worker_id)
-    for _, task_index, _ in run.ownership.list_tickets(worker_id):
+    for ticket in run.ownership.list_tickets(worker_id):
+        task_index = ticket.task_index
         assignment = record.assignments.get(task_index)
         if assignment is None:  # A restore that ended with one earlier in this loop.
             continue
@@ -140,7 +139,7 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, live_ids: set[WorkerId])
             record.pending_input_counts[successor] > 0
             for successor in run.get_successors(output.task_index)
         ):
-            _start_restore(run, output.task_index, None)
+            run.ownership.assign_task(output.task_index, None)
 
 
 def announce_suspected_holders(
@@ -163,12 +162,6 @@ def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReferenc
         and reader_counts[output.task_index]
         and not output.is_durable
     ]
-
-
-def _start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
-    # A restore is already late, so it goes without the run's slack.
-    deadline = min(run.record.submitted_at, run.record.base_deadline) - run.ownership.size_slack_s
-    return run.ownership.assign_task(task_index, owner, deadline)
 
 
 def _move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> None:

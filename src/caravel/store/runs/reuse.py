@@ -32,4 +32,4 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
         for input_index in run.get_inputs(task_index):
             record.pending_reader_counts[input_index] -= 1
             ancestor_indices.add(input_index)
-    run.subtract_committed_tasks(sum(record.template_commit_counts))
+    run.remaining_task_count -= sum(record.template_commit_counts)

@@ -1,6 +1,6 @@
 """One unfinished run: its counters, first commits, claims and final status."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from caravel.protocol import limits
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
@@ -9,17 +9,9 @@ from caravel.protocol.plan import TaskTemplate, unpack_indices
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.deadlines import (
-    MAX_WEIGHTED_LEVEL_COUNT,
-    compute_size_slack_s,
-    compute_task_deadline,
-)
 from caravel.store.runs.inline_sizes import compute_inline_sizes
-from caravel.store.runs.large_joins import LargeJoins
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, RunRecord
-
-MAX_NARROW_STAGE_TASK_COUNT = 64
 
 
 class ActiveRun:
@@ -28,9 +20,6 @@ class ActiveRun:
         self.context = context
         self.run_id = record.header.run_id
         self.ownership = TaskOwnership(record)
-        self.large_joins = LargeJoins(self.run_id, context)
-        max_input_count = max(record.pending_input_counts, default=0)
-        self._has_wide_join = max_input_count >= limits.WIDE_JOIN_INPUT_COUNT
         plan = record.plan
         self.output_indices = frozenset(unpack_indices(plan.output_indices))
         self._inline_sizes = compute_inline_sizes(record)
@@ -42,14 +31,12 @@ class ActiveRun:
         self._argument_offsets = unpack_indices(plan.argument_offsets)
         self._literal_offsets = unpack_indices(plan.literal_offsets)
         self._literal_indices = unpack_indices(plan.literal_indices)
-        self._level_count = min(max(record.levels, default=0) + 1, MAX_WEIGHTED_LEVEL_COUNT)
-        self.remaining_task_count = plan.task_count
-        self.subtract_committed_tasks(sum(record.template_commit_counts))
+        self.templates = plan.templates
+        self.get_template_index: Callable[[int], int] = self._template_indices.__getitem__
+        self.remaining_task_count = plan.task_count - sum(record.template_commit_counts)
 
-    def subtract_committed_tasks(self, task_count: int) -> None:
-        self.remaining_task_count -= task_count
-        remaining_work_s = self.remaining_task_count * self.record.task_cost_s
-        self.ownership.size_slack_s = compute_size_slack_s(remaining_work_s, self._level_count)
+    def list_excluded_workers(self, task_index: int) -> tuple[WorkerId, ...]:
+        return ()
 
     def get_template(self, task_index: int) -> TaskTemplate:
         return self.record.plan.templates[self._template_indices[task_index]]
@@ -78,12 +65,11 @@ class ActiveRun:
         faults = record.fault_counts.get(task_index)
         offsets = self._argument_offsets
         is_durable = template.is_checkpoint or task_index in self.output_indices
-        deadline, _, epoch = self.ownership.get_ticket(task_index)
         return TaskSpec(
             self.run_id,
             task_index,
-            epoch,
-            deadline,
+            record.epochs[task_index],
+            0.0,
             template,
             plan.arguments[offsets[task_index] : offsets[task_index + 1]],
             literal_blob_ids,
@@ -93,15 +79,13 @@ class ActiveRun:
             None if output is None else output.digest,
             faults is not None and faults.loss_count >= limits.ISOLATION_LOSS_COUNT,
             self._inline_sizes[is_durable],
-            len(record.assignments) <= MAX_NARROW_STAGE_TASK_COUNT,
-            self.large_joins.recipients.get(task_index),
         )
 
     def start_roots(self) -> None:
         record = self.record
         for task_index, pending_count in enumerate(record.pending_input_counts):
             if not pending_count:
-                self._mark_ready(task_index, None, 0)
+                self._mark_ready(task_index, None)
         self.finish_if_done()
 
     def claim_tasks(self, command: ClaimTasks) -> CommandResult:
@@ -146,7 +130,7 @@ class ActiveRun:
 
         holder = None if is_inline else worker_id
         successors = self.get_successors(task_index)
-        reference = record.outputs[task_index] = OutputReference(
+        record.outputs[task_index] = OutputReference(
             task_index,
             output.digest,
             output.size,
@@ -165,7 +149,7 @@ class ActiveRun:
             output.fetch_s,
         )
         record.template_commit_counts[template_index] += 1
-        self.subtract_committed_tasks(1)
+        self.remaining_task_count -= 1
         self.ownership.unassign_task(task_index)
         if output.log_text:
             self.append_log(task_index, output.log_text)
@@ -176,43 +160,18 @@ class ActiveRun:
         for successor in successors:
             pending_counts[successor] -= 1
             if not pending_counts[successor]:
-                self._mark_ready(successor, worker_id, output.size)
+                self._mark_ready(successor, worker_id)
                 ready_indices.append(successor)
-        is_large = output.size > limits.MAX_HEAP_OBJECT_SIZE
-        if (is_large or (self._has_wide_join and holder)) and context.sends_results:
-            self._announce_input(reference, successors)
         record.pending_output_count -= is_run_output
         if is_run_output or record.failure is not None:
             self.finish_if_done()
-        spec_count = command.spec_count
-        if len(ready_indices) > spec_count and self._should_colocate(ready_indices):
-            spec_count = len(ready_indices)  # A ticket does not tell what moving its task costs.
-        return self._build_result(command.request_id, ready_indices, spec_count)
+        result = self._build_result(command.request_id, ready_indices, command.spec_count)
+        result.committed_index = task_index
+        return result
 
-    def _announce_input(self, output: OutputReference, successors: Sequence[int]) -> None:
-        if len(successors) <= limits.MAX_LARGE_JOIN_READER_COUNT:
-            for successor in successors:
-                is_wide = len(self.get_inputs(successor)) >= limits.WIDE_JOIN_INPUT_COUNT
-                if not self.record.pending_input_counts[successor]:
-                    self.large_joins.add_last_input(successor, output)
-                elif is_wide or output.size > limits.MAX_HEAP_OBJECT_SIZE:
-                    self.large_joins.add_input(successor, output, is_wide)
-
-    def _should_colocate(self, task_indices: list[int]) -> bool:
-        """Return whether the tasks, judged by the first, should run where their inputs are."""
-        input_indices = self.get_inputs(task_indices[0])
-        if len(input_indices) == 1 and len(task_indices) > limits.MAX_COLOCATED_TASK_COUNT:
-            return False  # A relay tree distributes their input.
-        inputs = map(self.record.outputs.__getitem__, input_indices)
-        return sum([item.size_per_reader for item in inputs if item]) >= limits.LARGE_OUTPUT_SIZE
-
-    def _mark_ready(self, task_index: int, owner: WorkerId | None, input_size: int) -> None:
-        record = self.record
-        record.ready_indices[task_index] = self.context.log_index
-        level = record.levels[task_index]
-        run_age_s = self.context.now - record.submitted_at
-        deadline = compute_task_deadline(record.base_deadline, level, input_size, run_age_s)
-        self.ownership.assign_task(task_index, owner, deadline)
+    def _mark_ready(self, task_index: int, owner: WorkerId | None) -> None:
+        self.record.ready_indices[task_index] = self.context.log_index
+        self.ownership.assign_task(task_index, owner)
 
     def _release_inputs(self, task_index: int) -> None:
         reader_counts = self.record.pending_reader_counts

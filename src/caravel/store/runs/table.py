@@ -4,27 +4,21 @@ import logging
 
 from caravel.protocol.client_messages import RunFailure, RunStatus
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.placement import Ticket
 from caravel.protocol.plan import Plan
 from caravel.protocol.structs import Record
-from caravel.protocol.tasks import TaskFailure, Ticket
+from caravel.protocol.tasks import TaskFailure
 from caravel.protocol.worker_messages import (
     AnyTaskCommand,
     ClaimTasks,
     CommandResult,
     CommitTask,
     FailAttempt,
-    Heartbeat,
-    Ownership,
     RestoreOutputs,
 )
 from caravel.store.runs import recovery
 from caravel.store.runs.command_validation import has_valid_task_indices
 from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.deadlines import (
-    MAX_BACKLOG_RUN_SIZE_RATIO,
-    compute_base_deadline,
-    compute_task_cost_s,
-)
 from caravel.store.runs.record import (
     RunHeader,
     RunRecord,
@@ -67,11 +61,7 @@ class RunTable:
         self, header: RunHeader, plan: Plan, slot_count: int, failed_record: RunRecord | None = None
     ) -> None:
         """Save a run with a new ID and a valid `plan`, on a cluster of `slot_count` slots."""
-        now = self.context.now
-        task_cost_s = compute_task_cost_s(slot_count)
-        backlog_s = self._count_backlog_tasks(header.user, plan.task_count) * task_cost_s
-        base_deadline = compute_base_deadline(now, header.priority, backlog_s)
-        run = ActiveRun(create_record(header, plan, now, base_deadline, task_cost_s), self.context)
+        run = ActiveRun(create_record(header, plan, self.context.now), self.context)
         self.runs[header.run_id] = run
         if failed_record is not None:
             reuse_durable_outputs(run, failed_record)
@@ -111,13 +101,13 @@ class RunTable:
                     run, command.worker_id, result.specs, self.worker_ids
                 )
             self._remove_if_finished(run)
+        result.run_id = command.run_id
         self.context.outbox.append((command.worker_id, result))
 
     def release_worker(self, worker_id: WorkerId) -> None:
         self.worker_ids.discard(worker_id)
         for run in list(self.runs.values()):
             if run.ownership.is_participant(worker_id):
-                run.large_joins.remove_worker(worker_id)
                 recovery.release_worker(run, worker_id, self.worker_ids)
                 self._remove_if_finished(run)
 
@@ -137,34 +127,10 @@ class RunTable:
     def count_outstanding_tasks(self) -> int:
         return self._expected_task_count - self.committed_task_count
 
-    def _count_backlog_tasks(self, user: str, new_task_count: int) -> int:
-        max_count = MAX_BACKLOG_RUN_SIZE_RATIO * new_task_count
-        return sum(
-            min(run.remaining_task_count, max_count)
-            for run in self.runs.values()
-            if run.record.header.user == user
-        )
-
     def is_participant(self, worker_id: WorkerId) -> bool:
         """Return whether the worker has owned a task of an unfinished run. Not replicated."""
         return any(run.ownership.is_participant(worker_id) for run in self.runs.values())
 
-    def is_owner(self, worker_id: WorkerId) -> bool:
-        return any(run.ownership.is_owner(worker_id) for run in self.runs.values())
-
     def list_unowned_tickets(self, run_id: RunId) -> list[Ticket]:
         run = self.runs.get(run_id)
         return run.ownership.list_tickets(None) if run else []
-
-    def get_ownership(self, worker_id: WorkerId, heartbeat: Heartbeat) -> Ownership:
-        """Answer a heartbeat. Send the outbox first: results must precede what they changed."""
-        ownership = Ownership({}, [], {})
-        for run_id in heartbeat.run_ids:
-            run = self.runs.get(run_id)
-            if run is None:
-                ownership.finished_run_ids.append(run_id)
-                continue
-            ownership.owned_tickets[run_id] = run.ownership.list_tickets(worker_id)
-            if heartbeat.is_draining and (outputs := recovery.list_needed_outputs(run, worker_id)):
-                ownership.needed_outputs[run_id] = outputs
-        return ownership

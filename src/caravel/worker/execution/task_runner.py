@@ -14,7 +14,6 @@ from caravel.protocol.executor_messages import TaskSucceeded
 from caravel.protocol.identifiers import (
     RunId,
     WorkerId,
-    compute_digest,
 )
 from caravel.protocol.limits import MAX_TASK_BATCH_COUNT, MAX_TASK_BATCH_SIZE
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
@@ -34,6 +33,8 @@ from caravel.worker.execution.execution_builder import (
 from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.output_upload import attempt_upload
 from caravel.worker.scheduling.runner import RunnerListener
+
+NOMINAL_LINK_RATE = 5e8
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 
@@ -72,22 +73,24 @@ class TaskRunner:
         self._pool.close()
         self.data_plane.close()
 
-    def fetch_inputs(self, spec: TaskSpec, source_hint: WorkerId | None) -> bool:
+    def fetch_inputs(self, spec: TaskSpec, deadline_s: float) -> bool:
         start = time.monotonic()
         if not self.blobs.has_blobs(spec):
-            fetch = self._start_fetch(spec.run_id, spec.inputs, source_hint)
+            fetch = self._start_fetch(spec.run_id, spec.inputs, None)
             self._start_coroutine(spec, self._complete_fetch(spec, fetch, start))
             return False
         on_done = functools.partial(self._handle_fetch_end, spec, start)
-        return self.data_plane.fetcher.fetch_inputs(spec.run_id, spec.inputs, source_hint, on_done)
+        return self.data_plane.fetcher.fetch_inputs(spec.run_id, spec.inputs, None, on_done)
 
     def prefetch_outputs(
-        self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
+        self, run_id: RunId, references: list[OutputReference], deadline_s: float
     ) -> None:
-        self.data_plane.prefetcher.prefetch_outputs(run_id, references, source_hint)
+        self.data_plane.prefetcher.prefetch_outputs(run_id, references, None)
 
-    def cancel_prefetches(self, run_id: RunId, references: list[OutputReference]) -> None:
-        self.data_plane.prefetcher.cancel_prefetches(run_id, references)
+    def release_inputs(self, spec: TaskSpec) -> None:
+        for output in spec.inputs:
+            key = spec.run_id, output.task_index, output.digest
+            self._store.unpin_objects(self._store.pin_objects([key]) or ())
 
     def execute_task(self, spec: TaskSpec) -> None:
         execution = self._builder.build_heap_execution(spec) or self._builder.pin_execution(spec)
@@ -141,25 +144,6 @@ class TaskRunner:
             if self._store.mark_primary((run_id, reference.task_index, reference.digest))
         ]
 
-    def export_outputs(
-        self, run_id: RunId, keys: list[tuple[int, bytes]]
-    ) -> list[tuple[int, bytes, bytes]]:
-        outputs = []
-        for task_index, digest in keys:
-            if data := self._store.get_heap_data((run_id, task_index, digest)):
-                outputs.append((task_index, digest, data))
-                self.data_plane.counters.sent_bytes += len(data)
-        return outputs
-
-    def import_outputs(self, run_id: RunId, outputs: list[tuple[int, bytes, bytes]]) -> None:
-        counters = self.data_plane.counters
-        for task_index, digest, data in outputs:
-            counters.received_bytes += len(data)
-            if compute_digest(data) == digest:
-                self._store.cache_bytes((run_id, task_index, digest), data)
-            else:
-                counters.digest_mismatches += 1
-
     def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None:
         self._store.discard_object((run_id, task_index, digest))
 
@@ -175,6 +159,9 @@ class TaskRunner:
 
     def is_memory_scarce(self) -> bool:
         return self._store.memory.is_memory_scarce()
+
+    def get_link_rate(self) -> float:
+        return NOMINAL_LINK_RATE
 
     def get_memory_size(self) -> int:
         return self._store.memory.used_size

@@ -1,39 +1,39 @@
 """Compares what each shard records with what the worker holds. This repairs every lost message."""
 
 import functools
-from collections import Counter
+import itertools
+import math
 from dataclasses import dataclass
 
-from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import MIB, POLLED_SHARD_COUNT
-from caravel.protocol.peer_messages import HandOver
-from caravel.protocol.tasks import Ticket
-from caravel.protocol.worker_messages import Delegate, Heartbeat, Ownership
+from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, POLLED_SHARD_COUNT
+from caravel.protocol.placement import Ticket
+from caravel.protocol.worker_messages import Heartbeat, Ownership, RequestOffer, RunOwnership
 from caravel.worker.scheduling.commands import CommandSender
-from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.loads import LoadReporter
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.runner import Runner
+from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import LocalRun
 
 HEARTBEAT_INTERVAL_S = 0.7
 BUSY_HEARTBEAT_INTERVAL_S = 2.0
 IDLE_HEARTBEAT_INTERVAL_S = 9.0
-MAX_DEFERRED_MEMORY_SIZE = 32 * MIB
+EXTRA_HEARTBEAT_DELAY_S = 0.15
+# Below this share of the memory limit, the objects of finished runs can wait for a later reply.
+NEGLIGIBLE_MEMORY_SHARE = 1 / 16
 # A command this recent shows the leader that the worker is alive, as a heartbeat would.
 RECENT_COMMAND_AGE_S = 0.5
-MIN_DELEGATION_TIMEOUT_S = 0.15
-MAX_DELEGATION_TIMEOUT_S = 2.4
-# If this many delegated tasks were claimed between two heartbeats, the rest are still on the way.
-CLAIM_PROGRESS_COUNT = 256
+# A leader may have suspected a worker whose heartbeat or whose tick is this late.
+MAX_LATENESS_S = 1.2
 
 
 @dataclass(slots=True)
 class _ShardState:
-    last_sent_at: float = 0.0
+    last_sent_at: float = -math.inf
+    is_new_connection: bool = True
     is_awaiting_reply: bool = False
     can_confirm_drain: bool = False  # By the reply to the last heartbeat.
-    delegation_timeout_s: float = MIN_DELEGATION_TIMEOUT_S
     has_stale_report: bool = False  # Of resources. It is corrected once the worker has no run.
     has_extra_heartbeat: bool = False
     is_drained: bool = False
@@ -42,174 +42,155 @@ class _ShardState:
 class HeartbeatExchange:
     def __init__(
         self,
+        state: WorkerState,
         host: SchedulerHost,
         runner: Runner,
         commands: CommandSender,
-        dispatcher: Dispatcher,
         placer: Placer,
-        neighbors: list[WorkerId],
+        loads: LoadReporter,
     ) -> None:
+        self.tick_overdue_at = math.inf
+        self._state = state
         self._host = host
         self._runner = runner
         self._commands = commands
-        self._dispatcher = dispatcher
         self._placer = placer
-        self._neighbors = neighbors
+        self._loads = loads
         self._shards: dict[int, _ShardState] = {}
-
-    def list_runs(self, shard_index: int) -> list[LocalRun]:
-        return [run for run in self._dispatcher.runs.values() if run.shard_index == shard_index]
+        self._resumed_at = -math.inf
 
     def is_drained(self) -> bool:
-        shards = (self._shards.get(run.shard_index) for run in self._dispatcher.runs.values())
-        return all(shard is None or shard.is_drained for shard in shards)
+        runs_by_shard = self._state.runs_by_shard
+        return all(
+            shard.is_drained for index, shard in self._shards.items() if runs_by_shard[index]
+        )
 
     def handle_connect(self, shard_index: int) -> None:
+        self._state.set_shard_suspended(shard_index, True)
         self._shards[shard_index] = _ShardState()
         self.send_heartbeat(shard_index)
 
+    def handle_pause(self) -> None:
+        """Start no task until its shard confirms that it has not gone to another worker."""
+        self._resumed_at = self._host.get_time()
+        self.tick_overdue_at = self._resumed_at + HEARTBEAT_INTERVAL_S + MAX_LATENESS_S
+        for shard_index in self._shards:
+            self._state.set_shard_suspended(shard_index, True)
+            self.send_heartbeat(shard_index)
+
     def send_due_heartbeats(self) -> None:
-        active_indices = {run.shard_index for run in self._dispatcher.runs.values()}
-        active_indices -= self._find_deferrable_shards()
-        if self._host.needs_peers():
-            active_indices.update(self._shards)
-        polling_order = sorted(
-            (index for index in self._shards if index in active_indices),
-            key=lambda index: self._shards[index].last_sent_at,
+        state, now = self._state, self._host.get_time()
+        if now > self.tick_overdue_at:
+            self.handle_pause()
+        self.tick_overdue_at = now + HEARTBEAT_INTERVAL_S + MAX_LATENESS_S
+        # A reply reorders the queue, and frees the memory of finished runs.
+        needs_reply = (
+            state.queue.task_count
+            or self._runner.get_memory_size() > NEGLIGIBLE_MEMORY_SHARE * state.memory_limit
         )
-        due_indices = self._find_urgent_shards().union(polling_order[:POLLED_SHARD_COUNT])
-        is_draining = self._dispatcher.is_draining
-        idle_before = self._host.get_time() - IDLE_HEARTBEAT_INTERVAL_S
-        for shard_index, shard in self._shards.items():
-            if is_draining or shard_index in due_indices or shard.last_sent_at < idle_before:
-                self.send_heartbeat(shard_index)
-
-    def _find_deferrable_shards(self) -> set[int]:
-        """Return the shards whose reply would neither reorder a queue nor free much memory."""
-        now, entries = self._host.get_time(), self._dispatcher.queue.entries
-        shard_indices = {
-            index
-            for index, shard in self._shards.items()
-            if now - shard.last_sent_at < BUSY_HEARTBEAT_INTERVAL_S
-            and now - self._commands.last_send_times[index] < RECENT_COMMAND_AGE_S
-        }.difference([entry[3].run.shard_index for entry in entries])
-        if shard_indices and self._runner.get_memory_size() > MAX_DEFERRED_MEMORY_SIZE:
-            return set()
-        return shard_indices
-
-    def _find_urgent_shards(self) -> set[int]:
-        """Return the shards with an unconfirmed delegation, or that could suspect this worker."""
-        held_counts: Counter[int] = Counter()
-        for run in self._dispatcher.runs.values():
-            if run.tasks:
-                held_counts[run.shard_index] += len(run.tasks)
-        silent_before = self._host.get_time() - RECENT_COMMAND_AGE_S
-        return {
-            index
-            for index, owned_count in self._commands.owned_task_counts.items()
-            if owned_count != held_counts[index]
-            or (owned_count and self._commands.last_send_times[index] < silent_before)
-        }
+        poll_count = POLLED_SHARD_COUNT
+        for index in sorted(self._shards, key=lambda index: self._shards[index].last_sent_at):
+            shard = self._shards[index]
+            age_s = now - shard.last_sent_at
+            if shard.is_awaiting_reply and age_s > MAX_LATENESS_S:
+                state.set_shard_suspended(index, True)
+            is_silent = now - self._commands.last_send_times[index] >= RECENT_COMMAND_AGE_S
+            is_polled = bool(poll_count and state.runs_by_shard[index]) and bool(
+                not shard.is_awaiting_reply
+                and (is_silent or needs_reply or age_s >= BUSY_HEARTBEAT_INTERVAL_S)
+            )
+            poll_count -= is_polled
+            if (
+                is_polled
+                or (is_silent and state.task_counts[index])
+                or state.is_draining
+                or age_s > IDLE_HEARTBEAT_INTERVAL_S
+                or (shard.has_stale_report and not state.runs)
+            ):
+                self.send_heartbeat(index)
 
     def send_heartbeat(self, shard_index: int) -> None:
-        dispatcher, shard = self._dispatcher, self._shards[shard_index]
+        state, shard = self._state, self._shards[shard_index]
         if shard.is_awaiting_reply:  # A second request would only slow a slow leader further.
             return
         shard.last_sent_at, shard.has_stale_report = self._host.get_time(), False
         shard.is_awaiting_reply = True
         # The reply can overtake a pending command, and so omit the outputs that it adopts.
-        shard.can_confirm_drain = dispatcher.is_draining and not self._commands.pending
+        shard.can_confirm_drain = state.is_draining and not self._commands.pending
+        is_complete = shard.is_new_connection or state.is_draining
+        runs = self._select_runs(shard_index, is_complete)
+        self._loads.send_load(shard_index)
         heartbeat = Heartbeat(
-            [run.run_id for run in self.list_runs(shard_index)],
-            busy_slot_count=dispatcher.slots.count - dispatcher.slots.count_free(),
-            queued_task_count=len(dispatcher.queue.entries),
+            [run.run_id for run in runs],
+            busy_slot_count=state.slot_count - state.free_slot_count,
+            queued_task_count=state.queue.task_count + sum(map(len, state.deferred_tasks.values())),
             memory_size=self._runner.get_memory_size(),
-            needs_peers=self._host.needs_peers(),
-            is_draining=dispatcher.is_draining,
+            is_draining=state.is_draining,
+            is_complete=is_complete,
+            audited_run_ids=[run.run_id for run in runs if run.mismatch_count > 1],
+            deferred_run_ids=[run.run_id for run in runs if run in state.deferred_tasks],
         )
         self._host.send_to_store(shard_index, heartbeat)
 
+    def _select_runs(self, shard_index: int, is_complete: bool) -> list[LocalRun]:
+        """Return the runs that use slots now or next, and the others in turn."""
+        state, runs = self._state, self._state.runs_by_shard[shard_index]
+        if is_complete or len(runs) <= MAX_HEARTBEAT_RUN_COUNT:
+            return list(runs.values())
+        selected = [task.run for task in state.slot_holders]
+        for source in (state.queue.iterate_runs(), state.deferred_tasks, runs.values()):
+            selected += itertools.islice(source, MAX_HEARTBEAT_RUN_COUNT)
+        selected = [run for run in dict.fromkeys(selected) if run.shard_index == shard_index]
+        for run in selected:
+            runs.move_to_end(run.run_id)
+        return selected
+
     def handle_ownership(self, shard_index: int, ownership: Ownership) -> None:
-        dispatcher, shard = self._dispatcher, self._shards[shard_index]
-        shard.is_awaiting_reply = False
-        owned_count = sum(map(len, ownership.owned_tickets.values()))
-        self._commands.owned_task_counts[shard_index] = owned_count
+        state, shard = self._state, self._shards[shard_index]
+        shard.is_awaiting_reply = shard.is_new_connection = False
         for run_id in ownership.finished_run_ids:
-            if run := dispatcher.runs.get(run_id):
-                dispatcher.release_run(run)
-        if ownership.finished_run_ids and not ownership.owned_tickets:
-            shard.has_stale_report = True
-        if not dispatcher.runs:
-            for other_shard in self._shards.values():
-                if other_shard.has_stale_report:
-                    other_shard.last_sent_at = -IDLE_HEARTBEAT_INTERVAL_S
-        needs_extra_heartbeat = dispatcher.is_draining
-        for run_id, tickets in ownership.owned_tickets.items():
-            run = dispatcher.runs.get(run_id)
-            if run and (tickets or run.tasks or run.orphan_keys):
-                self._reconcile_run(shard, run, tickets)
-                needs_extra_heartbeat |= bool(run.orphan_keys)
-        dispatcher.queue.rebuild_order()
-        if self._neighbors:
-            for run_id, outputs in ownership.needed_outputs.items():
-                # The choice is stable, so a repeat goes to the peer that is already copying.
-                peer_id = self._neighbors[int(run_id[-4:], 16) % len(self._neighbors)]
-                self._host.send_to_peer(peer_id, HandOver(run_id, outputs))
+            if run := state.runs.get(run_id):
+                self._runner.release_run(run_id)
+                state.remove_run(run)
+                shard.has_stale_report = True
+        has_mismatch = any(list(map(self._reconcile_run, ownership.runs)))
         shard.is_drained = (
             shard.can_confirm_drain
             and not ownership.needed_outputs
-            and not any(ownership.owned_tickets.values())
+            and not any(report.task_count for report in ownership.runs)
         )
-        if not needs_extra_heartbeat:
-            shard.delegation_timeout_s = max(
-                0.8 * shard.delegation_timeout_s, MIN_DELEGATION_TIMEOUT_S
-            )
-        elif not shard.has_extra_heartbeat:
+        is_outdated = shard.last_sent_at < self._resumed_at
+        if not is_outdated:
+            state.set_shard_suspended(shard_index, False)
+        if is_outdated or len(ownership.finished_run_ids) >= MAX_HEARTBEAT_RUN_COUNT // 2:
+            self.send_heartbeat(shard_index)
+        elif (has_mismatch or state.is_draining) and not shard.has_extra_heartbeat:
             shard.has_extra_heartbeat = True
             send_heartbeat = functools.partial(self._send_extra_heartbeat, shard_index)
-            self._host.call_later(shard.delegation_timeout_s, send_heartbeat)
+            self._host.call_later(EXTRA_HEARTBEAT_DELAY_S, send_heartbeat)
 
     def _send_extra_heartbeat(self, shard_index: int) -> None:
         self._shards[shard_index].has_extra_heartbeat = False
         self.send_heartbeat(shard_index)
 
-    def _reconcile_run(
-        self, shard: _ShardState, run: LocalRun, owned_tickets: list[Ticket]
-    ) -> None:
-        orphans, held_count = {}, 0
-        for ticket in owned_tickets:
-            if task := run.tasks.get(ticket[1]):
-                # A queued task would otherwise delay a run that has little else left.
-                task.spec.deadline = ticket[0]
-                held_count += 1
-            elif ticket[1] not in run.claiming_indices:
-                orphans[ticket[1:]] = ticket
-        if held_count < len(run.tasks):
-            owned_indices = {ticket[1] for ticket in owned_tickets}
-            for task in run.list_waiting_tasks():
-                if task.spec.task_index not in owned_indices:
-                    self._dispatcher.remove_task(task)
-        if orphans or run.orphan_keys:
-            self._place_lost_tickets(shard, run, orphans)
+    def _reconcile_run(self, report: RunOwnership) -> bool:
+        """Return whether the shard's record has repeatedly differed from the tasks held here."""
+        run = self._state.update_run(report.summary)
+        if need := report.memory_need:
+            run.frontier_index, run.required_size = need.frontier_index, need.required_size
+        if report.tickets is not None:
+            run.mismatch_count = 0
+            self._reconcile_tasks(run, report.tickets)
+        elif report.task_count - report.delegated_count == len(run.tasks):
+            run.mismatch_count = 0
+        else:
+            run.mismatch_count += 1
+        return run.mismatch_count > 1
 
-    def _place_lost_tickets(
-        self, shard: _ShardState, run: LocalRun, orphans: dict[tuple[int, int], Ticket]
-    ) -> None:
-        lost_keys = run.orphan_keys.intersection(orphans)
-        now = self._host.get_time()
-        # While the shard has not answered an older command, the peers' claims are waiting too.
-        if lost_keys and (
-            now < run.orphaned_at + shard.delegation_timeout_s
-            or self._commands.has_pending_command(run.shard_index, run.orphaned_request_id)
-        ):
-            return
-        if lost_keys and len(run.orphan_keys) - len(lost_keys) < CLAIM_PROGRESS_COUNT:
-            self._placer.place_delegation(
-                run, Delegate(run.run_id, sorted(map(orphans.pop, lost_keys)))
-            )
-            # The tickets may only be slow, and then every repeat adds to the overload.
-            shard.delegation_timeout_s = min(
-                2 * shard.delegation_timeout_s, MAX_DELEGATION_TIMEOUT_S
-            )
-        run.orphan_keys, run.orphaned_at = set(orphans), now
-        run.orphaned_request_id = self._commands.generate_request_id()
+    def _reconcile_tasks(self, run: LocalRun, tickets: list[Ticket]) -> None:
+        epochs = {ticket.task_index: ticket.epoch for ticket in tickets}
+        for task in run.list_waiting_tasks():
+            if epochs.get(task.spec.task_index) != task.spec.epoch:
+                self._placer.remove_task(task)
+        if tasks := [(index, epoch) for index, epoch in epochs.items() if index not in run.tasks]:
+            self._host.send_to_store(run.shard_index, RequestOffer(run.run_id, tasks))

@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from typing import Protocol
 
-from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.peer_messages import PeerMessage
 from caravel.protocol.worker_messages import WorkerToStore
 
 
@@ -18,8 +16,3 @@ class SchedulerHost(Protocol):
 
     def send_to_store(self, shard_index: int, message: WorkerToStore) -> None:
         """Send in order on the current leader connection, or drop `message` if there is none."""
-
-    def send_to_peer(self, peer_id: WorkerId, message: PeerMessage) -> None:
-        """Send to any worker, neighbor or not. Delivery is not guaranteed."""
-
-    def needs_peers(self) -> bool: ...

@@ -3,35 +3,32 @@
 import functools
 from collections.abc import Callable, Iterable
 
-from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import RestoreOutputs
-from caravel.worker.scheduling.commands import CommandSender, ResultHandler
+from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
-from caravel.worker.scheduling.tasks import LocalRun, LocalTask, TaskQueue, TaskState
+from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.tasks import BLOCKED, QUEUED, LocalRun, LocalTask
 
 UNMOVED_OUTPUT_DELAY_S = 2.0
 
 
 class RestoreTracker:
-    on_result: ResultHandler
-
     def __init__(
         self,
-        worker_id: WorkerId,
+        state: WorkerState,
         host: SchedulerHost,
         commands: CommandSender,
-        queue: TaskQueue,
         on_change: Callable[[], None],
     ) -> None:
-        self._worker_id = worker_id
+        self._state = state
         self._host = host
         self._commands = commands
-        self._queue = queue
         self._on_change = on_change
 
     def block_task(self, task: LocalTask, missing: list[OutputReference]) -> None:
-        task.state = TaskState.BLOCKED
+        self._state.set_task_state(task, BLOCKED)
+        task.is_pinned = True  # The restored input may be unreachable from other workers.
         task.missing_indices = {output.task_index for output in missing}
         blocked_tasks = task.run.blocked_tasks
         unreported = []
@@ -52,8 +49,8 @@ class RestoreTracker:
     def _report_outputs(self, run: LocalRun, outputs: list[tuple[int, int]]) -> None:
         if outputs:
             request_id = self._commands.generate_request_id()
-            command = RestoreOutputs(self._worker_id, request_id, run.run_id, outputs)
-            self._commands.send_command(command, self.on_result, run)
+            command = RestoreOutputs(self._state.worker_id, request_id, run.run_id, outputs)
+            self._commands.send_command(command)
 
     def handle_outputs_moved(self, run: LocalRun, outputs: list[OutputReference]) -> None:
         for output in outputs:
@@ -72,7 +69,7 @@ class RestoreTracker:
 
     def _unblock_tasks(self, run: LocalRun, input_index: int) -> None:
         for task in run.blocked_tasks.pop(input_index, (0, []))[1]:
-            if task.state is TaskState.BLOCKED and task.missing_indices:
+            if task.state is BLOCKED and task.missing_indices:
                 task.missing_indices.discard(input_index)
                 if not task.missing_indices:
-                    self._queue.push(task)
+                    self._state.set_task_state(task, QUEUED)

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from typing import Protocol
 
-from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.tasks import Attachment, OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.identifiers import RunId
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 
 
 class RunnerListener(Protocol):
@@ -28,19 +28,19 @@ class RunnerListener(Protocol):
 
 
 class Runner(Protocol):
-    def fetch_inputs(self, spec: TaskSpec, source_hint: WorkerId | None) -> bool:
+    def fetch_inputs(self, spec: TaskSpec, deadline_s: float) -> bool:
         """Return True if inputs and blobs are local; otherwise `handle_inputs_fetched` follows.
 
-        `source_hint` sent the task here, so it may have the inputs or be fetching them.
+        A transfer with a lower `deadline_s` is more urgent, on any worker.
         """
 
     def prefetch_outputs(
-        self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
+        self, run_id: RunId, references: list[OutputReference], deadline_s: float
     ) -> None:
         """Fetch `references` as far as memory allows, with no event."""
 
-    def cancel_prefetches(self, run_id: RunId, references: list[OutputReference]) -> None:
-        """The task that was to read `references` has left this worker."""
+    def release_inputs(self, spec: TaskSpec) -> None:
+        """The inputs of `spec` were fetched, but it will not start here soon."""
 
     def execute_task(self, spec: TaskSpec) -> None:
         """Run `spec` in a free slot. Success, failure or interruption follows."""
@@ -54,12 +54,6 @@ class Runner(Protocol):
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         """Upload a durable output again. Success or interruption follows."""
 
-    def export_outputs(self, run_id: RunId, keys: list[tuple[int, bytes]]) -> list[Attachment]:
-        """Return `(task_index, digest, data)` for those of `keys` that are small and held here."""
-
-    def import_outputs(self, run_id: RunId, outputs: list[Attachment]) -> None:
-        """Store evictable copies of the exported `outputs` whose data matches their digest."""
-
     def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None: ...
 
     def mark_consumed(self, run_id: RunId, task_indices: list[int]) -> None: ...
@@ -70,3 +64,6 @@ class Runner(Protocol):
     def is_memory_scarce(self) -> bool: ...
 
     def get_memory_size(self) -> int: ...
+
+    def get_link_rate(self) -> float:
+        """Return the bytes per second at which this worker receives."""

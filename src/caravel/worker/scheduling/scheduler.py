@@ -1,32 +1,37 @@
 """The entry point for all events of a worker's scheduler."""
 
-import random
+import math
 
-from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
-from caravel.protocol.peer_messages import Backlog, PlacementMessage, Pull, PullReply
+from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import (
     AdoptOutputs,
     CommandResult,
-    Delegate,
+    HandOver,
     JoinInputsCommitted,
-    Membership,
+    Offer,
     OutputsConsumed,
     OutputsMoved,
     Ownership,
     StoreToWorker,
+    WideJoinOpened,
 )
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.dispatcher import Dispatcher
-from caravel.worker.scheduling.heartbeats import HeartbeatExchange
+from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, HeartbeatExchange
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.loads import LoadReporter
 from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.runner import Runner
-from caravel.worker.scheduling.stealing import WorkStealer
-from caravel.worker.scheduling.tasks import LocalRun
+from caravel.worker.scheduling.state import WorkerState
 
-# A draining worker without a neighbor waits this long for one, unless a shard reports no worker.
-NEIGHBOR_SEARCH_TIMEOUT_S = 5.0
+# A draining worker exits once no shard has reported another worker for this long.
+PEER_SEARCH_TIMEOUT_S = 5.0
+# A repeated hand-over goes to the peer that is already copying, for this long.
+HAND_OVER_TIMEOUT_S = 5.0
+# While tasks wait and no commit brings a sample of loads, the worker asks for one, with backoff.
+MIN_POLL_DELAY_S = 0.1
+MIN_DEFERRED_POLL_DELAY_S = 0.01
 
 
 class Scheduler:
@@ -36,122 +41,128 @@ class Scheduler:
         self,
         worker_id: WorkerId,
         slot_count: int,
+        memory_limit: int,
         host: SchedulerHost,
         runner: Runner,
-        generator: random.Random,
     ) -> None:
-        self._worker_id = worker_id
+        state = self.state = WorkerState(worker_id, slot_count, memory_limit)
+        self._loads = LoadReporter(state, host)
+        commands = self._commands = CommandSender(host, self._loads)
+        self.placer = Placer(state, host, runner)
+        self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
         self._host = host
         self._runner = runner
-        self._neighbors: list[WorkerId] = []
-        self._neighbor_search_deadline = 0.0
-        self._commands = CommandSender(host)
-        self.dispatcher = Dispatcher(
-            worker_id, slot_count, host, runner, self._commands, self._advance
-        )
-        self.placer = Placer(
-            worker_id, host, runner, generator, self._commands, self.dispatcher, self._neighbors
-        )
-        self.dispatcher.on_result = self.placer.accept_result
-        self.dispatcher.restores.on_result = self.placer.accept_restores
-        self._stealer = WorkStealer(worker_id, host, runner, self.dispatcher, self._neighbors)
         self._heartbeats = HeartbeatExchange(
-            host, runner, self._commands, self.dispatcher, self.placer, self._neighbors
+            state, host, runner, commands, self.placer, self._loads
         )
+        self._peer_search_deadline = 0.0
+        self._hand_overs: dict[RunId, tuple[WorkerId, float]] = {}  # The peer, and the expiry time.
+        self._has_poll_timer = False
 
     def handle_store_connect(self, shard_index: int) -> None:
         self._commands.resend_commands(shard_index)
-        self.dispatcher.restores.repeat_reports(self._heartbeats.list_runs(shard_index))
+        self.dispatcher.restores.repeat_reports(self.state.runs_by_shard[shard_index].values())
         self._heartbeats.handle_connect(shard_index)
 
     def handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
+        loads = None
         if type(message) is CommandResult:
-            self._commands.handle_result(message)
-            if not message.specs and not self.dispatcher.slots.count_free():
-                return
-        elif type(message) is Ownership:
-            self._heartbeats.handle_ownership(shard_index, message)
-        elif type(message) is Delegate:
-            self.placer.place_delegation(self.track_run(message.run_id), message)
+            loads = message.loads
+            if message.request_id < 0:
+                self.placer.accept_delegation(message)
+                self._loads.record_delegation(shard_index, len(message.specs))
+            else:
+                self._commands.handle_result(message)
         elif type(message) is OutputsConsumed:
             self._runner.mark_consumed(message.run_id, message.task_indices)
+            if run := self.state.runs.get(message.run_id):
+                self.state.outputs.release_outputs(run, message.task_indices)
+            if not self.state.deferred_tasks:
+                return
         elif type(message) is JoinInputsCommitted:
-            if message.run_id in self.dispatcher.runs and not self.dispatcher.is_draining:
-                self._runner.prefetch_outputs(message.run_id, message.outputs, None)
-        elif type(message) is OutputsMoved:
-            if run := self.dispatcher.runs.get(message.run_id):
-                self.dispatcher.restores.handle_outputs_moved(run, message.outputs)
-        elif type(message) is Membership:
-            self.placer.worker_count = message.worker_count
-        self._advance()
-
-    def handle_peer_message(self, peer_id: WorkerId, message: PlacementMessage) -> None:
-        if type(message) is Backlog:
-            self._stealer.handle_backlog(peer_id, message)
-        elif type(message) is Pull:
-            self._stealer.handle_pull(peer_id, message)
-        elif type(message) is Delegate:
-            run = self.track_run(message.run_id)
-            self.placer.place_delegation(run, message, peer_id)
-            return  # No task can start before the claim's result.
-        elif type(message) is PullReply:
-            self._stealer.handle_pull_reply(peer_id, message)
-            for delegation in message.delegations:
-                run = self.track_run(delegation.run_id)
-                self._runner.import_outputs(run.run_id, delegation.attachments)
-                self.placer.claim_tickets(run, delegation.tickets, peer_id)
+            self.dispatcher.inputs.handle_join_inputs(message)
+        elif type(message) is Ownership:
+            loads = message.loads
+            self._heartbeats.handle_ownership(shard_index, message)
+            if self.state.is_draining:
+                self._hand_over_outputs(shard_index, message)
+        elif type(message) is Offer:
+            self.placer.place_offer(message)
+        elif type(message) is WideJoinOpened:
+            self.dispatcher.inputs.handle_wide_join(message)
+        elif type(message) is OutputsMoved and (run := self.state.runs.get(message.run_id)):
+            self.dispatcher.restores.handle_outputs_moved(run, message.outputs)
+        if loads:
+            self.placer.rebalance_tasks(loads)
         self._advance()
 
     def handle_tick(self) -> None:
-        self.dispatcher.release_expired_slots()
+        self.dispatcher.expire_states()
         self._heartbeats.send_due_heartbeats()
         self._advance()
 
-    def add_neighbor(self, peer_id: WorkerId) -> None:
-        self._neighbors.append(peer_id)
-        self._advance()
-
-    def remove_neighbor(self, peer_id: WorkerId) -> None:
-        self._neighbors.remove(peer_id)
-        self._stealer.remove_neighbor(peer_id)
-        self._extend_neighbor_search()
-
-    def track_run(self, run_id: RunId) -> LocalRun:
-        """Return the run's local state, which is kept until its shard reports it as finished."""
-        run = self.dispatcher.runs.get(run_id)
-        if run is None:
-            run = self.dispatcher.runs[run_id] = LocalRun(run_id, get_shard_index(run_id))
-        return run
-
     def adopt_outputs(self, run_id: RunId, outputs: list[OutputReference]) -> None:
         """Become the holder of `outputs`, which the runner has copied."""
+        self.state.track_run(run_id)
         generations = [(output.task_index, output.generation) for output in outputs]
         request_id = self._commands.generate_request_id()
-        command = AdoptOutputs(self._worker_id, request_id, run_id, generations)
-        self._commands.send_command(command, lambda *_: None, self.track_run(run_id))
+        command = AdoptOutputs(self.state.worker_id, request_id, run_id, generations)
+        self._commands.send_command(command)
 
     def start_drain(self) -> None:
-        self.dispatcher.is_draining = True
-        self._extend_neighbor_search()
+        self.state.is_draining = True
+        self._peer_search_deadline = self._host.get_time() + PEER_SEARCH_TIMEOUT_S
         self.handle_tick()
 
     def is_drained(self) -> bool:
         """Return whether exiting now loses nothing that another worker could take."""
-        if self._commands.pending or any(run.tasks for run in self.dispatcher.runs.values()):
+        if self._commands.pending or self.state.task_counts.total():
             return False
-        has_recipient = self._neighbors or (
-            self.placer.worker_count > 0 and self._host.get_time() < self._neighbor_search_deadline
-        )
-        return not has_recipient or self._heartbeats.is_drained()
+        return self._host.get_time() >= self._peer_search_deadline or self._heartbeats.is_drained()
 
-    def _extend_neighbor_search(self) -> None:
-        self._neighbor_search_deadline = self._host.get_time() + NEIGHBOR_SEARCH_TIMEOUT_S
+    def _hand_over_outputs(self, shard_index: int, ownership: Ownership) -> None:
+        now = self._host.get_time()
+        self._peer_search_deadline = now + (PEER_SEARCH_TIMEOUT_S if ownership.has_peers else 0.0)
+        for run_id, outputs in ownership.needed_outputs.items() if ownership.loads else ():
+            peer_id, expiry_time = self._hand_overs.get(run_id, ("", -math.inf))
+            if expiry_time < now:
+                load = max(ownership.loads, key=lambda load: load.memory_limit - load.stored_size)
+                load.stored_size += sum([output.size for output in outputs])
+                peer_id = load.worker_id
+                self._hand_overs[run_id] = peer_id, now + HAND_OVER_TIMEOUT_S
+            self._host.send_to_store(shard_index, HandOver(run_id, peer_id, outputs))
 
     def _advance(self) -> None:
-        dispatcher = self.dispatcher
-        if dispatcher.is_draining:
-            self.placer.delegate_waiting_tasks()
+        state, dispatcher, now = self.state, self.dispatcher, self._host.get_time()
+        if now > self._heartbeats.tick_overdue_at:
+            self._heartbeats.handle_pause()
+        if state.is_draining:  # The next heartbeat finds these tasks, and they are placed again.
+            for run in state.runs.values():
+                for task in run.list_waiting_tasks():
+                    self.placer.remove_task(task)
         if dispatcher.short_tasks.templates and dispatcher.short_tasks.defer_start():
             return
         dispatcher.start_tasks()
-        self._stealer.balance_backlog()
+        self._loads.schedule_corrections()
+        if not self._has_poll_timer and (state.queue.first_runs or state.deferred_tasks):
+            self._schedule_poll(0.0)
+
+    def _schedule_poll(self, delay_s: float) -> None:
+        state = self.state
+        is_idle = state.free_slot_count > 0 and state.deferred_tasks
+        delay_s = max(delay_s, MIN_DEFERRED_POLL_DELAY_S if is_idle else MIN_POLL_DELAY_S)
+        scheduled_at, executed_count = self._host.get_time(), self.dispatcher.executed_task_count
+
+        def poll_shards() -> None:
+            self._advance()
+            runs = [*state.queue.first_runs[:1], *state.deferred_tasks]
+            self._has_poll_timer = False
+            if self.placer.rebalanced_at <= scheduled_at or state.deferred_tasks:
+                for shard_index in sorted({run.shard_index for run in runs}):
+                    self._heartbeats.send_heartbeat(shard_index)
+            if runs:
+                has_progress = self.dispatcher.executed_task_count != executed_count
+                self._schedule_poll(0.0 if has_progress else min(2 * delay_s, HEARTBEAT_INTERVAL_S))
+
+        self._has_poll_timer = True
+        self._host.call_later(delay_s, poll_shards)

@@ -7,7 +7,8 @@ from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskOutput, TaskSpec
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.runner import Runner
-from caravel.worker.scheduling.tasks import LocalTask, TaskQueue, TaskState
+from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.tasks import BATCHED, FETCHING, RUNNING, LocalTask
 
 MAX_SHORT_DURATION_S = 0.0002
 
@@ -16,17 +17,17 @@ class ShortTaskBatcher:
     """A task is short if the last one of its template was. The runner corrects a wrong estimate."""
 
     def __init__(
-        self, host: SchedulerHost, runner: Runner, queue: TaskQueue, on_change: Callable[[], None]
+        self, state: WorkerState, host: SchedulerHost, runner: Runner, on_change: Callable[[], None]
     ) -> None:
         self.templates: set[TaskTemplate] = set()
+        self._state = state
         self._host = host
         self._runner = runner
-        self._queue = queue
         self._on_change = on_change
         self._is_deferred = self._is_resuming = False
 
-    def record_output(self, spec: TaskSpec, output: TaskOutput) -> bool:
-        """Return whether the task was short. A log or a large output would end a batch."""
+    def record_output(self, spec: TaskSpec, output: TaskOutput) -> None:
+        """A log or a large output would end a batch."""
         if (
             output.duration_s > MAX_SHORT_DURATION_S
             or output.log_text
@@ -34,44 +35,48 @@ class ShortTaskBatcher:
         ):
             if self.templates:
                 self.templates.discard(spec.template)
-            return False
-        if len(self.templates) >= MAX_SHORT_TEMPLATE_COUNT:
-            self.templates.clear()
-        self.templates.add(spec.template)
-        return True
+        elif spec.template.cpu_count == 1 and not spec.template.memory_size:
+            if len(self.templates) >= MAX_SHORT_TEMPLATE_COUNT:
+                self.templates.clear()
+            self.templates.add(spec.template)
 
     def defer_start(self) -> bool:
         """Return whether `on_change` follows, after the other events of this loop iteration."""
-        if not self._is_deferred and not self._is_resuming and self._has_short_task():
-            self._is_deferred = True
-            self._host.call_later(0, self._resume_start)
+        if not self._is_deferred and not self._is_resuming:
+            task = self._state.queue.get_first_task()
+            if task and self._is_short(task):
+                self._is_deferred = True
+                self._host.call_later(0, self._resume_start)
         return self._is_deferred
 
-    def start_batch(self, first_task: LocalTask) -> bool:
-        """Execute `first_task` and the short tasks that are next in the queue, or return False."""
-        spec = first_task.spec
-        if spec.is_isolated or not self._has_short_task() or spec.template not in self.templates:
+    def start_batch(self) -> bool:
+        """Execute the short tasks at the head of the queue in one slot, or return False."""
+        state, tasks = self._state, []
+        if not (first_task := state.queue.get_first_task()) or not self._is_short(first_task):
             return False
-        tasks = [first_task]
 
-        def pop_specs() -> Iterator[TaskSpec]:
-            yield spec
-            while self._has_short_task():
-                task = self._queue.pop()
-                task.state = TaskState.RUNNING
+        def iterate_specs() -> Iterator[TaskSpec]:
+            for task in state.queue.iterate_tasks():
+                if not self._is_short(task):
+                    return
                 tasks.append(task)
                 yield task.spec
 
-        started_count = self._runner.execute_batch(pop_specs())
-        for task in tasks[max(started_count, 1) :]:
-            self._queue.push(task)
+        started_count = self._runner.execute_batch(iterate_specs())
+        for task in tasks[:started_count]:
+            state.set_task_state(task, BATCHED)
+        if started_count:
+            first_task.started_at = self._host.get_time()
+            state.set_task_state(first_task, RUNNING)
         return started_count > 0
 
-    def _has_short_task(self) -> bool:
-        if not self._queue.entries:
-            return False
-        spec = self._queue.peek().spec
-        return spec.template in self.templates and not spec.is_isolated
+    def _is_short(self, task: LocalTask) -> bool:
+        spec = task.spec
+        return (
+            spec.template in self.templates
+            and task.state is not FETCHING
+            and not (spec.must_claim_start or spec.is_isolated)
+        )
 
     def _resume_start(self) -> None:
         self._is_deferred, self._is_resuming = False, True

@@ -1,0 +1,87 @@
+"""The measurements from which workers order and place tasks. No result depends on them."""
+
+from collections.abc import Iterable
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.structs import Message, Record
+
+MAX_AVERAGED_SAMPLE_COUNT = 16
+
+
+class TaskEstimate(Record):
+    """The mean duration and output size of the recent tasks of one template in one run."""
+
+    template_index: int = 0
+    duration_s: float = 0.0
+    output_size: float = 0.0
+    sample_count: int = 0  # With 0, the values come from other runs.
+
+    def add_sample(self, duration_s: float, output_size: int) -> None:
+        if self.sample_count < MAX_AVERAGED_SAMPLE_COUNT:
+            self.sample_count += 1
+        self.duration_s += (duration_s - self.duration_s) / self.sample_count
+        self.output_size += (output_size - self.output_size) / self.sample_count
+
+
+class RunSummary(Record):
+    run_id: RunId
+    user: str
+    priority: int  # Orders the runs of `user` only.
+    # Seconds from now, so that shards need no common clock. Queues serve the lowest first.
+    deadline_s: float
+
+
+class InputSummary(Record):
+    """One shared input, or all the inputs on one holder that no other task reads."""
+
+    task_index: int
+    holder: WorkerId | None
+    size: int
+    reader_count: int
+
+
+class TaskProfile(Record):
+    """What a task needs, and what moving it costs."""
+
+    duration_s: float
+    output_size: float
+    inputs: list[InputSummary]
+    cpu_count: int = 1
+    memory_size: int = 0
+    excluded_worker_ids: tuple[WorkerId, ...] = ()
+    collector: WorkerId | None = None  # It has copies of the inputs.
+    is_restore: bool = False
+
+
+class Ticket(Record):
+    """The right to claim a task while its epoch is unchanged."""
+
+    task_index: int
+    epoch: int
+    profile_index: int = 0  # Into the profiles that travel with the ticket.
+    join_index: int = -1  # The first join that depends on the task, or -1.
+
+
+class Backlog(Record):
+    """The queued tasks of one or more runs on one worker."""
+
+    deadline_s: float
+    slot_count: int
+    work_s: float  # Slot time.
+
+
+class Load(Message):
+    """A worker's report of its capacity and its use. Leaders pass random samples to workers."""
+
+    worker_id: WorkerId
+    slot_count: int
+    memory_limit: int
+    free_slot_count: int
+    running_s: float = 0.0  # The slot time that its running tasks still need.
+    backlogs: list[Backlog] = []
+    transfer_s: float = 0.0  # The time that its requested inputs still need on its link.
+    stored_size: int = 0  # Outputs that a task has yet to read.
+
+
+def list_task_epochs(tickets: Iterable[Ticket]) -> list[tuple[int, int]]:
+    return [(ticket.task_index, ticket.epoch) for ticket in tickets]

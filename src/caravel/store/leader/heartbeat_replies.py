@@ -1,0 +1,40 @@
+"""Answers a worker's heartbeat, outside the log, in time proportional to the runs that it lists."""
+
+from caravel.protocol.limits import LOAD_SAMPLE_SIZE
+from caravel.protocol.worker_messages import Ownership, RunOwnership
+from caravel.store.leader.hints.shard_hints import ShardHints
+from caravel.store.leader.sessions import WorkerSession
+from caravel.store.runs.recovery import list_needed_outputs
+from caravel.store.state import ShardState
+
+
+def build_ownership(
+    state: ShardState, shard_hints: ShardHints, session: WorkerSession
+) -> Ownership:
+    """Send the outbox first: results must precede the reply that shows their effects."""
+    worker_id, heartbeat = session.registration.worker_id, session.heartbeat
+    ownership, run_ids = Ownership([], [], {}, []), dict.fromkeys(heartbeat.run_ids)
+    if heartbeat.is_complete:  # A delegation may have been logged while the worker was away.
+        for run_id, run in state.table.runs.items():
+            if run.ownership.is_owner(worker_id):
+                run_ids[run_id] = None
+    for run_id in run_ids:
+        if (hints := shard_hints.get_run_hints(run_id)) is None:
+            session.run_ids.discard(run_id)
+            # A deposed leader does not know the newer runs, and must not report them as finished.
+            if state.is_finished(run_id):
+                ownership.finished_run_ids.append(run_id)
+            continue
+        session.run_ids.add(run_id)
+        task_count = hints.run.ownership.count_tasks(worker_id)
+        report = RunOwnership(hints.get_summary(), task_count, session.delegated_counts[run_id])
+        if heartbeat.is_complete or run_id in heartbeat.audited_run_ids:
+            report.tickets = hints.run.ownership.list_tickets(worker_id)
+        if run_id in heartbeat.deferred_run_ids:
+            report.memory_need = hints.build_memory_need(len(session.group.sessions))
+        if heartbeat.is_draining and (outputs := list_needed_outputs(hints.run, worker_id)):
+            ownership.needed_outputs[run_id] = outputs
+        ownership.runs.append(report)
+    if heartbeat.queued_task_count or ownership.needed_outputs:
+        ownership.loads = session.list_peer_loads(session.group.sample_sessions(LOAD_SAMPLE_SIZE))
+    return ownership

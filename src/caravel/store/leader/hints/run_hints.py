@@ -1,0 +1,161 @@
+"""The estimates and the task order of one run."""
+
+import time
+from collections.abc import Callable
+
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.placement import RunSummary, TaskEstimate
+from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.worker_messages import MemoryNeed
+from caravel.store.leader.hints.deadlines import (
+    MIN_DEADLINE_S,
+    UserBacklog,
+    compute_deadline_s,
+    compute_fair_work_s,
+)
+from caravel.store.leader.hints.joins import MAX_SIBLING_READER_COUNT, JoinNotices
+from caravel.store.runs.run import ActiveRun
+
+# Longer paths go first, so that a run ends evenly. A task yields one level per this many earlier
+# tasks per slot, so that a wider run goes depth first and holds few outputs.
+LOOKAHEAD_TASKS_PER_SLOT = 8
+SUMMARY_LIFETIME_S = 0.05
+# The memory that a run requires is computed again after this time per task.
+MEMORY_NEED_LIFETIME_PER_TASK_S = 1e-4
+
+
+class RunHints:
+    def __init__(
+        self,
+        run: ActiveRun,
+        backlog: UserBacklog,
+        count_pool_slots: Callable[[], int],
+        get_prior: Callable[[TaskTemplate], TaskEstimate],
+    ) -> None:
+        self.run = run
+        self.backlog = backlog
+        self.joins = JoinNotices(run)
+        self.estimates: list[TaskEstimate] = []  # By template index.
+        self.work_s = 0.0  # The slot time of the uncommitted tasks.
+        self.heights: list[int] = []  # By task index: the tasks on the longest path after it.
+        self.join_indices: list[int] = []  # See `Ticket.join_index`.
+        self.has_resource_needs = False
+        self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
+        self._count_pool_slots = count_pool_slots
+        self._get_prior = get_prior
+        self._template_works_s: list[float] = []
+        self._height_counts = [0]  # Of the uncommitted tasks.
+        self._bound_s = MIN_DEADLINE_S  # The run's duration if it had the cluster to its user.
+        self._summary_expiry_time = self._required_size_expiry_time = 0.0
+        self._required_size = 0
+        self.add_new_tasks()
+
+    def add_new_tasks(self) -> None:
+        """Cover the tasks and templates that the run has gained."""
+        run, record, start = self.run, self.run.record, len(self.heights)
+        task_count = len(record.outputs)
+        for index in range(len(self.estimates), len(record.template_task_counts)):
+            template = run.templates[index]
+            prior = self._get_prior(template)
+            self.estimates.append(TaskEstimate(index, prior.duration_s, prior.output_size))
+            self._template_works_s.append(0.0)
+            self.has_resource_needs |= template.cpu_count > 1 or template.memory_size > 0
+        self.heights += [0] * (task_count - start)
+        self.join_indices += [-1] * (task_count - start)
+        self._index_tasks(range(start, task_count))
+        template_indices = set(map(run.get_template_index, range(start, task_count)))
+        for index, commit in enumerate(record.commits[start:], start):
+            if commit and (output := record.outputs[index]):
+                estimate = self.estimates[run.get_template_index(index)]
+                estimate.add_sample(commit.duration_s, output.size)
+        for template_index in sorted(template_indices):
+            self._update_work(template_index)
+
+    def _index_tasks(self, task_indices: range) -> None:
+        heights, join_indices, counts = self.heights, self.join_indices, self._height_counts
+        get_successors, outputs = self.run.get_successors, self.run.record.outputs
+        # A task is a join if two of its inputs have few readers.
+        first_successors: dict[int, int] = {}
+        input_counts: dict[int, int] = {}
+        for index in reversed(task_indices):
+            height = 0
+            if successors := get_successors(index):
+                successor = successors[0]
+                if len(successors) == 1:
+                    height = heights[index] = heights[successor] + 1
+                else:
+                    height = heights[index] = max(map(heights.__getitem__, successors)) + 1
+                if len(successors) <= MAX_SIBLING_READER_COUNT:
+                    first_successors[index] = successor
+                    input_counts[successor] = input_counts.get(successor, 0) + 1
+            if outputs[index] is None:
+                if height >= len(counts):
+                    counts += [0] * (height + 1 - len(counts))
+                counts[height] += 1
+        for index, successor in first_successors.items():
+            is_join = input_counts[successor] > 1
+            join_indices[index] = successor if is_join else join_indices[successor]
+
+    def record_commit(self, task_index: int, duration_s: float, output_size: int) -> TaskEstimate:
+        estimate = self.estimates[self.run.get_template_index(task_index)]
+        estimate.add_sample(duration_s, output_size)
+        self._update_work(estimate.template_index)
+        if (height := self.heights[task_index]) < len(self._height_counts):
+            self._height_counts[height] -= 1
+        return estimate
+
+    def _update_work(self, template_index: int) -> None:
+        record = self.run.record
+        task_count = (
+            record.template_task_counts[template_index]
+            - record.template_commit_counts[template_index]
+        )
+        slot_count = task_count * self.run.templates[template_index].cpu_count
+        work_s = slot_count * self.estimates[template_index].duration_s
+        change_s = work_s - self._template_works_s[template_index]
+        self._template_works_s[template_index] = work_s
+        self.work_s += change_s
+        self.backlog.work_s += change_s
+
+    def get_summary(self) -> RunSummary:
+        if (now := time.monotonic()) >= self._summary_expiry_time:
+            self._summary_expiry_time = now + SUMMARY_LIFETIME_S
+            header = self.run.record.header
+            deadline_s = self._compute_deadline_s()
+            self._summary = RunSummary(header.run_id, header.user, header.priority, deadline_s)
+        return self._summary
+
+    def _compute_deadline_s(self) -> float:
+        counts = self._height_counts
+        while len(counts) > 1 and counts[-1] <= 0:
+            counts.pop()
+        path_s = len(counts) * self.work_s / max(self.run.remaining_task_count, 1)
+        cluster_time_s = compute_fair_work_s(self.work_s, self.backlog) / self._count_pool_slots()
+        remaining_s = max(path_s, cluster_time_s)
+        self._bound_s = max(self._bound_s, remaining_s)
+        age_s = time.time() - self.run.record.submitted_at
+        return compute_deadline_s(cluster_time_s, (age_s + remaining_s) / self._bound_s)
+
+    def build_memory_need(self, worker_count: int) -> MemoryNeed:
+        record = self.run.record
+        if (now := time.monotonic()) >= self._required_size_expiry_time:
+            lifetime_s = MEMORY_NEED_LIFETIME_PER_TASK_S * len(self.heights)
+            self._required_size_expiry_time = now + lifetime_s
+            self._required_size = self._compute_sequential_peak_size()
+        first_index = min(record.assignments, default=0)
+        return MemoryNeed(first_index, self._required_size // max(worker_count, 1))
+
+    def _compute_sequential_peak_size(self) -> int:
+        run, outputs = self.run, self.run.record.outputs
+        released_sizes: dict[int, float] = {}  # By the index of the last reader.
+        stored_size = peak_size = 0.0
+        for index, output in enumerate(outputs):
+            estimate = self.estimates[run.get_template_index(index)]
+            size = output.size if output else estimate.output_size
+            if size > MAX_HEAP_OBJECT_SIZE and (successors := run.get_successors(index)):
+                stored_size += size
+                released_sizes[successors[-1]] = released_sizes.get(successors[-1], 0) + size
+            if output is None and stored_size > peak_size:
+                peak_size = stored_size
+            stored_size -= released_sizes.pop(index, 0)
+        return int(peak_size)

@@ -1,0 +1,157 @@
+"""Adds estimates, queue order and samples of loads to the messages of the run state machine."""
+
+import functools
+
+from caravel.protocol import limits
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.placement import Load, TaskEstimate, TaskProfile, Ticket
+from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.tasks import summarize_inputs
+from caravel.protocol.worker_messages import CommandResult, Offer
+from caravel.store.leader.hints.deadlines import UserBacklog
+from caravel.store.leader.hints.joins import Outbox
+from caravel.store.leader.hints.run_hints import RunHints
+from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
+from caravel.store.runs.table import RunTable
+
+# Until a function has run. Spreading short tasks costs less than keeping long ones together.
+INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
+
+
+class ShardHints:
+    def __init__(self, table: RunTable, registry: WorkerRegistry) -> None:
+        self._table = table
+        self._registry = registry
+        self._runs: dict[RunId, RunHints] = {}
+        self._backlogs: dict[tuple[str, str], UserBacklog] = {}  # By user and pool.
+        self._priors: dict[tuple[str, BlobId], TaskEstimate] = {}  # By user and function.
+
+    def get_run_hints(self, run_id: RunId) -> RunHints | None:
+        """Return None for a finished run."""
+        if (run := self._table.runs.get(run_id)) is None:
+            return None
+        hints = self._runs.get(run_id)
+        if hints is None:
+            header = run.record.header
+            backlog = self._backlogs.setdefault((header.user, header.pool), UserBacklog())
+            backlog.run_count += 1
+            hints = self._runs[run_id] = RunHints(
+                run,
+                backlog,
+                functools.partial(self._registry.count_pool_slots, run.record),
+                functools.partial(self._get_prior, header.user),
+            )
+        elif len(hints.heights) != len(run.record.outputs):
+            hints.add_new_tasks()
+        return hints
+
+    def remove_run(self, run_id: RunId) -> None:
+        if hints := self._runs.pop(run_id, None):
+            header = hints.run.record.header
+            hints.backlog.run_count -= 1
+            hints.backlog.work_s -= hints.work_s
+            if not hints.backlog.run_count:
+                del self._backlogs[header.user, header.pool]
+
+    def remove_worker(self, worker_id: WorkerId) -> None:
+        for hints in self._runs.values():
+            hints.joins.remove_collector(worker_id)
+
+    def record_commit(self, hints: RunHints, task_index: int, outbox: Outbox) -> None:
+        record = hints.run.record
+        commit, output = record.commits[task_index], record.outputs[task_index]
+        if commit is None or output is None:
+            return
+        estimate = hints.record_commit(task_index, commit.duration_s, output.size)
+        if estimate.sample_count == 1:
+            if len(self._priors) >= limits.MAX_FUNCTION_ESTIMATE_COUNT:
+                self._priors.clear()
+            template = hints.run.get_template(task_index)
+            self._priors[record.header.user, template.function_blob_id] = estimate
+        if output.holder:
+            hints.joins.announce_output(output, output.holder, outbox)
+
+    def annotate_result(
+        self, hints: RunHints, result: CommandResult, session: WorkerSession
+    ) -> None:
+        run, worker_id = hints.run, session.load.worker_id
+        result.summary = hints.get_summary()
+        holders: list[WorkerId | None] = []
+        for spec in result.specs:
+            index = spec.task_index
+            spec.estimate = hints.estimates[run.get_template_index(index)]
+            spec.join_index = hints.join_indices[index]
+            # A restore is already late, so it precedes the other tasks of its run.
+            height = hints.heights[index] if spec.expected_digest is None else len(hints.heights)
+            spec.stage = index * hints.stages_per_task - height
+            hints.joins.annotate_spec(spec)
+            if len(spec.inputs) > 1 and result.request_id >= 0:
+                holders += [
+                    spec.collector,
+                    *(item.holder for item in summarize_inputs(spec.inputs)),
+                ]
+        if result.request_id < 0:  # Another worker has just placed these tasks.
+            return
+        peer_ids = [holder for holder in holders if holder and holder != worker_id]
+        if (
+            peer_ids
+            or len(result.specs) > max(session.load.free_slot_count, 1)
+            or hints.has_resource_needs
+            or not session.is_available
+        ):
+            templates = [spec.template for spec in result.specs if hints.has_resource_needs]
+            result.loads = self._sample_loads(session, 0, peer_ids, templates)
+
+    def build_offer(self, hints: RunHints, tickets: list[Ticket], session: WorkerSession) -> Offer:
+        run, outputs = hints.run, hints.run.record.outputs
+        profiles: list[TaskProfile] = []
+        profile_indices: dict[object, int] = {}
+        for ticket in tickets:
+            index = ticket.task_index
+            template_index, input_indices = run.get_template_index(index), run.get_inputs(index)
+            if len(profiles) >= limits.MAX_OFFERED_PROFILE_COUNT:
+                input_indices = ()
+            excluded_ids = run.list_excluded_workers(index)
+            collector, is_restore = hints.joins.collectors.get(index), outputs[index] is not None
+            key = template_index, excluded_ids, collector, is_restore, *input_indices
+            ticket.join_index = hints.join_indices[index]
+            ticket.profile_index = profile_indices.setdefault(key, len(profiles))
+            if ticket.profile_index == len(profiles):
+                template, estimate = run.templates[template_index], hints.estimates[template_index]
+                profile = TaskProfile(
+                    estimate.duration_s,
+                    estimate.output_size,
+                    summarize_inputs(filter(None, map(outputs.__getitem__, input_indices))),
+                    template.cpu_count,
+                    template.memory_size,
+                    excluded_ids,
+                    collector,
+                    is_restore,
+                )
+                profiles.append(profile)
+        peer_ids = [item.holder for profile in profiles for item in profile.inputs if item.holder]
+        peer_ids += hints.joins.collectors.values()
+        needs = profiles if hints.has_resource_needs else []
+        loads = self._sample_loads(session, len(tickets), peer_ids, needs)
+        return Offer(hints.get_summary(), tickets, profiles, loads)
+
+    def _sample_loads(
+        self,
+        session: WorkerSession,
+        task_count: int,
+        holder_ids: list[WorkerId],
+        needs: list[TaskTemplate] | list[TaskProfile],
+    ) -> list[Load]:
+        """Return the loads of random workers, of `holder_ids`, and of some that meet each need."""
+        peers = session.group.sample_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
+        for holder in map(self._registry.sessions.get, dict.fromkeys(holder_ids)):
+            if holder and holder.group is session.group and holder.is_available:
+                peers.append(holder)
+        for need in sorted({(item.cpu_count, item.memory_size) for item in needs}):
+            peers += session.group.sample_capable_sessions(
+                limits.LOAD_SAMPLE_SIZE + task_count, *need
+            )
+        return session.list_peer_loads(peers)
+
+    def _get_prior(self, user: str, template: TaskTemplate) -> TaskEstimate:
+        return self._priors.get((user, template.function_blob_id), INITIAL_ESTIMATE)

@@ -1,0 +1,87 @@
+"""Requests inputs from the runner: those of queued tasks, and those of joins that are not ready."""
+
+from caravel.protocol.tasks import OutputReference
+from caravel.protocol.worker_messages import CollectInputs, JoinInputsCommitted, WideJoinOpened
+from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.runner import Runner
+from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.tasks import FETCHING, RUNNABLE, RUNNING, LocalRun, LocalTask
+
+# A fetch is overdue after this time plus this multiple of its expected duration.
+MIN_FETCH_EXPIRY_S = 0.5
+FETCH_EXPIRY_FACTOR = 20
+
+
+class InputRequests:
+    def __init__(self, state: WorkerState, host: SchedulerHost, runner: Runner) -> None:
+        self._state = state
+        self._host = host
+        self._runner = runner
+
+    def can_prefetch(self, task: LocalTask, can_transfer: bool) -> bool:
+        if can_transfer and not self._runner.is_memory_scarce():
+            return True
+        spec = task.spec
+        return not spec.literal_blob_ids and not self._list_unrequested(task.run, spec.inputs)
+
+    def fetch_inputs(self, task: LocalTask) -> None:
+        state, run, spec = self._state, task.run, task.spec
+        if run.moved_outputs:
+            task.update_input_locations()
+        if self._runner.fetch_inputs(spec, run.deadline_s):
+            state.set_task_state(task, RUNNABLE)
+        else:
+            transfer_s = self._record_requests(run, self._list_unrequested(run, spec.inputs))
+            task.inputs_due_at = state.link_idle_at
+            expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
+            state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
+
+    def collect_siblings(self, task: LocalTask) -> None:
+        """Fetch the other inputs of the joins that wait only for the running `task`."""
+        outputs, task.spec.sibling_outputs = task.spec.sibling_outputs, []
+        self._prefetch_outputs(task.run, outputs, task.estimate.duration_s)
+
+    def handle_wide_join(self, message: WideJoinOpened) -> None:
+        run = self._state.runs.get(message.run_id)
+        if run and not self._state.is_draining and not self._runner.is_memory_scarce():
+            request = CollectInputs(run.run_id, message.task_index)
+            self._host.send_to_store(run.shard_index, request)
+
+    def handle_join_inputs(self, message: JoinInputsCommitted) -> None:
+        run = self._state.runs.get(message.run_id)
+        if run is None or self._state.is_draining:
+            return
+        if message.last_input_index is None:
+            self._prefetch_outputs(run, message.outputs, run.deadline_s)
+        elif task := run.tasks.get(message.last_input_index):
+            task.spec.successor_probability = 1.0
+            task.spec.sibling_outputs += message.outputs
+            if task.state is RUNNING:
+                self.collect_siblings(task)
+
+    def _prefetch_outputs(
+        self, run: LocalRun, outputs: list[OutputReference], slack_s: float
+    ) -> None:
+        if outputs := self._list_unrequested(run, outputs):
+            self._record_requests(run, outputs)
+            self._runner.prefetch_outputs(run.run_id, outputs, run.deadline_s + slack_s)
+
+    def _list_unrequested(
+        self, run: LocalRun, outputs: list[OutputReference]
+    ) -> list[OutputReference]:
+        return [
+            output
+            for output in outputs
+            if output.inline_data is None
+            and output.holder != self._state.worker_id
+            and output.task_index not in run.fetched_indices
+        ]
+
+    def _record_requests(self, run: LocalRun, outputs: list[OutputReference]) -> float:
+        """Return the seconds until `outputs` should have arrived."""
+        state, now = self._state, self._host.get_time()
+        sizes = {output.task_index: output.size for output in outputs}
+        run.fetched_indices.update(sizes)
+        transfer_s = sum(sizes.values()) / self._runner.get_link_rate()
+        state.link_idle_at = max(state.link_idle_at, now) + transfer_s
+        return state.link_idle_at - now

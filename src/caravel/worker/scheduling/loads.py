@@ -1,0 +1,97 @@
+"""Measures this worker's load and reports it to the shards."""
+
+import itertools
+
+from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
+from caravel.protocol.placement import Backlog, Load
+from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.tasks import RESERVING
+
+MIN_REPORT_INTERVAL_S = 0.01
+# A task that nears or exceeds its expected duration is taken to need this share of it again.
+MIN_REMAINING_SHARE = 0.3
+
+
+def measure_load(state: WorkerState, now: float) -> Load:
+    free_slot_count, running_s = state.slot_count, 0.0
+    for task in state.slot_holders:
+        free_slot_count -= task.slot_count
+        estimate = task.estimate
+        elapsed_s = 0.0 if task.state is RESERVING else now - task.started_at
+        if elapsed_s > estimate.duration_s and not estimate.sample_count:
+            estimate.duration_s = elapsed_s
+        remaining_s = estimate.duration_s - elapsed_s
+        if remaining_s < MIN_REMAINING_SHARE * elapsed_s:
+            remaining_s = MIN_REMAINING_SHARE * elapsed_s
+        running_s += task.slot_count * remaining_s
+    return Load(
+        state.worker_id,
+        state.slot_count,
+        state.memory_limit,
+        free_slot_count,
+        running_s,
+        _list_backlogs(state) if state.queue.first_runs else [],
+        max(state.link_idle_at - now, 0.0),
+        state.outputs.stored_size,
+    )
+
+
+def _list_backlogs(state: WorkerState) -> list[Backlog]:
+    backlogs, unlisted_count = [], state.queue.task_count
+    for run in itertools.islice(state.queue.iterate_runs(), MAX_REPORTED_BACKLOG_COUNT):
+        backlogs.append(
+            Backlog(run.deadline_s, run.queued_slot_count, run.estimate_queued_work_s())
+        )
+        unlisted_count -= len(run.queued_tasks)
+    last = backlogs[-1]
+    last.work_s *= 1 + unlisted_count / last.slot_count
+    last.slot_count += unlisted_count
+    return backlogs
+
+
+class LoadReporter:
+    """A report shares the write of a command or a heartbeat, unless the last one is far off."""
+
+    def __init__(self, state: WorkerState, host: SchedulerHost) -> None:
+        self._state = state
+        self._host = host
+        self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
+        self._reported_counts: dict[int, int] = {}
+        self._has_timer = False
+
+    def send_load(self, shard_index: int) -> None:
+        now = self._report_times[shard_index] = self._host.get_time()
+        self._reported_counts[shard_index] = self._count_spare_slots()
+        self._host.send_to_store(shard_index, measure_load(self._state, now))
+
+    def refresh_report(self, shard_index: int, now: float) -> None:
+        if now - self._report_times.get(shard_index, 0.0) >= MIN_REPORT_INTERVAL_S:
+            self.send_load(shard_index)
+
+    def record_delegation(self, shard_index: int, task_count: int) -> None:
+        """The leader has added the delegation to the last report, also if its claim lost."""
+        self._reported_counts[shard_index] -= max(task_count, 1)
+
+    def schedule_corrections(self) -> None:
+        if not self._has_timer and self._list_outdated_shards():
+            self._has_timer = True
+            self._host.call_later(2 * MIN_REPORT_INTERVAL_S, self._correct_reports)
+
+    def _count_spare_slots(self) -> int:
+        return self._state.free_slot_count - self._state.queue.task_count
+
+    def _list_outdated_shards(self) -> list[int]:
+        spare_count, slot_count = self._count_spare_slots(), self._state.slot_count
+        # An idle worker sends nothing further, so its last report must be exact.
+        tolerance = 0 if spare_count == slot_count else max(slot_count / 2, -spare_count)
+        return [
+            shard_index
+            for shard_index, reported_count in self._reported_counts.items()
+            if abs(spare_count - reported_count) > tolerance
+        ]
+
+    def _correct_reports(self) -> None:
+        self._has_timer = False
+        for shard_index in self._list_outdated_shards():
+            self.send_load(shard_index)

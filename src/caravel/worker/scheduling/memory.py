@@ -1,0 +1,70 @@
+"""Keeps tasks that load data from running further ahead of their consumers than memory allows."""
+
+from collections.abc import Iterable
+
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.worker.scheduling.policy import SPILL_BYTES_PER_S
+from caravel.worker.scheduling.tasks import LocalRun, LocalTask
+
+# Of the memory limit. The rest is for fetched inputs and for the outputs of consumers.
+BUDGET_SHARE = 0.4
+# Of the budget. A run may use this much whatever the other runs hold.
+MIN_RUN_SHARE = 0.25
+MAX_SPILLED_OUTPUTS_PER_SLOT = 4
+
+
+class OutputBudget:
+    """Counts the outputs that a task has yet to read, and those that admitted tasks will add.
+
+    Heap objects stay until their run ends, so waiting would not free them and they are not counted.
+    """
+
+    def __init__(self, slot_count: int, memory_limit: int) -> None:
+        self.stored_size = 0
+        self.budget_size = BUDGET_SHARE * memory_limit
+        self._slot_count = slot_count
+
+    def admit_task(self, task: LocalTask, first_deferred_task: LocalTask | None = None) -> bool:
+        """Reserve memory for the output of `task`, or return False if the task should wait."""
+        run, task_index = task.run, task.spec.task_index
+        size = int(task.estimate.output_size)
+        if size <= MAX_HEAP_OBJECT_SIZE or task_index in run.output_sizes:
+            return True
+        growth_size = size - sum([output.size_per_reader for output in task.spec.inputs])
+        if growth_size > 0 and task_index > run.frontier_index and not task.is_pinned:
+            if first_deferred_task and first_deferred_task.spec.task_index < task_index:
+                return False
+            if not self._has_room(task, growth_size):
+                return False
+        self.set_output_size(run, task_index, size)
+        return True
+
+    def set_output_size(self, run: LocalRun, task_index: int, size: int) -> None:
+        change = -run.output_sizes.pop(task_index, 0)
+        if size > MAX_HEAP_OBJECT_SIZE:
+            run.output_sizes[task_index] = size
+            change += size
+        run.stored_size += change
+        self.stored_size += change
+
+    def release_outputs(self, run: LocalRun, task_indices: Iterable[int]) -> None:
+        for task_index in task_indices:
+            self.set_output_size(run, task_index, 0)
+
+    def _has_room(self, task: LocalTask, growth_size: int) -> bool:
+        run, estimate, task_index = task.run, task.estimate, task.spec.task_index
+        allowed_size = max(
+            self.budget_size - (self.stored_size - run.stored_size),
+            MIN_RUN_SHARE * self.budget_size,
+            2 * run.required_size,  # Outputs are not spread evenly.
+        )
+        # Idle slots cost more than a spill that the disk completes while the tasks run.
+        allowed_size += min(
+            SPILL_BYTES_PER_S * estimate.duration_s,
+            MAX_SPILLED_OUTPUTS_PER_SLOT * self._slot_count * estimate.output_size,
+        )
+        if run.stored_size + growth_size <= allowed_size:
+            return True
+        # Tasks are indexed depth first, so the outputs of later tasks may wait for this one.
+        earlier_size = sum([size for index, size in run.output_sizes.items() if index < task_index])
+        return not earlier_size or earlier_size + growth_size <= allowed_size

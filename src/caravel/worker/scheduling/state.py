@@ -1,0 +1,170 @@
+"""A worker's tasks and capacity. `set_task_state` is the only code that changes a task's state."""
+
+import itertools
+from collections import Counter, OrderedDict, defaultdict, deque
+from operator import attrgetter
+
+from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
+from caravel.protocol.placement import RunSummary
+from caravel.protocol.tasks import TaskSpec
+from caravel.worker.scheduling.memory import OutputBudget
+from caravel.worker.scheduling.policy import count_slots
+from caravel.worker.scheduling.queue import TaskQueue, get_task_order, insert_sorted, remove_sorted
+from caravel.worker.scheduling.tasks import (
+    ABSENT,
+    DEFERRED,
+    FETCHING,
+    QUEUE_STATES,
+    QUEUED,
+    RESERVING,
+    SLOT_STATES,
+    TRANSITIONS,
+    LocalRun,
+    LocalTask,
+    TaskState,
+)
+
+_get_task_index = attrgetter("spec.task_index")
+
+
+class WorkerState:
+    def __init__(self, worker_id: WorkerId, slot_count: int, memory_limit: int) -> None:
+        self.worker_id = worker_id
+        self.slot_count = self.free_slot_count = slot_count
+        self.memory_limit = self.unreserved_memory_size = memory_limit
+        self.runs: dict[RunId, LocalRun] = {}
+        # Per shard, starting with the run that a heartbeat listed longest ago.
+        self.runs_by_shard: defaultdict[int, OrderedDict[RunId, LocalRun]] = defaultdict(
+            OrderedDict
+        )
+        self.task_counts: Counter[int] = Counter()  # By shard index.
+        self.queue = TaskQueue()
+        self.outputs = OutputBudget(slot_count, memory_limit)
+        self.slot_holders: dict[LocalTask, None] = {}
+        self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # In index order.
+        self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
+        self.link_idle_at = 0.0  # When the requested inputs should have arrived.
+        self.is_draining = False
+        self.suspended_shard_indices: set[int] = set()
+        self._sequence_numbers = itertools.count()
+
+    def track_run(self, run_id: RunId) -> LocalRun:
+        """Return the run's local state, which is kept until its shard reports it as finished."""
+        run = self.runs.get(run_id)
+        if run is None:
+            run = LocalRun(run_id, get_shard_index(run_id), next(self._sequence_numbers))
+            run.is_suspended = run.shard_index in self.suspended_shard_indices
+            self.runs[run_id] = run
+            self.runs_by_shard[run.shard_index][run_id] = run
+        return run
+
+    def update_run(self, summary: RunSummary) -> LocalRun:
+        run = self.track_run(summary.run_id)
+        if run.deadline_s != summary.deadline_s or run.user != summary.user:
+            self.queue.detach_run(run)
+            run.user, run.priority = summary.user, summary.priority
+            run.deadline_s = summary.deadline_s
+            self.queue.attach_run(run)
+        return run
+
+    def set_shard_suspended(self, shard_index: int, is_suspended: bool) -> None:
+        if is_suspended == (shard_index in self.suspended_shard_indices):
+            return
+        self.suspended_shard_indices ^= {shard_index}
+        for run in self.runs_by_shard[shard_index].values():
+            self.queue.detach_run(run)
+            run.is_suspended = is_suspended
+            self.queue.attach_run(run)
+
+    def remove_run(self, run: LocalRun) -> None:
+        for task in list(run.tasks.values()):
+            self.set_task_state(task, ABSENT)
+        self.outputs.release_outputs(run, list(run.output_sizes))
+        run.blocked_tasks.clear()
+        run.is_released = True
+        del self.runs[run.run_id], self.runs_by_shard[run.shard_index][run.run_id]
+
+    def can_run(self, spec: TaskSpec) -> bool:
+        template = spec.template
+        return template.cpu_count <= self.slot_count and template.memory_size <= self.memory_limit
+
+    def add_task(self, run: LocalRun, spec: TaskSpec, is_pinned: bool = False) -> None:
+        template, reported = spec.template, spec.estimate
+        estimate = run.estimates.setdefault(reported.template_index, reported)
+        if reported.sample_count > estimate.sample_count:
+            estimate.duration_s, estimate.output_size = reported.duration_s, reported.output_size
+            estimate.sample_count = reported.sample_count
+        cpu_count = self.slot_count if spec.is_isolated else template.cpu_count
+        task = run.tasks[spec.task_index] = LocalTask(
+            run,
+            spec,
+            estimate,
+            (spec.stage, spec.task_index),
+            cpu_count,
+            count_slots(cpu_count, template.memory_size, self.slot_count, self.memory_limit),
+            is_pinned or spec.expected_digest is not None,
+        )
+        self.task_counts[run.shard_index] += 1
+        self.set_task_state(task, QUEUED)
+
+    def set_task_state(self, task: LocalTask, state: TaskState, expiry_time: float = 0.0) -> None:
+        previous_state, run = task.state, task.run
+        assert state in TRANSITIONS[previous_state], f"{previous_state=} cannot become {state=}"
+        task.state = state
+        if previous_state in QUEUE_STATES:
+            if state not in QUEUE_STATES:
+                self.queue.remove_task(task)
+        elif state in QUEUE_STATES:
+            self.queue.add_task(task)
+        if previous_state in SLOT_STATES:
+            if state not in SLOT_STATES:
+                del self.slot_holders[task]
+                self.free_slot_count += task.cpu_count
+                self.unreserved_memory_size += task.spec.template.memory_size
+        elif state in SLOT_STATES:
+            self.slot_holders[task] = None
+            self.free_slot_count -= task.cpu_count
+            self.unreserved_memory_size -= task.spec.template.memory_size
+        if previous_state is FETCHING or previous_state is RESERVING:
+            del self.expiry_times[task]
+        elif previous_state is DEFERRED:
+            remove_sorted(self.deferred_tasks[run], task, _get_task_index)
+            if not self.deferred_tasks[run]:
+                del self.deferred_tasks[run]
+        if state is ABSENT:
+            del run.tasks[task.spec.task_index]
+            self.task_counts[run.shard_index] -= 1
+            if task.output is None:
+                self.outputs.release_outputs(run, [task.spec.task_index])
+        elif state is FETCHING or state is RESERVING:
+            self.expiry_times[task] = expiry_time
+        elif state is DEFERRED:
+            insert_sorted(self.deferred_tasks.setdefault(run, deque()), task, _get_task_index)
+
+    def validate_invariants(self) -> None:
+        """Compare every index and counter with the tasks' states. The simulator calls this."""
+        tasks = [task for run in self.runs.values() for task in run.tasks.values()]
+
+        def select_tasks(*states: TaskState) -> set[LocalTask]:
+            return {task for task in tasks if task.state in states}
+
+        assert not select_tasks(ABSENT)
+        assert all(self.can_run(task.spec) for task in tasks)
+        assert +self.task_counts == Counter(task.run.shard_index for task in tasks)
+        assert self.slot_holders.keys() == select_tasks(*SLOT_STATES)
+        assert self.expiry_times.keys() == select_tasks(FETCHING, RESERVING)
+        assert set(itertools.chain(*self.deferred_tasks.values())) == select_tasks(DEFERRED)
+        used_count = sum(task.cpu_count for task in self.slot_holders)
+        # A batch outlives the released run of its first task, so this can be negative.
+        assert self.free_slot_count == self.slot_count - used_count
+        reserved_size = sum(task.spec.template.memory_size for task in self.slot_holders)
+        assert 0 <= self.unreserved_memory_size == self.memory_limit - reserved_size
+        queued_tasks = select_tasks(*QUEUE_STATES)
+        assert self.queue.task_count == len(queued_tasks)
+        startable_tasks = {task for task in queued_tasks if not task.run.is_suspended}
+        assert Counter(self.queue.iterate_tasks()) == Counter(startable_tasks)
+        assert self.outputs.stored_size == sum(run.stored_size for run in self.runs.values())
+        for run in self.runs.values():
+            assert list(run.queued_tasks) == sorted(run.queued_tasks, key=get_task_order)
+            assert run.queued_slot_count == sum(task.slot_count for task in run.queued_tasks)
+            assert run.stored_size == sum(run.output_sizes.values())
