@@ -4,8 +4,11 @@ import signal
 
 import pytest
 
-from caravel.protocol.limits import LARGE_JOIN_SIZE, WIDE_JOIN_INPUT_COUNT
+from caravel.protocol.limits import MIB
 from tests.faults.harness.graphs import Graph, Task
+
+LARGE_JOIN_SIZE = 128 * MIB
+WIDE_JOIN_INPUT_COUNT = 400
 
 
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP", "SIGTERM"])

@@ -151,9 +151,6 @@ class WorkerRegistry:
             return max(groups.values(), key=lambda group: group.slot_count)
         return groups.get(version or "") or WorkerGroup()
 
-    def estimate_slot_count(self) -> int:
-        return 0
-
     def count_pool_slots(self, record: RunRecord) -> int:
         slot_count = self.find_group(record.header.pool, record.plan).slot_count
         if self.previous_worker_count > len(self.sessions) > 0:

@@ -27,6 +27,7 @@ from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
+from caravel.store.leader.stalls import check_needs
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
 from caravel.store.runs.validation import validate_plan
 from caravel.store.state import ShardState
@@ -75,13 +76,13 @@ class RunSubmissions:
         async def prepare_operation() -> AddRun:
             self._check_python_version(request.python_version)
             plan.python_version = get_minor_version(request.python_version)
+            check_needs(plan, header.pool, self._registry)
             plan.templates = _replace_template_fields(
                 plan,
                 requires_isolation=bool(principal.credential_id),
                 client_key=_compute_client_key(principal, user, request.client_id),
             )
-            slot_count = self._registry.estimate_slot_count()
-            operation = AddRun(header, plan, slot_count, request.receipts, key, fingerprint)
+            operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
                 await asyncio.to_thread(validate_plan, plan)
             else:
@@ -106,9 +107,7 @@ class RunSubmissions:
 
         async def prepare_operation() -> AddRetry:
             archive = await asyncio.to_thread(zlib.compress, encode_record(record), 1)
-            operation = AddRetry(
-                header, archive, self._registry.estimate_slot_count(), key, fingerprint
-            )
+            operation = AddRetry(header, archive, 0, key, fingerprint)
             _check_operation_size(operation)
             return operation
 

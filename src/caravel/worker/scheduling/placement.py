@@ -10,7 +10,13 @@ from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
-from caravel.worker.scheduling.policy import Candidate, assign_tickets, count_surplus_tasks
+from caravel.worker.scheduling.policy import (
+    DEADLINE_TOLERANCE,
+    Candidate,
+    assign_tickets,
+    count_surplus_tasks,
+    is_expedited,
+)
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import (
@@ -41,8 +47,11 @@ class Placer:
         run = state.update_run(result.summary)
         specs = result.specs
         if result.loads and (specs := [spec for spec in specs if spec.task_index not in run.tasks]):
-            candidates = self._list_candidates(run, result.loads)
-            moved_indices = self._place_specs(run, specs, candidates, self._build_owner(run))
+            deadline_s = run.deadline_s
+            if all(map(is_expedited, specs)):  # They do not wait for their own run's backlogs.
+                deadline_s /= DEADLINE_TOLERANCE**2
+            peers = self._list_candidates(run, result.loads, deadline_s)
+            moved_indices = self._place_specs(run, specs, peers, self._build_owner(run, deadline_s))
             specs = [spec for spec in specs if spec.task_index not in moved_indices]
         self._add_tasks(run, specs, is_pinned=False)
 
@@ -55,7 +64,7 @@ class Placer:
         run, profiles = self._state.update_run(offer.summary), offer.profiles
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         tickets = [ticket for ticket in offer.tickets if ticket.task_index not in run.tasks]
-        owner, link_rate = self._build_owner(run), self._runner.get_link_rate()
+        owner, link_rate = self._build_owner(run, run.deadline_s), self._runner.get_link_rate()
         if owner and (offer.is_pinned or any(profile.is_restore for profile in profiles)):
             movable_tickets = []
             for ticket in tickets:
@@ -67,7 +76,9 @@ class Placer:
                 else:
                     movable_tickets.append(ticket)
             tickets = movable_tickets
-        candidates = self._list_candidates(run, offer.loads) + ([owner] if owner else [])
+        candidates = self._list_candidates(run, offer.loads, run.deadline_s) + (
+            [owner] if owner else []
+        )
         assign_tickets(tickets, profiles, candidates, owner, link_rate)
         self._send_delegations(run, candidates, offer.is_pinned)
 
@@ -104,7 +115,7 @@ class Placer:
         owner = Candidate(load, run.deadline_s, is_owner=True)
         if owner.spare_slot_count >= 0:
             return
-        peers, task_count = self._list_candidates(run, loads), len(run.queued_tasks)
+        peers, task_count = self._list_candidates(run, loads, run.deadline_s), len(run.queued_tasks)
         task_work_s = run.estimate_queued_work_s() / task_count
         surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s)
         last_tasks = itertools.islice(
@@ -123,7 +134,7 @@ class Placer:
             self.remove_task(run.tasks[task_index])
 
     def _move_deferred_tasks(self, run: LocalRun, loads: list[Load]) -> None:
-        for peer in self._list_candidates(run, loads):
+        for peer in self._list_candidates(run, loads, run.deadline_s):
             free_size = BUDGET_SHARE * peer.load.memory_limit - peer.load.stored_size
             specs: list[TaskSpec] = []
             for task in self._state.deferred_tasks.get(run, ()):
@@ -134,15 +145,17 @@ class Placer:
             for task_index in self._place_specs(run, specs, [peer], None):
                 self.remove_task(run.tasks[task_index])
 
-    def _build_owner(self, run: LocalRun) -> Candidate | None:
+    def _build_owner(self, run: LocalRun, deadline_s: float) -> Candidate | None:
         if self._state.is_draining:
             return None
         load = measure_load(self._state, self._host.get_time())
-        return Candidate(load, run.deadline_s, run.fetched_indices, is_owner=True)
+        return Candidate(load, deadline_s, run.fetched_indices, is_owner=True)
 
-    def _list_candidates(self, run: LocalRun, loads: list[Load]) -> list[Candidate]:
+    def _list_candidates(
+        self, run: LocalRun, loads: list[Load], deadline_s: float
+    ) -> list[Candidate]:
         get_indices = run.peer_indices.get
-        return [Candidate(load, run.deadline_s, get_indices(load.worker_id, ())) for load in loads]
+        return [Candidate(load, deadline_s, get_indices(load.worker_id, ())) for load in loads]
 
     def _place_specs(
         self,

@@ -8,6 +8,7 @@ import math
 from collections.abc import Container, Iterable, Sequence
 
 from caravel.protocol.placement import Backlog, Load, TaskProfile, Ticket
+from caravel.protocol.tasks import TaskSpec
 
 # A move takes a store round, may fork an executor, and relies on a load that is already old.
 MOVE_COST_S = 0.02
@@ -17,11 +18,21 @@ SPILL_BYTES_PER_S = 1e8
 # A run's deadline shrinks between two reports, so a backlog up to this much later still precedes.
 DEADLINE_TOLERANCE = 1.5
 WAIT_TOLERANCE = 1.25
+# Long ranges keep subtrees on one worker, but set workers far apart in the depth-first order.
+MAX_BATCH_TASKS_PER_SLOT = 16
 
 
 def count_slots(cpu_count: int, memory_size: int, slot_count: int, memory_limit: int) -> int:
     """Return the share of a worker that a task takes, in slots."""
     return max(cpu_count, memory_size * slot_count // memory_limit) if memory_size else cpu_count
+
+
+def is_expedited(spec: TaskSpec) -> bool:
+    """A restore is already late, and a merge frees memory, so they go first in their run."""
+    if len(spec.inputs) < 2 or spec.expected_digest is not None:
+        return spec.expected_digest is not None
+    sizes = [output.size for output in spec.inputs if output.reader_count == 1]
+    return len(sizes) > 1 and sum(sizes) > spec.estimate.output_size
 
 
 class Candidate:
@@ -186,7 +197,9 @@ def assign_tickets(
 def _count_batch(candidate: Candidate, profile: TaskProfile, tasks_per_slot: float) -> int:
     """Return how many equal tasks follow one decision, with `tasks_per_slot` still to assign."""
     slot_count = candidate.load.slot_count
-    batch_slot_count = max(candidate.spare_slot_count, slot_count * min(tasks_per_slot / 2, 2))
+    batch_slot_count = max(
+        candidate.spare_slot_count, slot_count * min(tasks_per_slot / 2, MAX_BATCH_TASKS_PER_SLOT)
+    )
     return int(batch_slot_count / candidate.count_task_slots(profile))
 
 

@@ -8,7 +8,7 @@ from caravel.protocol.identifiers import RunId, WorkerId, get_shard_index
 from caravel.protocol.placement import RunSummary
 from caravel.protocol.tasks import TaskSpec
 from caravel.worker.scheduling.memory import OutputBudget
-from caravel.worker.scheduling.policy import count_slots
+from caravel.worker.scheduling.policy import count_slots, is_expedited
 from caravel.worker.scheduling.queue import TaskQueue, get_task_order, insert_sorted, remove_sorted
 from caravel.worker.scheduling.tasks import (
     ABSENT,
@@ -99,7 +99,7 @@ class WorkerState:
             run,
             spec,
             estimate,
-            (spec.stage, spec.task_index),
+            (not is_expedited(spec), spec.stage, spec.task_index),
             cpu_count,
             count_slots(cpu_count, template.memory_size, self.slot_count, self.memory_limit),
             is_pinned or spec.expected_digest is not None,

@@ -109,7 +109,7 @@ class LocalTask:
     run: LocalRun
     spec: TaskSpec
     estimate: TaskEstimate  # Shared by the run's tasks of one template.
-    order: tuple[float, int]  # Within its run.
+    order: tuple[bool, float, int]  # Within its run.
     cpu_count: int
     slot_count: int  # Its share of this worker, by CPUs or by memory.
     is_pinned: bool  # Only a drain moves it.

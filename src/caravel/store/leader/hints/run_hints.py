@@ -18,7 +18,7 @@ from caravel.store.runs.run import ActiveRun
 
 # Longer paths go first, so that a run ends evenly. A task yields one level per this many earlier
 # tasks per slot, so that a wider run goes depth first and holds few outputs.
-LOOKAHEAD_TASKS_PER_SLOT = 8
+LOOKAHEAD_TASKS_PER_SLOT = 4
 SUMMARY_LIFETIME_S = 0.05
 # The memory that a run requires is computed again after this time per task.
 MEMORY_NEED_LIFETIME_PER_TASK_S = 1e-4

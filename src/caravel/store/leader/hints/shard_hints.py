@@ -81,9 +81,7 @@ class ShardHints:
             index = spec.task_index
             spec.estimate = hints.estimates[run.get_template_index(index)]
             spec.join_index = hints.join_indices[index]
-            # A restore is already late, so it precedes the other tasks of its run.
-            height = hints.heights[index] if spec.expected_digest is None else len(hints.heights)
-            spec.stage = index * hints.stages_per_task - height
+            spec.stage = index * hints.stages_per_task - hints.heights[index]
             hints.joins.annotate_spec(spec)
             if len(spec.inputs) > 1 and result.request_id >= 0:
                 holders += [
