@@ -48,11 +48,14 @@ class ClientVariables:
             # In a pickle or in bytecode, a string follows its length and may precede a letter.
             if 1 < delimiter[0] <= len(word):
                 words.add(word[: delimiter[0]])
-        prefixes = tuple(word for word in words if word.endswith(b"_") and word.isupper())
-        for name in _read_initial_variables().keys() - self._read_names:
-            if name in words or name.startswith(prefixes):
-                self._read_names.add(name)
-                self.is_stale = True
+        inherited_names = _read_initial_variables().keys()
+        names = inherited_names & words
+        for word in words:
+            if word.endswith(b"_") and word.isupper():
+                names.update(name for name in inherited_names if name.startswith(word))
+        if not names <= self._read_names:
+            self._read_names |= names
+            self.is_stale = True
 
     def classify_variables(self) -> tuple[dict[bytes, bytes | None], dict[bytes, bytes], list[int]]:
         """Return the exported variables, the machine variables and the other names' checksums."""

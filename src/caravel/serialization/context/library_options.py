@@ -51,7 +51,7 @@ class OptionSnapshot:
             try:
                 if probe_state(module) == state:
                     continue
-            except ValueError:  # An option was replaced by an array.
+            except (AttributeError, ValueError):  # A new thread, or an array as an option.
                 pass
             changed_libraries.append((name, module))
         return changed_libraries

@@ -117,8 +117,7 @@ def _select_changes(current: Options, options: Options) -> Options:
     return {name: value for name, value in options.items() if current.get(name, value) != value}
 
 
-def _read_pandas_options(pandas: Any) -> Any:
-    return pandas._config.config._global_config
+_read_pandas_options = operator.attrgetter("_config.config._global_config")
 
 
 def _write_pandas_options(pandas: Any, options: Options) -> None:
@@ -175,7 +174,7 @@ def _write_torch_options(torch: Any, options: tuple[Any, bool, bool]) -> None:
 
 def _access_attribute(name: str) -> OptionAccess:
     return OptionAccess(
-        lambda module: getattr(module, name), lambda module, value: setattr(module, name, value)
+        operator.attrgetter(name), lambda module, value: setattr(module, name, value)
     )
 
 
@@ -222,7 +221,7 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         _write_numpy_options,
         probe=lambda numpy: [
             numpy._core.umath._extobj_contextvar.get(),
-            numpy._core.printoptions.format_options.get(),
+            numpy._core.arrayprint.format_options.get(),
         ],
     ),
     "pandas": OptionAccess(_read_pandas_options, _write_pandas_options),
@@ -234,6 +233,7 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         lambda sklearn, options: sklearn.set_config(
             **_select_changes(sklearn.get_config(), options)
         ),
+        probe=operator.attrgetter("_config._threadlocal.global_config"),
     ),
     "fsspec.config": OptionAccess(
         lambda config: config.conf,
