@@ -36,3 +36,54 @@ Changing them could give a wrong answer, where an unstable digest gives a clear 
 - The cross-process property test found that a repeated `longdouble` scalar depended on identity.
 - Review found that interning hashed every byte of a large `bytes` object. The key is now the length
   and a prefix, with the full hash only on a collision.
+
+## Large collections
+
+The Python call for each object turned out to matter: analysts return sets of pixel coordinates and lists of
+records. A collection of 64 or more items is now split into columns by type, with `map`, slices and
+`itertools` only, and each column goes through a C encoder whose bytes depend on values alone.
+
+`marshal` version 2 on the whole value would be simpler, but it turns NumPy scalars into bytes, splits shared lists
+and is exponential on shared tuples. Reference counts would prove cheaply that a row is not shared, but the bytes would then
+depend on references from outside the value. Instead the encoder records the IDs of the rows that it flattens, and starts again
+without flattening if one occurs twice.
+
+`python -m benchmarks.serialization`, 400,000 items, idle 32-core machine, median of three alternating runs. Each cell
+is the time to serialize and the growth of peak memory. "Before" is the former pickler.
+
+| Value | pickle | Before | Columns | Slowest of three |
+|---|---|---|---|---|
+| List of floats | 8 ms, 4 MiB | 44 ms, 3 MiB | 26 ms, 4 MiB | 27 ms |
+| List of strings | 89, 29 | 264, 43 | 45, 6 | 78 |
+| List of tuples | 133, 30 | 2,035, 161 | 143, 24 | 183 |
+| List of lists | 119, 31 | 226, 31 | 216, 66 | 227 |
+| List of dicts | 123, 31 | 419, 32 | 306, 65 | 347 |
+| List of NumPy scalars | 991, 79 | 7,382, 378 | 18, 0 | 19 |
+| List of dates | 537, 75 | 4,488, 339 | 39, 17 | 47 |
+| Dict of floats | 90, 35 | 329, 49 | 70, 11 | 71 |
+| Set of integers | 91, 0 | 447, 0 | 143, 21 | 178 |
+| Set of floats | 42, 0 | 2,456, 110 | 189, 22 | 198 |
+| Set of strings | 139, 30 | 512, 52 | 565, 13 | 636 |
+| Set of tuples | 206, 31 | 4,322, 242 | 665, 24 | 747 |
+
+Sets stay at up to 4.5 times pickle, because they must be sorted. Ordering strings by hash was expected to beat
+`sorted`, and only saved memory. Flattening short lists and dicts gains little and doubles their peak memory, for the set
+of IDs. Lists of dataclasses and other objects still pay the call for each object.
+
+Unfinished runs of 0.2 hold digests of the former bytes. A restore whose digest differs tries the former pickler too.
+
+## Objects of libraries
+
+72 ordinary functions ran twice in each of two processes, in random order and with a dirtied heap. 16 gave varying bytes.
+Five had equal values:
+
+| Object | Cause | Now |
+|---|---|---|
+| PyTorch tensor, and `state_dict` | The storage's address is a key in its pickle | The storage's bytes, out of band. A slice omits the rest of its base. |
+| SciPy `KDTree` | Nodes hold pointers | Zeroed. A load recomputes them. |
+| Arrow array after a join | Uninitialized capacity of a buffer | Compacted if it has unused bytes |
+| Matplotlib figure | Transforms key their parents by `id` | Renumbered |
+
+The other 11 have unequal values, which a serializer must not hide: a timestamp inside gzip, zip, xlsx, PDF or netCDF bytes,
+measured durations (`GridSearchCV` and a dataclass), a temporary path, the order of rows or dict keys, and uninitialized
+data under a mask.

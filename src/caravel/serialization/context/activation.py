@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import logging
 import os
 import sys
 
@@ -16,6 +17,7 @@ class ActiveContext:
     """Construct one per process, before user code is loaded. Only process exit undoes it."""
 
     def __init__(self, context: ClientContext) -> None:
+        self._is_captured = context.working_directory is not None  # Not in runs of Caravel 0.2.
         self._variables = TaskVariables(context)
         if "tempfile" in sys.modules:  # It has cached the template's `TMPDIR`.
             vars(sys.modules["tempfile"])["tempdir"] = None
@@ -42,6 +44,13 @@ class ActiveContext:
         self._options.snapshot.restore_options()
 
     def keep_changes(self) -> None:
-        """Let later tasks start with the current variables and options."""
-        self._variables.keep_changes()
-        self._options.snapshot = OptionSnapshot()
+        """Keep those effects of a shipped top level that the context does not record.
+
+        The others are undone: the client may have changed them again after its own import.
+        """
+        if self._is_captured:
+            self._options.snapshot.add_library("logging", logging)
+            self.prepare_task()
+        else:
+            self._variables.keep_changes()
+            self._options.snapshot = OptionSnapshot()

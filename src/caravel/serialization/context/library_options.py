@@ -43,7 +43,7 @@ class OptionSnapshot:
         if access.probe is not None:
             with contextlib.suppress(AttributeError):  # Private state differs between versions.
                 entry = name, access.probe, module, _copy_containers(access.probe(module))
-        self._entries.append(entry)
+        self._entries = [*(item for item in self._entries if item[0] != name), entry]
 
     def list_changed_libraries(self) -> list[tuple[str, ModuleType]]:
         changed_libraries = []
