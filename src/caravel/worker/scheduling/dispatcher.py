@@ -9,7 +9,6 @@ from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.inputs import InputRequests
 from caravel.worker.scheduling.placement import Placer
-from caravel.worker.scheduling.policy import SPILL_BYTES_PER_S
 from caravel.worker.scheduling.restores import RestoreTracker
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.short_tasks import ShortTaskBatcher
@@ -217,10 +216,9 @@ class Dispatcher:
 
     def _should_reserve_slot(self, task: LocalTask) -> bool:
         """Return whether a successor's expected wait for another slot exceeds the idle time."""
-        if task.run.output_sizes.get(task.spec.task_index, 0) > SPILL_BYTES_PER_S * max(
-            task.estimate.duration_s, COMMIT_LATENCY_S
-        ):
-            return True  # Such outputs would pile up during commits faster than a disk takes them.
+        is_store_behind = len(self._commands.pending) >= self._state.slot_count
+        if is_store_behind and task.spec.task_index in task.run.output_sizes:
+            return True  # Outputs would otherwise pile up faster than commits release them.
         probability = task.spec.successor_probability
         next_task = self._state.queue.get_first_task()
         if next_task is None:
