@@ -17,7 +17,7 @@ _SAFE_FILE_NAME = "proj.db"
 
 
 class ForkSafetyCheck:
-    """Construct it before the import.
+    """Construct it before the first import of this process.
 
     A fork lacks the threads and children of its parent. It shares open files, sockets and shared
     memory with it, and so with the executors of other users.

@@ -86,13 +86,12 @@ def _import_modules(request: ForkTemplate, connection: socket.socket) -> Templat
     time.tzset()
     initial_size = _measure_memory_size()
     deadline = time.monotonic() + _MIN_IMPORT_DURATION_S
-    recorder = VariableRecorder()
+    recorder, safety_check = VariableRecorder(), ForkSafetyCheck()
     gc.disable()  # Imports create almost no garbage.
     for name in request.module_names:
         if name in sys.modules:
             continue
         connection.sendall(encode_line(ImportStarted(name)))
-        safety_check = ForkSafetyCheck()
         with recorder.record_reads(), seed_tracker.record_unseeded_generators():
             is_usable = _import_module(name)
         if not is_usable or not safety_check.is_fork_safe():
