@@ -17,6 +17,7 @@ from caravel.protocol.identifiers import RunId, generate_run_id, get_shard_index
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
+from caravel.serialization.context.distributions import describe_used_versions
 
 # The only shard on which all clients agree, whichever version of the shard map each has.
 IDEMPOTENCY_SHARD_INDEX = 0
@@ -40,6 +41,7 @@ async def submit_compiled_graph(
         priority=options.priority,
         idempotency_key=options.idempotency_key,
         python_version=PYTHON_VERSION,
+        package_versions=describe_used_versions(graph.module_names),
         user=options.user,
         client_id=router.client_id,
         finish_branches=bool(options.finish_branches),

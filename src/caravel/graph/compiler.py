@@ -42,6 +42,7 @@ from caravel.serialization.pickler import CodeReferences, serialize_classes
 class CompiledGraph:
     plan: Plan
     stored_blobs: dict[BlobId, bytes]
+    module_names: frozenset[str] = frozenset()  # Those that the tasks refer to or import.
 
 
 @contextlib.contextmanager
@@ -109,7 +110,7 @@ def compile_outputs(
         metadata=encode_metadata(metadata),
     )
     check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
-    return CompiledGraph(plan, blobs.stored_blobs)
+    return CompiledGraph(plan, blobs.stored_blobs, module_names=frozenset(references.module_names))
 
 
 @pause_garbage_collection()

@@ -61,6 +61,7 @@ class Register(Message):
     python_version: str
     memory_limit: int = 0
     pool: str = DEFAULT_POOL
+    package_versions: str = ""  # Of all installed distributions.
 
 
 class Heartbeat(Message):

@@ -9,6 +9,7 @@ from caravel.configuration.cluster_file import ClusterConfig
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.package_versions import format_package_versions
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.protocol.worker_messages import (
     WORKER_CHANNEL,
@@ -18,6 +19,7 @@ from caravel.protocol.worker_messages import (
     TaskCommand,
     WorkerToStore,
 )
+from caravel.serialization.context.distributions import read_installed_versions
 from caravel.store.leader_link import LeaderLink
 
 _ANSWERED_TYPES = TaskCommand, Heartbeat, Register
@@ -35,6 +37,7 @@ class WorkerNetwork:
         self._loop = asyncio.get_running_loop()
         self.get_time = time.monotonic
         self._links: list[LeaderLink] = []
+        package_versions = format_package_versions(read_installed_versions())
         self._registration = Register(
             worker_id,
             settings.name,
@@ -42,6 +45,7 @@ class WorkerNetwork:
             PYTHON_VERSION,
             settings.memory_limit,
             settings.pool,
+            package_versions=package_versions,
         )
 
     def update_shards(self, shards: list[list[str]], sender_index: int | None = None) -> None:

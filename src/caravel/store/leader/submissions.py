@@ -18,6 +18,7 @@ from caravel.protocol.errors import (
     RunStateError,
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
+from caravel.protocol.package_versions import select_package_versions
 from caravel.protocol.plan import Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.versions import PYTHON_VERSION
@@ -81,6 +82,7 @@ class RunSubmissions:
                 plan,
                 requires_isolation=bool(principal.credential_id),
                 client_key=_compute_client_key(principal, user, request.client_id),
+                package_versions=self._select_versions(request.package_versions, plan, header.pool),
             )
             operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
@@ -100,8 +102,10 @@ class RunSubmissions:
         if build_output_blob_id(new_run_id, b"") != build_output_blob_id(run_id, b""):
             raise InvalidArgumentError(f"{new_run_id=} was not derived from {run_id=}")
         header = msgspec.structs.replace(record.header, run_id=new_run_id)
+        versions = record.plan.templates[0].package_versions
+        versions = self._select_versions(versions, record.plan, header.pool)
         # A retry has its own executors: their state may be what failed the run.
-        templates = _replace_template_fields(record.plan, client_key=b"")
+        templates = _replace_template_fields(record.plan, client_key=b"", package_versions=versions)
         plan = msgspec.structs.replace(record.plan, templates=templates)
         record = msgspec.structs.replace(record, plan=plan)
 
@@ -163,6 +167,18 @@ class RunSubmissions:
                 raise InvalidArgumentError(
                     f"{field} has length={len(text)}, over max_name_length={limits.MAX_NAME_LENGTH}"
                 )
+
+    def _select_versions(self, client_versions: str, plan: Plan, pool: str) -> str:
+        sessions = self._registry.sessions.values()
+        worker_versions = (
+            registration.package_versions
+            for session in sessions
+            if (registration := session.registration).pool == pool
+            and registration.python_version == plan.python_version
+            and not session.heartbeat.is_draining
+        )
+        is_complete = len(sessions) >= self._registry.previous_worker_count
+        return select_package_versions(client_versions, worker_versions, is_complete)
 
     def _check_python_version(self, client_version: str) -> None:
         # Until a worker connects, the store's own version is the best evidence.

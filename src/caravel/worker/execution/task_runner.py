@@ -31,6 +31,7 @@ from caravel.worker.execution.execution_builder import (
     get_file_range,
 )
 from caravel.worker.execution.executor_pool import ExecutorPool
+from caravel.worker.execution.installed_packages import InstalledPackages
 from caravel.worker.execution.output_upload import attempt_upload
 from caravel.worker.scheduling.runner import RunnerListener
 
@@ -62,6 +63,7 @@ class TaskRunner:
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
             settings, self._store.memory.arena.descriptor, self
         )
+        self._packages = InstalledPackages()
         self._coroutines = CoroutineGroups()
         self._fetch_durations: defaultdict[RunId, dict[int, float]] = defaultdict(dict)
 
@@ -93,6 +95,9 @@ class TaskRunner:
             self._store.unpin_objects(self._store.pin_objects([key]) or ())
 
     def execute_task(self, spec: TaskSpec) -> None:
+        if failure := self._packages.check_versions(spec.template.package_versions):
+            self._start_coroutine(spec, self._report_failure(spec, failure))
+            return
         execution = self._builder.build_heap_execution(spec) or self._builder.pin_execution(spec)
         if execution is None:
             self._start_coroutine(spec, self._report_interruption(spec))
@@ -111,6 +116,8 @@ class TaskRunner:
                 for reference in spec.inputs:
                     batch_size += reference.size
                 if batch_size > MAX_TASK_BATCH_SIZE or spec.template.timeout_s is not None:
+                    return
+                if self._packages.check_versions(spec.template.package_versions):
                     return
                 if (execution := self._builder.build_heap_execution(spec)) is None:
                     return
@@ -266,6 +273,9 @@ class TaskRunner:
                 self._store.unpin_objects(execution.pinned_objects)
 
         self._start_coroutine(execution.spec, verify_inputs()).add_done_callback(unpin_if_cancelled)
+
+    async def _report_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
+        self.events.handle_task_failure(spec, failure)
 
     async def _report_interruption(self, spec: TaskSpec) -> None:
         self.events.handle_task_interrupted(spec)
