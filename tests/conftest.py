@@ -2,6 +2,7 @@ import hypothesis
 import pytest
 
 import caravel
+from caravel.serialization.context import capture
 
 # Neither chance nor the machine's load decides a test. `--hypothesis-profile random` explores.
 hypothesis.settings.register_profile(
@@ -23,3 +24,10 @@ def cluster():
 def client(cluster):
     with cluster.connect() as connected_client:
         yield connected_client
+
+
+@pytest.fixture(scope="module", autouse=True)
+def forget_imports_of_other_test_modules():
+    """Otherwise every cluster would import the packages of the whole suite."""
+    capture._tracker._modules._root_names = {"__main__"}
+    capture._tracker._capture = None
