@@ -12,6 +12,10 @@ alternative, shielding each send in a task of its own, would add work to every s
 most, and the request continues while the client is open. A run with a key is left alone: the caller can find it
 again, another process may be waiting for it, and a cancelled run would be the key's answer for good.
 
+The first version waited on the leader's table of admitted submissions. A retry enters that table only after a
+linearizable read of the failed run, so its cancellation sometimes still came first. The gateway now records each
+request as it arrives.
+
 ## Paging
 
 All runs of one log entry have one `submitted_at`. Pages overlapped at that time, which works until more runs than a

@@ -30,11 +30,12 @@ def test_single_csv_file_has_each_row_once_if_a_writing_executor_would_die(tmp_p
         if value == 25_000 and os.getpid() != client_pid and not marker_path.exists():
             marker_path.touch()
             os.kill(os.getpid(), signal.SIGKILL)
-        return str(value)
+        return f"{value:.200f}"  # Long rows overflow the write buffer before the crash.
 
     table = pd.DataFrame({"area": np.arange(30_000.0)})
     options = {"single_file": True, "index": False, "chunksize": 1000}
-    dd.from_pandas(table, npartitions=3).to_csv(
+    # With literal partitions, all writes would fuse into one task that starts by truncating.
+    dd.from_pandas(table, npartitions=3).abs().to_csv(
         tmp_path / "table.csv", float_format=format_or_die, **options
     )
     pd.testing.assert_frame_equal(pd.read_csv(tmp_path / "table.csv"), table)

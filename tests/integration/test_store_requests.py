@@ -99,6 +99,20 @@ def test_user_cannot_change_the_cluster_or_another_users_run(config):
         get_info(owner_config, run_id)
 
 
+def test_cancellation_does_not_overtake_a_submission_or_a_retry(config):
+    submission = build_submission()
+    retry = messages.RetryRun(submission.run_id, generate_retry_run_id(submission.run_id))
+
+    async def send_and_cancel(request, run_id):
+        with contextlib.closing(ShardConnection(config.shards[0], config.credentials)) as shard:
+            cancellation = messages.CancelRun(run_id)
+            await asyncio.gather(shard.call(request, str, 60), shard.call(cancellation, None, 60))
+
+    for request, run_id in ((submission, submission.run_id), (retry, retry.new_run_id)):
+        asyncio.run(send_and_cancel(request, run_id))
+        assert get_info(config, run_id).status == "failed"
+
+
 def test_revocation_ends_an_open_connection(config):
     credentials = issue_credentials(config.credentials, "eve")
     revoked_user = messages.UserInfo("eve", "user", credentials.principal.credential_id, True)

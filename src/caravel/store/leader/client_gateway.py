@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import weakref
 from typing import Any
 
 import msgspec
@@ -59,6 +60,7 @@ class ClientGateway:
         self._registry = registry
         self._submissions = submissions
         self._tasks: set[asyncio.Task[None]] = set()
+        self._submission_tasks = weakref.WeakValueDictionary[str, asyncio.Task[None]]()
         self._watch_tasks: dict[Connection, set[asyncio.Task[None]]] = {}
 
     def handle_request(self, connection: Connection, request: messages.Request) -> None:
@@ -75,6 +77,9 @@ class ClientGateway:
         task = asyncio.create_task(self._answer_request(connection, request))
         tasks.add(task)
         task.add_done_callback(tasks.discard)
+        match request.body:
+            case messages.SubmitRun(run_id=run_id) | messages.RetryRun(new_run_id=run_id):
+                self._submission_tasks[run_id] = task
 
     def cancel_watches(self, connection: Connection) -> None:
         for task in self._watch_tasks.pop(connection, ()):
@@ -119,7 +124,8 @@ class ClientGateway:
                 return await self._submissions.retry_run(principal, record, body)
             case messages.CancelRun(run_id):
                 # An interrupted client cancels a run whose submission is not yet answered.
-                await self._submissions.wait_for_outcome(run_id)
+                if (submission := self._submission_tasks.get(run_id)) is not None:
+                    await asyncio.wait([submission])
                 await self._check_owner(principal, run_id, "cancel")
                 await self._batcher.execute_operation(CancelActiveRun(run_id, principal.name))
             case messages.DeleteRun():

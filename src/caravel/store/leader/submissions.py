@@ -117,11 +117,6 @@ class RunSubmissions:
 
         return await self._save_run(header, record.plan, key, fingerprint, prepare_operation)
 
-    async def wait_for_outcome(self, identity: RunId | tuple[str, str]) -> None:
-        """Return when no submission with this run ID, or this user and key, is in flight."""
-        while (submission := self._in_flight.get(identity)) is not None:
-            await submission.wait()
-
     async def _save_run(
         self,
         header: RunHeader,
@@ -136,7 +131,8 @@ class RunSubmissions:
                 f"graph_fingerprint has size={len(fingerprint)}, over {MAX_FINGERPRINT_SIZE}"
             )
         identity = header.run_id if key is None else (header.user, key)
-        await self.wait_for_outcome(identity)
+        while (earlier_submission := self._in_flight.get(identity)) is not None:
+            await earlier_submission.wait()
         if outcome := self._state.find_saved_run(header, key, fingerprint):
             if isinstance(outcome, IdempotencyKeyError):
                 raise outcome
