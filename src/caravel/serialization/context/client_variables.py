@@ -17,6 +17,10 @@ _ACCOUNT_NAMES = frozenset({b"HOME", b"USER", b"LOGNAME"})  # For `Path.home` an
 # Tools and imports set these, possibly before Caravel observes assignments.
 _TOOL_NAME = re.compile(rb"(PYTEST_|KMP_|PYDEVD_|_).*|LC_CTYPE")
 _KERNEL_NAME = re.compile(rb"MPLBACKEND|TERM|(GIT_)?PAGER|CLICOLOR(_FORCE)?|FORCE_COLOR")
+# GDAL also takes its options from the environment. One with such a value is no secret and no path.
+_GDAL_SWITCH = re.compile(
+    rb"((GDAL|GTIFF|OGR|OSR)_\w+|AWS_NO_SIGN_REQUEST)=(?i:YES|NO|TRUE|FALSE|ON|OFF|0|1|EMPTY_DIR)"
+)
 _WORD = re.compile(rb"(\$\{|[^A-Za-z_])([A-Za-z_]\w+)")
 
 
@@ -53,7 +57,7 @@ class ClientVariables:
         for word in words:
             if word.endswith(b"_") and word.isupper():
                 names.update(name for name in inherited_names if name.startswith(word))
-        if not names <= self._read_names:
+        if not names <= self._read_names or b"pydantic_settings" in data:
             self._read_names |= names
             self.is_stale = True
 
@@ -74,7 +78,7 @@ class ClientVariables:
                 exported[name] = value
             elif value is None:
                 continue
-            elif not is_read:
+            elif not is_read and not _GDAL_SWITCH.fullmatch(b"%s=%s" % (name, value)):
                 private_checksums.append(compute_name_checksum(name))
             elif is_changed or _MACHINE_NAME.fullmatch(name):
                 machine_variables[name] = value
