@@ -1,6 +1,7 @@
 """Run many seeds: python -m tests.simulation raft --seed-count 100000 --process-count 12"""
 
 import argparse
+import functools
 import multiprocessing
 import sys
 import traceback
@@ -10,7 +11,11 @@ from functools import partial
 from tests.simulation.raft_scenario import simulate_raft
 from tests.simulation.system_scenario import simulate_system
 
-SCENARIOS = {"raft": simulate_raft, "system": simulate_system}
+SCENARIOS = {
+    "raft": simulate_raft,
+    "system": simulate_system,
+    "dynamic": functools.partial(simulate_system, is_dynamic=True),
+}
 MAX_TRACEBACK_COUNT = 2
 
 

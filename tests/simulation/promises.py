@@ -3,6 +3,7 @@
 from caravel.protocol.client_messages import RunStatus
 from caravel.protocol.identifiers import build_output_blob_id
 from caravel.protocol.limits import MAX_ISOLATED_LOSS_COUNT
+from tests.simulation.visible_graph import VisibleGraph
 from tests.simulation.workload import Behavior
 
 FAILURE_CAUSES = {
@@ -23,8 +24,10 @@ class PromiseChecker:
         self._system = system
         self._absent_worker_ids = set()  # Released, with no command in a later entry.
         self._states = {}  # By log index.
-        self._digests = {}  # By run ID and task index, as is `_ready_indices`.
+        self._digests = {}  # By run ID and task index, as are the next two.
         self._ready_indices = {}
+        self._read_digests = {}
+        self._graphs = {}
         self._blob_ids = {}  # By run ID, as is `_failures`.
         self._failures = {}
 
@@ -54,20 +57,37 @@ class PromiseChecker:
 
     def _check_tasks(self, workload, record):
         blob_ids = self._blob_ids.setdefault(workload.run_id, {workload.code_blob_id})
-        for task in workload.tasks:
-            key, output = (workload.run_id, task.index), record.outputs[task.index]
-            digest, ready_index = output and output.digest, record.ready_indices[task.index]
-            assert self._digests.get(key) in (None, digest), "P2: a committed output changed"
+        graph = self._graphs.setdefault(workload.run_id, VisibleGraph(workload))
+        self._system.counters["expansions"] += graph.add_committed_expansions(record)
+        blob_ids.update(template.function_blob_id for template in record.plan.templates)
+        held_indices = {index for index, item in record.assignments.items() if item.is_replaceable}
+        for task_index, task in enumerate(graph.tasks):
+            key, output = (workload.run_id, task_index), record.outputs[task_index]
+            digest, ready_index = output and output.digest, record.ready_indices[task_index]
+            if self._digests.get(key) not in (None, digest):
+                self._system.counters["replaced outputs"] += 1
+                assert output, "P2: a committed output was removed"
+                assert not output.is_durable, "P2: a durable output changed"
+            assert self._read_digests.get(key, digest) == digest, "P2: a readable output changed"
             assert self._ready_indices.get(key) in (None, ready_index), "P3: a join fired twice"
+            if output and not self._digests.get(key):
+                _, worker_id = task.latest_execution
+                assert record.commits[task_index].worker_id == worker_id, "an older execution won"
             self._digests[key], self._ready_indices[key] = digest, ready_index
-            is_ready = all(record.outputs[index] for index in task.inputs)
+            inputs = graph.resolve_indices(task.inputs)
+            is_ready = all(record.outputs[index] and index not in held_indices for index in inputs)
             assert is_ready == (ready_index is not None), "P3: a join fired early or not at all"
+            for index in inputs if is_ready else ():
+                self._read_digests.setdefault(
+                    (workload.run_id, index), record.outputs[index].digest
+                )
             if output and output.is_stored:
                 blob_ids.add(build_output_blob_id(workload.run_id, digest))
             if is_ready and output is None and record.failure is None:
-                assert task.index in record.assignments, "P1: a ready task has no ownership record"
+                assert task_index in record.assignments, "P1: a ready task has no ownership record"
 
     def _check_status(self, workload, record):
+        graph = self._graphs[workload.run_id]
         previous_status = self.statuses.get(workload.run_id)
         transition = previous_status, record.status
         assert transition != (RunStatus.RUNNING, RunStatus.PENDING), "P4: the status moved back"
@@ -78,11 +98,14 @@ class PromiseChecker:
             self._check_failure(workload, record.failure)
         if not record.status.is_final:
             return
-        for index, expected in workload.compute_sequential_digests().items():
+        for index, expected in graph.compute_sequential_digests().items():
             assert self._digests[workload.run_id, index] in (None, expected), "P2: a wrong result"
         if record.status is RunStatus.COMPLETED:
             self._system.counters["completed runs"] += 1
-            for output in map(record.outputs.__getitem__, workload.output_indices):
+            assert not record.assignments, "a run completed during an execution"
+            for output in map(
+                record.outputs.__getitem__, graph.resolve_indices(workload.output_indices)
+            ):
                 assert output.is_stored or output.inline_data, "P4: a run output is not durable"
         else:
             assert record.failure is not None, "P1: a run failed without a cause"
@@ -93,8 +116,18 @@ class PromiseChecker:
         if kind == "cancelled":
             assert workload.run_id in self.cancelled_run_ids, "P1: nobody cancelled the run"
             return
-        task = workload.tasks[run_failure.task_index]
-        if kind == "worker_loss" and self._has_reached_loss_limit(workload.run_id, task.index):
+        task_index = run_failure.task_index
+        task = self._graphs[workload.run_id].tasks[task_index]
+        if kind == "declined":
+            has_faults = (
+                self._system.counters["worker faults"] or self._system.counters["suspicions"]
+            )
+            assert task.declining_nodes, "P1: no worker declined the task"
+            assert has_faults or task.declining_nodes >= set(self._system.worker_nodes), (
+                "P1: a worker could have run the declined task"
+            )
+            return
+        if kind == "worker_loss" and self._has_reached_loss_limit(workload.run_id, task_index):
             self._system.counters["runs failed by injected worker losses"] += 1
             return
         assert task.behavior is FAILURE_CAUSES[kind], f"P1: {task} failed its run: {run_failure}"
@@ -117,8 +150,11 @@ class PromiseChecker:
             assert run_id in self.deleted_run_ids or blob_ids <= stored_ids, "P4: a blob is lost"
 
     def check_execution(self, spec):
-        task = self._system.workloads[spec.run_id].tasks[spec.task_index]
-        committed_digests = [self._digests[spec.run_id, index] for index in task.inputs]
+        graph = self._graphs[spec.run_id]
+        task = self._system.workloads[spec.run_id].get_task(spec.task_index, spec.arguments)
+        assert task is graph.tasks[spec.task_index], "P2: a task of a rejected graph started"
+        inputs = graph.resolve_indices(task.inputs)
+        committed_digests = [self._read_digests.get((spec.run_id, index)) for index in inputs]
         assert None not in committed_digests, "P3: a task started before its inputs were committed"
         read_digests = [output.digest for output in spec.inputs]
         assert read_digests == committed_digests, "P2: a task read an uncommitted output"

@@ -10,7 +10,7 @@ from caravel.raft.messages import Trust
 from caravel.raft.replication import Replication
 from caravel.raft.storage import RaftStorage
 from caravel.store.blobs.ledger import BlobLedger
-from caravel.store.runs import recovery
+from caravel.store.runs import commits, restores
 from caravel.store.runs.ownership import TaskOwnership
 
 
@@ -43,24 +43,30 @@ def read_without_quorum():
 
 
 def decrement_counters_twice():
-    commit_later_output = recovery.commit_later_output
+    answer_outdated_commit = commits.answer_outdated_commit
 
-    def commit_and_decrement(run, command, output):
+    def answer_and_decrement(run, command):
         for successor in run.get_successors(command.task_index):
             run.record.pending_input_counts[successor] -= 1
-        return commit_later_output(run, command, output)
+        return answer_outdated_commit(run, command)
 
-    return patch.object(recovery, "commit_later_output", commit_and_decrement)
+    return patch.object(commits, "answer_outdated_commit", answer_and_decrement)
 
 
 def skip_restore_digest_check():
-    commit_later_output = recovery.commit_later_output
+    commit_restore = restores.commit_restore
 
     def commit_any_digest(run, command, output):
-        digest = command.output.digest if command.is_restore else output.digest
-        return commit_later_output(run, command, replace(output, digest=digest))
+        return commit_restore(run, command, replace(output, digest=command.output.digest))
 
-    return patch.object(recovery, "commit_later_output", commit_any_digest)
+    return patch.object(restores, "commit_restore", commit_any_digest)
+
+
+def ignore_commit_epochs():
+    def is_assigned(ownership, worker_id, task_index, epoch):
+        return task_index in ownership._assignments
+
+    return patch.object(TaskOwnership, "is_current_execution", is_assigned)
 
 
 def accept_stale_receipts():
@@ -81,6 +87,7 @@ def ignore_claim_epochs():
 SYSTEM_BUGS = {
     decrement_counters_twice: "P3",
     skip_restore_digest_check: "P2",
+    ignore_commit_epochs: "an older execution won",
     accept_stale_receipts: "P4",
     ignore_claim_epochs: "exactly once",
 }

@@ -24,7 +24,8 @@ SUBMIT_RETRY_INTERVAL_S = 0.5
 class System:
     """`network` carries all traffic except that between replicas."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, is_dynamic=False):
+        self.is_dynamic = is_dynamic
         self.shard = Shard(seed, partial(StoreApplication, system=self))
         self.clock, self.counters = self.shard.clock, self.shard.counters
         choose = self.clock.random.choice
@@ -49,6 +50,8 @@ class System:
 
     def start_worker(self, node):
         worker_id = f"{node}/{len(self.workers)}"
+        if self.is_dynamic:
+            worker_id += f"+{self.worker_nodes.index(node) % 2}"
         self.workers[worker_id] = Worker(self, node, worker_id)
 
     def kill_worker(self, worker):
@@ -106,6 +109,8 @@ class Client:
         self._system, self._clock, self._checker = system, system.clock, system.checker
         self._process = Process(self._clock)
         self._workload = Workload(self._clock.random)
+        if system.is_dynamic:
+            self._workload.add_dynamic_behaviors(self._clock.random, system.worker_nodes)
         self._run_id = self._workload.run_id
         system.workloads[self._run_id] = self._workload
         for action, probability in [
@@ -187,13 +192,17 @@ def patch_global_state(system, seed):
         patch("time.time", lambda: system.clock.now),
         patch("time.monotonic", lambda: system.clock.now),
         patch.object(logging.getLogger("caravel.store.leader.worker_gateway"), "disabled", True),
+        patch.object(logging.getLogger("caravel.store.leader.sessions"), "disabled", True),
     ):
         yield
 
 
-def simulate_system(seed):
-    """Run one seed and return its counters. A violation raises AssertionError."""
-    system = System(seed)
+def simulate_system(seed, is_dynamic=False):
+    """Run one seed and return its counters. A violation raises AssertionError.
+
+    With `is_dynamic`, tasks return graphs, and workers differ in CPU type and in what they can run.
+    """
+    system = System(seed, is_dynamic)
     system.start_nodes()
     with patch_global_state(system, seed):
         _run_scenario(system)

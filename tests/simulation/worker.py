@@ -71,7 +71,12 @@ class FakeRunner:
         if not all(self._is_local(spec.run_id, output) for output in spec.inputs):
             self._worker.process.call_later(0, self.events.handle_task_interrupted, spec)
             return
-        task = self._record_execution(spec)
+        task = self._system.workloads[spec.run_id].get_task(spec.task_index, spec.arguments)
+        if self._worker.node in task.declining_nodes:
+            failure = TaskFailure("declined", "ImportError", "injected")
+            self._worker.process.call_later(0, self.events.handle_task_failure, spec, failure)
+            return
+        self._record_execution(spec)
         self._worker.process.call_later(task.duration_s, self._finish_execution, spec, task)
 
     def execute_batch(self, specs):
@@ -86,7 +91,7 @@ class FakeRunner:
 
     def _end_batch(self, batch):
         def can_continue(spec):
-            task = self._system.workloads[spec.run_id].tasks[spec.task_index]
+            task = self._system.workloads[spec.run_id].get_task(spec.task_index, spec.arguments)
             return task.behavior is Behavior.DETERMINISTIC and task.duration_s < BATCH_DURATION_S
 
         finished_specs = list(itertools.takewhile(can_continue, batch[:-1]))
@@ -101,8 +106,9 @@ class FakeRunner:
 
     def _record_execution(self, spec):
         self._system.checker.check_execution(spec)
-        task = self._system.workloads[spec.run_id].tasks[spec.task_index]
+        task = self._system.workloads[spec.run_id].get_task(spec.task_index, spec.arguments)
         task.execution_count += 1
+        task.latest_execution = max(task.latest_execution, (spec.epoch, self._worker.worker_id))
         self._system.counters["restores" if spec.expected_digest else "executions"] += 1
         return task
 
@@ -118,6 +124,14 @@ class FakeRunner:
             self.events.handle_task_failure(
                 spec, TaskFailure("exception", "ValueError", "injected")
             )
+            return
+        if task.behavior is Behavior.RETURNS_GRAPH:
+            workload = self._system.workloads[spec.run_id]
+            graph, digest = workload.draw_returned_graph(self._clock.random, task)
+            output = TaskOutput(digest, 0, None, self._clock.now, task.duration_s)
+            output.returned_graph = graph
+            self._start_upload(spec, output)
+            self.events.handle_slot_released(spec)
             return
         digest = task.compute_digest([output.digest for output in spec.inputs], self._clock.random)
         output = TaskOutput(digest, task.output_size, None, self._clock.now, task.duration_s)
@@ -142,6 +156,8 @@ class FakeRunner:
             self.events.handle_task_success(spec, output)
 
         blob_id = build_output_blob_id(spec.run_id, output.digest)
+        if output.returned_graph:
+            [blob_id] = output.returned_graph.plan.stored_blob_ids
         upload_blob(self._system, self._worker.node, self._worker.process, blob_id, report_success)
 
     def discard_output(self, run_id, task_index, digest):

@@ -1,15 +1,16 @@
 """Random graphs, and the functions that their tasks compute."""
 
 import enum
-import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from caravel.protocol.identifiers import compute_content_blob_id, compute_digest
 from caravel.protocol.limits import MIB
-from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
+from caravel.protocol.plan import ReturnedGraph, pack_indices
 from caravel.store.runs.record import RunHeader
+from tests.run_driver import build_plan, build_template
 
 RETRY_COUNT = 2
+MAX_DRAWN_TASK_COUNT = 80
 
 
 class Behavior(enum.Enum):
@@ -18,11 +19,12 @@ class Behavior(enum.Enum):
     FLAKY = enum.auto()  # Raises at most RETRY_COUNT times.
     FAILING = enum.auto()
     KILLS_WORKER = enum.auto()
+    RETURNS_GRAPH = enum.auto()  # Another one in each execution.
 
 
 @dataclass
 class Task:
-    index: int
+    index: int  # In `Workload.tasks`. For a task of the plan, also in the run.
     inputs: list[int]
     behavior: Behavior
     is_checkpoint: bool
@@ -30,6 +32,9 @@ class Task:
     duration_s: float
     execution_count: int = 0
     failure_count: int = 0
+    latest_execution: tuple[int, str] = (0, "")  # The highest epoch that started, and its worker.
+    declining_nodes: frozenset[str] = frozenset()
+    returned_graphs: dict[bytes, list["Task"]] = field(default_factory=dict)  # By digest.
 
     def compute_digest(self, input_digests, random):
         salt = random.randbytes(8) if self.behavior is Behavior.NONDETERMINISTIC else b""
@@ -53,7 +58,7 @@ def _draw_inputs(random, task_count):
             ]
 
 
-def _draw_tasks(random):
+def _draw_tasks(random, max_count=24):
     weights = [
         20,
         random.choice([0, 8]),
@@ -67,18 +72,13 @@ def _draw_tasks(random):
         Task(
             index,
             inputs,
-            random.choices(list(Behavior), weights)[0],
+            random.choices(list(Behavior)[: len(weights)], weights)[0],
             random.random() < checkpoint_rate,
             random.choice([100, 10_000, 10_000, 30 * MIB]),
             random.expovariate(1 / mean_duration_s),
         )
-        for index, inputs in enumerate(_draw_inputs(random, random.randint(1, 24)))
+        for index, inputs in enumerate(_draw_inputs(random, random.randint(1, max_count)))
     ]
-
-
-def _pack_rows(rows):
-    offsets = itertools.accumulate(map(len, rows), initial=0)
-    return pack_indices(offsets), pack_indices(itertools.chain(*rows))
 
 
 class Workload:
@@ -89,6 +89,7 @@ class Workload:
         self.header = RunHeader(self.run_id, None, user, 0, random.random() < 0.3)
         self.code_blob_id = compute_content_blob_id(b"code %d" % random.randrange(2))
         self.tasks = tasks or _draw_tasks(random)
+        self.plan_task_count = len(self.tasks)
         self._successors = [[] for _ in self.tasks]
         for task in self.tasks:
             for index in task.inputs:
@@ -99,40 +100,49 @@ class Workload:
             if not row or (tasks is None and random.random() < 0.05)
         ]
 
-    def compute_sequential_digests(self):
-        """Return the digest of each task that depends on deterministic functions only."""
-        digests = {}
-        for task in self.tasks:
-            if task.behavior is not Behavior.NONDETERMINISTIC and digests.keys() >= set(
-                task.inputs
-            ):
-                digests[task.index] = task.compute_digest(
-                    [digests[index] for index in task.inputs], None
-                )
-        return digests
+    def add_dynamic_behaviors(self, random, nodes, tasks=None):
+        for task in tasks or self.tasks:
+            if len(self.tasks) < MAX_DRAWN_TASK_COUNT and random.random() < 0.2:
+                task.behavior = Behavior.RETURNS_GRAPH
+            if random.random() < 0.05:
+                task.declining_nodes = frozenset(node for node in nodes if random.random() < 0.4)
+
+    def get_task(self, task_index, arguments):
+        return self.tasks[int(arguments or task_index)]
+
+    def draw_returned_graph(self, random, parent):
+        """Return a new graph, which may pass on inputs of `parent`, and its digest."""
+        tasks, start, offset = _draw_tasks(random, 5), len(self.tasks), len(parent.inputs)
+        self.add_dynamic_behaviors(random, (), tasks)
+        read_indices = {index for task in tasks[:-1] for index in task.inputs}
+        tasks[-1].inputs = [task.index for task in tasks[:-1] if task.index not in read_indices]
+        rows = [[] for _ in parent.inputs]
+        for task in tasks:
+            positions = [position for position in range(offset) if random.random() < 0.4]
+            rows.append(positions + [offset + index for index in task.inputs])
+            task.index += start
+            task.inputs = [start + index for index in task.inputs]
+            task.inputs[:0] = [parent.inputs[position] for position in positions]
+        self.tasks += tasks
+        blob_id = compute_content_blob_id(b"code %d" % random.randrange(4))
+        templates = [_build_template(task, blob_id) for task in [tasks[0]] * offset + tasks]
+        plan = build_plan(rows, templates)
+        plan.arguments = b"".join([b"%4d" % task.index for task in tasks])
+        plan.argument_offsets = pack_indices([0] * offset + [*range(0, len(plan.arguments) + 1, 4)])
+        digest = random.randbytes(16)
+        parent.returned_graphs[digest] = tasks
+        return ReturnedGraph(plan, dict(enumerate(range(offset)))), digest
 
     def build_plan(self):
-        input_offsets, input_indices = _pack_rows([task.inputs for task in self.tasks])
-        successor_offsets, successor_indices = _pack_rows(self._successors)
-        empty_offsets = pack_indices([0] * (len(self.tasks) + 1))
-        return Plan(
-            task_count=len(self.tasks),
-            templates=[
-                TaskTemplate("function", self.code_blob_id, None, RETRY_COUNT, None, is_checkpoint)
-                for is_checkpoint in (False, True)
-            ],
-            template_indices=pack_indices(task.is_checkpoint for task in self.tasks),
-            input_offsets=input_offsets,
-            input_indices=input_indices,
-            successor_offsets=successor_offsets,
-            successor_indices=successor_indices,
-            argument_offsets=empty_offsets,
-            arguments=b"",
-            literal_offsets=empty_offsets,
-            literal_indices=b"",
-            literal_blob_ids=[],
-            output_indices=pack_indices(self.output_indices),
-            inline_blobs={},
-            stored_blob_ids=[self.code_blob_id],
-            metadata=b"",
-        )
+        tasks = self.tasks[: self.plan_task_count]
+        templates = [_build_template(task, self.code_blob_id) for task in tasks]
+        return build_plan([task.inputs for task in tasks], templates, self.output_indices)
+
+
+def _build_template(task, blob_id):
+    return build_template(
+        " ".join(["function", *sorted(task.declining_nodes)]),
+        function_blob_id=blob_id,
+        retries=RETRY_COUNT,
+        is_checkpoint=task.is_checkpoint,
+    )

@@ -39,7 +39,7 @@ class DiamondRun:
         self.context = ApplyContext(lambda receipts, blob_ids: bool(receipts))
         self.table = RunTable(self.context)
         self.header = RunHeader(generate_run_id(0), None, "user", 0, finish_branches)
-        self.table.add_run(self.header, compile_diamond(**options), slot_count=8)
+        self.table.add_run(self.header, compile_diamond(**options))
         self.record = self.table.runs[self.header.run_id].record
         self.request_ids = itertools.count()
 
@@ -115,7 +115,8 @@ def test_repeated_failure_spends_one_retry():
     run = DiamondRun(retries=1)
     [spec] = run.apply_command(ClaimTasks, "w1", run.list_unowned_tickets()).specs
     failure = TaskFailure("exception", "OSError", "")
-    [retry_spec] = run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure).specs
+    run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure)
+    [retry_spec] = run.apply_command(ClaimTasks, "w1", [(ROOT, spec.epoch + 1)]).specs
     run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure)
     assert run.record.status is RunStatus.RUNNING
     run.apply_command(FailAttempt, "w1", ROOT, retry_spec.epoch, failure)
@@ -176,10 +177,11 @@ def test_mismatch_below_an_early_restore_fails_only_a_waiting_run(is_reported):
     run.table.release_worker("w2")
     run.apply_command(ClaimTasks, "w3", run.list_unowned_tickets())
     run.commit_task("w1", RIGHT)
-    for _ in range(limits.MAX_MISMATCHED_RESTORE_COUNT):
-        run.apply_command(RestoreOutputs, "w3", [(ROOT, 0)])
+    # The join becomes ready when the first mismatch ends the early restore.
+    for _ in range(1 + limits.MAX_MISMATCHED_RESTORE_COUNT):
         if is_reported:
             run.apply_command(RestoreOutputs, "w1", [(LEFT, 0)])
+        run.apply_command(RestoreOutputs, "w3", [(ROOT, 0)])
         run.commit_task("w3", ROOT, b"other", is_restore=True)
     assert (run.record.status is RunStatus.FAILED) == is_reported
     if not is_reported:
@@ -192,9 +194,9 @@ def test_report_of_a_resumed_worker_does_not_fail_a_nondeterministic_run():
         run.commit_task("w1", task_index)
     for _ in range(limits.MAX_MISMATCHED_RESTORE_COUNT):
         run.apply_command(RestoreOutputs, "resumed", [(ROOT, 0)])
+        # Without an answer, the worker would never report this output again.
+        assert OutputsMoved in [type(message) for _, message in run.context.outbox]
         run.commit_task("resumed", ROOT, b"other", is_restore=True)
-    # Without an answer, the worker would never report this output again.
-    assert OutputsMoved in [type(message) for _, message in run.context.outbox]
     run.commit_task("w1", JOIN)
     assert run.record.status is RunStatus.COMPLETED
 
@@ -231,7 +233,7 @@ def test_retry_starts_after_the_checkpoints():
     run.commit_task("w1", LEFT)
     run.table.cancel_run(run.header.run_id, "user")
     run.header = replace(run.header, run_id=generate_retry_run_id(run.header.run_id))
-    run.table.add_run(run.header, run.record.plan, 8, run.record)
+    run.table.add_run(run.header, run.record.plan, run.record)
     assert [ticket[0] for ticket in run.list_unowned_tickets()] == [RIGHT]
 
 

@@ -23,7 +23,7 @@ def create_table():
     """Return a table with one run of two roots."""
     table = RunTable(ApplyContext(lambda *_: True))
     plan = compile_keyed_graph({"a": (max,), "b": (min,)}, ["a", "b"]).plan
-    table.add_run(RunHeader(RUN_ID, None, "user", 0), plan, 0)
+    table.add_run(RunHeader(RUN_ID, None, "user", 0), plan)
     return table
 
 

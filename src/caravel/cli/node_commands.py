@@ -111,5 +111,10 @@ def _describe_worker(worker: WorkerInfo) -> _NodeRow:
         f"{worker.busy_slot_count}/{worker.slot_count} slots busy, "
         f"{worker.queued_task_count} queued, {worker.memory_size / MIB:.0f} MiB"
     )
+    if worker.local_failure_count:
+        detail += (
+            f"; failed {worker.local_failure_count} tasks that succeeded elsewhere "
+            f"(last: {worker.local_failure_text})"
+        )
     address = get_worker_address(worker.id)
     return _NodeRow(worker.name, "worker", address, state, detail, worker=worker)

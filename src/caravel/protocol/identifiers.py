@@ -13,7 +13,7 @@ RunId = str
 """28 hexadecimal digits: shard index (2), creation time in seconds (8), random (18)."""
 
 WorkerId = str
-"""`host:port/incarnation`. A restarted worker has a new incarnation."""
+"""`host:port/incarnation` and an optional `+cpu_type`. A restart gives a new incarnation."""
 
 BlobId = bytes
 """A kind prefix, then a SHA-256 hash (content) or an output digest and its run ID (output)."""
@@ -47,8 +47,17 @@ def get_shard_index(run_id: RunId) -> int:
     return int(run_id[:2], 16)
 
 
-def generate_worker_id(address: str) -> WorkerId:
-    return f"{address}/{os.urandom(4).hex()}"
+def generate_worker_id(address: str, cpu_type: str = "") -> WorkerId:
+    return f"{address}/{os.urandom(4).hex()}{cpu_type and '+'}{cpu_type}"
+
+
+def get_cpu_type(worker_id: WorkerId) -> str:
+    """The ID has it so that a commit records it, and it stays known after the worker's loss."""
+    return worker_id.partition("+")[2]
+
+
+def get_worker_host(worker_id: WorkerId) -> str:
+    return get_worker_address(worker_id).rpartition(":")[0]
 
 
 def get_worker_address(worker_id: WorkerId) -> str:

@@ -95,13 +95,15 @@ MAX_TASK_RETRY_DELAY_S = 86_400
 MAX_EXCLUDED_WORKER_COUNT = 32  # In one spec. The store refuses the claims of further ones.
 # After this many lost owners, a worker tells the store when it starts the task.
 START_CLAIM_LOSS_COUNT = 2
+# A run that every connected worker has declined waits this long for one that just disconnected.
+DECLINED_RUN_TIMEOUT_S = 10
 # A task fails its run when it has killed this many executors.
 MAX_EXECUTOR_CRASH_COUNT = 4
-# After this many lost owners a task runs alone on its worker, which separates a task that kills
-# workers from the tasks beside it. Only losses while it runs alone can fail its run.
+# After this many losses, less those while it was known to be queued, a task runs alone on its
+# worker. That separates a task that kills workers from others. Only then can losses fail its run.
 ISOLATION_LOSS_COUNT = 5
 MAX_ISOLATED_LOSS_COUNT = 4
-# The holder of an output may only be slow, so a run fails after this many restores of the output
+# A silent holder may only be slow, so a run fails after this many restores of its output
 # have ended in a digest mismatch. Its readers try the holder again in between.
 MAX_MISMATCHED_RESTORE_COUNT = 4
 # Several readers reach that count at once, so this time must also pass after the first mismatch.

@@ -9,7 +9,7 @@ import msgspec
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
 from caravel.protocol.placement import InputSummary, TaskEstimate
-from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.plan import ReturnedGraph, TaskTemplate
 from caravel.protocol.structs import FrozenRecord, Record
 
 
@@ -102,6 +102,7 @@ class TaskOutput(Record):
     receipts: list[BlobReceipt] | None = None  # Of the upload of a durable output.
     log_text: str = ""  # Standard output and standard error, bounded.
     fetch_s: float = 0.0
+    returned_graph: ReturnedGraph | None = None  # Then `receipts` are those of its stored blobs.
 
 
 FailureKind = Literal[

@@ -140,7 +140,6 @@ class CommandResult(Message):
     summary: RunSummary | None = None  # Set with `specs`, unless the run has finished.
     loads: list[Load] = []
     is_pinned: bool = False  # See `Offer`.
-    retry_delay_s: float = 0.0
 
 
 class CodeBlobs(Message):

@@ -52,9 +52,19 @@ class ClientCommand(Message):
 
 class ReleaseWorker(Message):
     worker_id: WorkerId
+    has_exited: bool = False  # The worker closed its connection. A silent one may yet return.
 
 
-Command = AnyTaskCommand | ClientCommand | ReleaseWorker | CollectBlobs
+class AbandonDeclinedTask(Message):
+    """Every worker that could run the task has declined it."""
+
+    run_id: RunId
+    task_index: int
+    epoch: int
+
+
+ShardCommand = ClientCommand | ReleaseWorker | AbandonDeclinedTask | CollectBlobs
+Command = AnyTaskCommand | ShardCommand
 
 
 class Batch(Record):

@@ -5,7 +5,13 @@ import time
 
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.worker_messages import TaskCommand
-from caravel.store.commands import Batch, CancelActiveRun, ClientCommand, ReleaseWorker
+from caravel.store.commands import (
+    AbandonDeclinedTask,
+    Batch,
+    CancelActiveRun,
+    ClientCommand,
+    ReleaseWorker,
+)
 from caravel.store.runs.record import encode_record
 from caravel.store.runs.table import RunTable
 
@@ -22,7 +28,11 @@ class RunCapture:
     def encode_affected_runs(self, batch: Batch) -> None:
         for command in batch.commands:
             match command:
-                case TaskCommand(run_id=run_id) | ClientCommand(operation=CancelActiveRun(run_id)):
+                case (
+                    TaskCommand(run_id=run_id)
+                    | AbandonDeclinedTask(run_id)
+                    | ClientCommand(operation=CancelActiveRun(run_id))
+                ):
                     self._encode_run(run_id)
                 case ReleaseWorker():
                     for run_id in list(self._pending_records):

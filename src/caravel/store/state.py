@@ -26,6 +26,7 @@ from caravel.protocol.structs import Record
 from caravel.protocol.worker_messages import StoreToWorker, TaskCommand
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
+    AbandonDeclinedTask,
     AddRetry,
     AddRun,
     Batch,
@@ -34,6 +35,7 @@ from caravel.store.commands import (
     ClientOperation,
     Outcome,
     ReleaseWorker,
+    ShardCommand,
 )
 from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.run_capture import RunCapture
@@ -63,6 +65,8 @@ class BatchEffects:
     outcomes: list[tuple[int, Outcome]] = dataclasses.field(default_factory=list)
     added_run_ids: list[RunId] = dataclasses.field(default_factory=list)
     released_worker_ids: list[WorkerId] = dataclasses.field(default_factory=list)
+    directed_tasks: list[tuple[RunId, int]] = dataclasses.field(default_factory=list)
+    worker_errors: list[tuple[WorkerId, str]] = dataclasses.field(default_factory=list)
     final_results: list[RunResult] = dataclasses.field(default_factory=list)
     referenced_blob_ids: list[BlobId] = dataclasses.field(default_factory=list)
     released_blob_ids: list[BlobId] = dataclasses.field(default_factory=list)
@@ -121,6 +125,8 @@ class ShardState:
         effects = self._effects = BatchEffects()
         context.log_index, context.now, context.rules = log_index, batch.proposed_at, batch.rules
         context.sends_results, context.outbox = is_leader, effects.outbox
+        context.directed_tasks = effects.directed_tasks
+        context.worker_errors = effects.worker_errors
         apply_task_command = self.table.apply_command
         for command in batch.commands:
             if isinstance(command, TaskCommand):
@@ -139,7 +145,8 @@ class ShardState:
             self._effects.referenced_blob_ids += context.new_blob_ids
             context.new_blob_ids.clear()
         for record in context.finished_records:
-            result, blob_ids = build_run_result(record), list_blob_ids(record)
+            result = build_run_result(record, context.rules.max_reported_function_count)
+            blob_ids = list_blob_ids(record)
             archive = encode_record(record)
             self.history.add_run(self._advance_change_index(), result, archive, set(blob_ids))
             for blob_id in blob_ids:
@@ -163,13 +170,15 @@ class ShardState:
         self.change_index += 1
         return self.change_index
 
-    def _apply_shard_command(self, command: ClientCommand | ReleaseWorker | CollectBlobs) -> None:
+    def _apply_shard_command(self, command: ShardCommand) -> None:
         if isinstance(command, ClientCommand):
             outcome = self._apply_operation(command.operation)
             self._effects.outcomes.append((command.request_id, outcome))
         elif isinstance(command, ReleaseWorker):
-            self.table.release_worker(command.worker_id)
+            self.table.release_worker(command.worker_id, command.has_exited)
             self._effects.released_worker_ids.append(command.worker_id)
+        elif isinstance(command, AbandonDeclinedTask):
+            self.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
         else:
             referenced_ids = self.find_referenced_blobs(command.blob_ids)
             max_tombstone_count = self._context.rules.max_blob_tombstone_count
@@ -201,7 +210,7 @@ class ShardState:
                 "upload the blobs again"
             )
         self._add_key(operation)
-        self.table.add_run(header, plan, operation.slot_count)
+        self.table.add_run(header, plan)
         self._effects.added_run_ids.append(header.run_id)
         return header.run_id
 
@@ -211,9 +220,7 @@ class ShardState:
         if self.get_history_state(failed_record.header.run_id) != "finished":
             return self.build_missing_run_error(failed_record.header.run_id)
         self._add_key(operation)
-        self.table.add_run(
-            operation.header, failed_record.plan, operation.slot_count, failed_record
-        )
+        self.table.add_run(operation.header, failed_record.plan, failed_record)
         self._effects.added_run_ids.append(operation.header.run_id)
         return operation.header.run_id
 

@@ -28,6 +28,7 @@ from caravel.protocol.worker_messages import (
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
+from caravel.worker.cpu_type import compute_cpu_type
 from caravel.worker.execution.task_runner import TaskRunner
 from caravel.worker.network import WorkerNetwork
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
@@ -43,7 +44,7 @@ MMAP_THRESHOLD_SIZE = 1 * MIB
 
 class WorkerNode:
     def __init__(self, config: ClusterConfig, settings: WorkerSettings, listener: Listener) -> None:
-        worker_id = generate_worker_id(listener.address)
+        worker_id = generate_worker_id(listener.address, compute_cpu_type())
         self._config = config
         self._loop = asyncio.get_running_loop()
         self._network = WorkerNetwork(worker_id, config, settings)

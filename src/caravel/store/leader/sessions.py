@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import logging
 import random
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -14,6 +15,8 @@ from caravel.protocol.plan import Plan, TaskTemplate
 from caravel.protocol.worker_messages import CodeBlobs, Heartbeat, Register
 from caravel.store.runs.record import RunRecord
 from caravel.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
 
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
@@ -33,12 +36,25 @@ class WorkerSession:
     heartbeat_at: float = 0.0
     silent_tick_count: int = 0
     is_available: bool = True  # Connected, and not draining.
+    is_suspected: bool = False  # The leader closed the connection, because the worker was silent.
+    local_failure_count: int = 0  # See `WorkerInfo`.
+    local_failure_text: str | None = None
     needs_sample: bool = False  # It has reported a queue since its last sample of loads.
     run_ids: set[RunId] = dataclasses.field(default_factory=set)  # Those that it may take part in.
     known_blob_ids: set[BlobId | None] = dataclasses.field(default_factory=set)
     # The tasks whose claims have no result yet: those that it delegated, and those sent to it.
     delegated_counts: Counter[RunId] = dataclasses.field(default_factory=Counter)
     incoming: Backlog = dataclasses.field(default_factory=lambda: Backlog(0.0, 0, 0.0))
+
+    def record_local_failure(self, error_text: str) -> None:
+        self.local_failure_count += 1
+        self.local_failure_text = error_text
+        if self.local_failure_count > 2 and self.local_failure_count.bit_count() == 1:
+            logger.warning(
+                "worker_id=%s has failed task_count=%d tasks that then succeeded on other workers",
+                self.registration.worker_id,
+                self.local_failure_count,
+            )
 
     def is_idle(self) -> bool:
         return self.load.free_slot_count == self.load.slot_count and not self.load.backlogs
@@ -100,6 +116,8 @@ class WorkerSession:
             reported_at=self.heartbeat_at,
             pool=registration.pool,
             memory_limit=registration.memory_limit,
+            local_failure_count=self.local_failure_count,
+            local_failure_text=self.local_failure_text,
         )
 
 

@@ -65,6 +65,10 @@ def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:
         return None
     assignments = dict(itertools.islice(record.assignments.items(), MAX_INSPECTED_TASK_COUNT))
     owners = {assignment.owner for assignment in assignments.values()}
+    if assignments and all(assignment.delay_s for assignment in assignments.values()):
+        return "its ready tasks wait for their retry delay"
+    if owners == {None} and record.declines:
+        return "the connected workers have declined its ready tasks"
     if owners == {None}:
         return "its ready tasks were offered, and no worker has claimed them yet"
     if registry.sessions.keys().isdisjoint(owners):

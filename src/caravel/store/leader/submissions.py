@@ -30,6 +30,7 @@ from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
 from caravel.store.leader.stalls import check_needs
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
+from caravel.store.runs.retry_records import checkpoint_mismatched_function
 from caravel.store.runs.validation import validate_plan
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
@@ -110,7 +111,8 @@ class RunSubmissions:
         record = msgspec.structs.replace(record, plan=plan)
 
         async def prepare_operation() -> AddRetry:
-            archive = await asyncio.to_thread(zlib.compress, encode_record(record), 1)
+            retry_record = await asyncio.to_thread(checkpoint_mismatched_function, record)
+            archive = await asyncio.to_thread(zlib.compress, encode_record(retry_record), 1)
             operation = AddRetry(header, archive, 0, key, fingerprint)
             _check_operation_size(operation)
             return operation

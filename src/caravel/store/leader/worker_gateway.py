@@ -24,6 +24,7 @@ from caravel.protocol.worker_messages import (
 from caravel.store.commands import ReleaseWorker
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.delegations import DelegationRelay
+from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.heartbeat_replies import build_ownership
 from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.shard_hints import ShardHints
@@ -57,6 +58,10 @@ class WorkerGateway:
         self.hints = ShardHints(state.table, self.registry)
         self._relay = DelegationRelay(self.registry, batcher.add_command, self._return_tasks)
         self.offers = TaskOffers(state.table, self.registry, self.send_offer)
+        self._directed_offers = DirectedOffers(
+            state.table, self.registry, self.send_offer, batcher.add_command
+        )
+        self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
         self.suspicion_count = 0
         self.on_activity: Callable[[], None] = lambda: None
         self._state = state
@@ -79,11 +84,18 @@ class WorkerGateway:
     def handle_effects(self, effects: BatchEffects) -> None:
         for result in effects.final_results:
             self.hints.remove_run(result.info.id)
+            self._directed_offers.remove_run(result.info.id)
         self.send_messages(effects.outbox)
         for run_id in effects.added_run_ids:
             self.offers.offer_run(run_id)
         if effects.released_worker_ids:
             self.handle_releases(effects.released_worker_ids)
+        if effects.directed_tasks:
+            self._directed_offers.add_tasks(effects.directed_tasks)
+            self._directed_offers.send_due_offers()
+        for worker_id, error_text in effects.worker_errors:
+            if session := self.registry.sessions.get(worker_id):
+                session.record_local_failure(error_text)
 
     def send_messages(self, outbox: Outbox) -> None:
         sessions = self.registry.sessions
@@ -153,6 +165,7 @@ class WorkerGateway:
             self._release_absent_workers()
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
         self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
+        self._directed_offers.send_due_offers(offer_delay_s)
         if self._shards != (shards := self._get_shards()):
             self._shards = shards
             for session in self.registry.sessions.values():
@@ -175,6 +188,9 @@ class WorkerGateway:
         def handle_close() -> None:
             if self.registry.sessions.get(worker_id) is session:
                 self.registry.remove_session(worker_id)
+                self._directed_offers.record_disconnect()
+                if not session.is_suspected and worker_id in self._state.table.worker_ids:
+                    self._exited_ids.add(worker_id)
                 if len(self._releasing_ids) < MAX_PENDING_RELEASE_COUNT:
                     self._release_worker(worker_id)
 
@@ -183,6 +199,7 @@ class WorkerGateway:
             self._last_return_tick = max(self._last_return_tick, tick)
         if worker_id in self.registry.sessions:
             self.registry.remove_session(worker_id).connection.close()
+        self._exited_ids.discard(worker_id)
         session = self.registry.add_session(connection, registration)
         connection.on_message, connection.on_close = handle_message, handle_close
         connection.send(Membership(self._shards))
@@ -225,6 +242,7 @@ class WorkerGateway:
                 worker_id, session.silent_tick_count
             ):
                 self.suspicion_count += 1
+                session.is_suspected = True
                 silence_s = session.silent_tick_count * TICK_INTERVAL_S
                 logger.warning("suspecting worker_id=%s after silence_s=%.0f", worker_id, silence_s)
                 session.connection.close()
@@ -253,4 +271,5 @@ class WorkerGateway:
     def _release_worker(self, worker_id: WorkerId) -> None:
         if worker_id in self._state.table.worker_ids:
             self._releasing_ids.add(worker_id)
-            self._batcher.add_command(ReleaseWorker(worker_id))
+            self._batcher.add_command(ReleaseWorker(worker_id, worker_id in self._exited_ids))
+            self._exited_ids.discard(worker_id)

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from caravel.protocol.identifiers import BlobId, WorkerId
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.worker_messages import StoreToWorker
 from caravel.store.runs.record import RunRecord
@@ -22,3 +22,8 @@ class ApplyContext:
     outbox: list[tuple[WorkerId, StoreToWorker]] = field(default_factory=list)
     finished_records: list[RunRecord] = field(default_factory=list)
     new_blob_ids: list[BlobId] = field(default_factory=list)
+    directed_tasks: list[tuple[RunId, int]] = field(default_factory=list)
+    # The worker and the error of each failed attempt whose task then succeeded on another worker.
+    worker_errors: list[tuple[WorkerId, str]] = field(default_factory=list)
+    # Those that have sent a command since their last release. This field is replicated state.
+    live_worker_ids: set[WorkerId] = field(default_factory=set)

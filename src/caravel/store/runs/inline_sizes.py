@@ -7,19 +7,27 @@ from caravel.protocol.plan import unpack_indices
 from caravel.store.runs.record import RunRecord
 
 
-def compute_inline_sizes(record: RunRecord) -> tuple[int, int]:
-    """Return `TaskSpec.max_inline_size` for an ordinary output and for a durable one."""
-    plan = record.plan
-    offsets = unpack_indices(plan.input_offsets)
-    max_input_count = max(map(operator.sub, offsets[1:], offsets), default=0) or 1
-    durable_count = len(unpack_indices(plan.output_indices)) + sum(
-        task_count
-        for template, task_count in zip(plan.templates, record.template_task_counts, strict=True)
-        if template.is_checkpoint
-    )
-    total_size = limits.MAX_TOTAL_INLINE_OUTPUT_SIZE
-    input_size, durable_size = total_size // max_input_count, total_size // (durable_count or 1)
-    return (
-        min(limits.MAX_INLINE_OUTPUT_SIZE, input_size),
-        min(limits.MAX_INLINE_DURABLE_OUTPUT_SIZE, input_size, durable_size),
-    )
+class InlineSizes:
+    """`max_sizes` has `TaskSpec.max_inline_size` for an ordinary output and for a durable one."""
+
+    def __init__(self, record: RunRecord) -> None:
+        plan = record.plan
+        offsets = unpack_indices(plan.input_offsets)
+        self._max_input_count = max(map(operator.sub, offsets[1:], offsets), default=0) or 1
+        self._durable_count = len(unpack_indices(plan.output_indices)) or 1
+        added_tasks = (task for expansion in record.expansions for task in expansion.tasks)
+        task_counts = zip(plan.templates, record.template_task_counts, strict=True)
+        self.add_tasks(
+            max((len(task.input_indices) for task in added_tasks), default=0),
+            sum(task_count for template, task_count in task_counts if template.is_checkpoint),
+        )
+
+    def add_tasks(self, max_input_count: int, checkpoint_count: int) -> None:
+        self._max_input_count = max(self._max_input_count, max_input_count)
+        self._durable_count += checkpoint_count
+        input_size = limits.MAX_TOTAL_INLINE_OUTPUT_SIZE // self._max_input_count
+        durable_size = limits.MAX_TOTAL_INLINE_OUTPUT_SIZE // self._durable_count
+        self.max_sizes = (
+            min(limits.MAX_INLINE_OUTPUT_SIZE, input_size),
+            min(limits.MAX_INLINE_DURABLE_OUTPUT_SIZE, input_size, durable_size),
+        )

@@ -14,27 +14,51 @@ class TaskOwnership:
         self._assignments = record.assignments
         self._epochs = record.epochs
         self._tasks_by_owner: defaultdict[WorkerId | None, set[int]] = defaultdict(set)
+        self.directed_indices: set[int] = set()  # Unowned, but not in `_tasks_by_owner`.
         for task_index, assignment in record.assignments.items():
-            self._tasks_by_owner[assignment.owner].add(task_index)
+            self._get_task_set(assignment).add(task_index)
         for output in filter(None, record.outputs):
             self.add_participant(output.holder)
+
+    def _get_task_set(self, assignment: Assignment) -> set[int]:
+        if assignment.delay_s is None:
+            return self._tasks_by_owner[assignment.owner]
+        return self.directed_indices
 
     def assign_task(self, task_index: int, owner: WorkerId | None) -> Assignment:
         self._epochs[task_index] += 1
         self._tasks_by_owner[owner].add(task_index)
-        assignment = self._assignments[task_index] = Assignment(owner, 0.0)
+        assignment = self._assignments[task_index] = Assignment(owner)
         return assignment
 
     def unassign_task(self, task_index: int) -> Assignment:
         assignment = self._assignments.pop(task_index)
-        self._tasks_by_owner[assignment.owner].remove(task_index)
+        self._get_task_set(assignment).remove(task_index)
         return assignment
 
-    def set_owner(self, task_index: int, owner: WorkerId | None) -> None:
+    def renew_assignment(self, task_index: int, owner: WorkerId | None) -> None:
+        """Start a new epoch, in which no earlier execution or ticket of the task counts."""
+        previous = self.unassign_task(task_index)
+        assignment = self.assign_task(task_index, owner)
+        assignment.waiters, assignment.is_replaceable = previous.waiters, previous.is_replaceable
+
+    def set_owner(
+        self, task_index: int, owner: WorkerId | None, delay_s: float | None = None
+    ) -> None:
         assignment = self._assignments[task_index]
-        self._tasks_by_owner[assignment.owner].remove(task_index)
-        self._tasks_by_owner[owner].add(task_index)
-        assignment.owner = owner
+        self._get_task_set(assignment).remove(task_index)
+        assignment.owner, assignment.delay_s = owner, delay_s
+        self._get_task_set(assignment).add(task_index)
+
+    def is_current_execution(self, worker_id: WorkerId, task_index: int, epoch: int | None) -> bool:
+        """Return whether no later execution of the task can have started."""
+        if (assignment := self._assignments.get(task_index)) is None:
+            return False
+        if epoch == self._epochs[task_index] or epoch is None:
+            return True
+        # A worker that regains a task that it is running does not start it a second time.
+        suspected = assignment.suspected_execution
+        return suspected is not None and suspected[0] == worker_id and suspected[1] <= epoch
 
     def claim_tasks(self, command: ClaimTasks) -> list[int]:
         """Compare and swap each ticket's epoch, and return the tasks that the claim won."""
@@ -48,6 +72,11 @@ class TaskOwnership:
                 self.set_owner(task_index, command.worker_id)
                 assignment.claim_request_id = command.request_id
                 assignment.is_isolated = command.is_isolated
+                assignment.is_started = command.is_starting
+                if (suspected := assignment.suspected_execution) and suspected[
+                    0
+                ] != command.worker_id:
+                    assignment.suspected_execution = None
                 won_indices.append(task_index)
             elif (
                 assignment.claim_request_id == command.request_id

@@ -5,14 +5,14 @@ import operator
 import msgspec
 
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
-from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.structs import Record
-from caravel.protocol.tasks import OutputReference
+from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.versions import remove_format_version
 
-RECORD_FORMAT_VERSION = 1
+RECORD_FORMAT_VERSION = 2
 
 
 class RunHeader(Record):
@@ -29,10 +29,16 @@ class Assignment(Record):
     """The ownership record of a task that is ready, or whose output is being restored."""
 
     owner: WorkerId | None
-    deadline: float
     claim_request_id: int = -1  # Identifies a repeat of the claim that set `owner`.
     is_isolated: bool = False
     waiters: list[WorkerId] | None = None  # Workers that reported the output as unreachable.
+    is_started: bool = False  # Known only with `TaskSpec.must_claim_start`.
+    is_replaceable: bool = False  # No task has read the output, and its successors wait.
+    # Set while the task is unowned and the leader is to choose its worker, after this delay.
+    delay_s: float | None = None
+    delayed_at: float = 0.0
+    # A released owner and its epoch, until another worker claims the task. It may still commit.
+    suspected_execution: tuple[WorkerId, int] | None = None
 
 
 class Commit(Record):
@@ -54,16 +60,41 @@ class FaultCounts(Record):
     absent_worker_ids: tuple[WorkerId, ...] = ()
     failed_restore_count: int = 0  # While an uncommitted task waited for the output.
     first_failed_restore_at: float = 0.0
+    started_loss_count: int = 0
+    worker_errors: dict[WorkerId, str] = {}  # Of the attempts that failed or were declined.
+    stale_epochs: list[int] = []  # Of the executions that finished after a takeover.
+    takeover_delay_s: float = 0.0
+    has_cpu_mismatch: bool = False  # A restore on another CPU type gave other bytes.
+    tried_reader_ids: list[WorkerId] = []  # They became the holder because they may have a copy.
+
+
+class Decline(Record):
+    """The workers that cannot run the tasks of one template."""
+
+    first_failure: TaskFailure
+    worker_ids: dict[WorkerId, None]  # Unlike a set, this has the same order on every replica.
+
+
+class AddedTask(Record):
+    template_index: int
+    input_indices: list[int]
+    arguments: bytes
+    literal_blob_ids: list[BlobId]
+
+
+class Expansion(Record):
+    """A graph that a task returned. Its last task computes the value of `parent_index`."""
+
+    parent_index: int
+    tasks: list[AddedTask]
 
 
 class RunRecord(Record):
-    """The lists from `levels` to `commits` have one item per task."""
+    """The lists from `pending_input_counts` to `commits` have one item per task."""
 
     header: RunHeader
-    plan: Plan
+    plan: Plan  # It also has the templates and blobs of `expansions`, but not their tasks.
     submitted_at: float
-    base_deadline: float
-    levels: list[int]
     pending_input_counts: list[int]
     pending_reader_counts: list[int]
     epochs: list[int]
@@ -80,7 +111,12 @@ class RunRecord(Record):
     status: RunStatus = RunStatus.PENDING
     failure: RunFailure | None = None
     finished_at: float | None = None
-    task_cost_s: float = 0.0  # Scales the part of each deadline that the remaining tasks add.
+    declines: dict[int, Decline] = {}  # By template index.
+    released_holders: dict[WorkerId, bool] = {}  # The latest `ReleaseWorker.has_exited` of each.
+    checkpointed_names: list[str] = []  # The functions that a retry made checkpoints.
+    expansions: list[Expansion] = []
+    edge_count: int = 0  # As `plan_size`, it includes the expansions, and is set by the first.
+    plan_size: int = 0
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
@@ -89,10 +125,13 @@ def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:
         template_task_counts[template_index] += 1
     return RunRecord(
         header,
-        plan,
+        msgspec.structs.replace(
+            plan,
+            templates=plan.templates.copy(),
+            inline_blobs=plan.inline_blobs.copy(),
+            stored_blob_ids=plan.stored_blob_ids.copy(),
+        ),
         submitted_at=now,
-        base_deadline=0.0,
-        levels=[],
         pending_input_counts=_compute_lengths(plan.input_offsets),
         pending_reader_counts=_compute_lengths(plan.successor_offsets),
         epochs=[0] * plan.task_count,
@@ -119,4 +158,22 @@ def encode_record(record: RunRecord) -> bytes:
 
 
 def decode_record(data: bytes) -> RunRecord:
+    if data[0] == 1:
+        return _decode_format_1(memoryview(data)[1:])
     return _decoder.decode(remove_format_version(data, RECORD_FORMAT_VERSION, "a run record"))
+
+
+def _decode_format_1(data: memoryview) -> RunRecord:
+    """Format 1 also has the queue order of tasks, and does not count restores as readers."""
+    header, plan, submitted_at, _base_deadline, _levels, *fields = msgspec.msgpack.decode(data)
+    fields = [header, plan, submitted_at, *fields]
+    field_names = RunRecord.__struct_fields__
+    for assignment in fields[field_names.index("assignments")].values():
+        del assignment[1]
+    record = msgspec.convert(fields[: field_names.index("finished_at") + 1], RunRecord)
+    offsets = unpack_indices(record.plan.input_offsets)
+    input_indices = unpack_indices(record.plan.input_indices)
+    for task_index in filter(record.outputs.__getitem__, record.assignments):
+        for input_index in input_indices[offsets[task_index] : offsets[task_index + 1]]:
+            record.pending_reader_counts[input_index] += 1
+    return record

@@ -1,16 +1,21 @@
 """Read-only views of a run record, finished or not."""
 
+from msgspec.structs import replace
+
 from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResult, TaskInfo, TaskLog
 from caravel.protocol.identifiers import BlobId, build_output_blob_id
 from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
 from caravel.store.runs.record import FaultCounts, RunRecord
+from caravel.store.runs.task_graph import TaskGraph
 
 
-def build_run_info(record: RunRecord) -> RunInfo:
+def build_run_info(
+    record: RunRecord, max_function_count: int = MAX_REPORTED_FUNCTION_COUNT
+) -> RunInfo:
     functions: dict[str, FunctionProgress] = {}
     for template_index, template in enumerate(record.plan.templates):
-        has_own_entry = template.name in functions or len(functions) < MAX_REPORTED_FUNCTION_COUNT
+        has_own_entry = template.name in functions or len(functions) < max_function_count
         name = template.name if has_own_entry else "(others)"
         progress = functions.setdefault(name, FunctionProgress(name, 0, 0))
         progress.task_count += record.template_task_counts[template_index]
@@ -22,7 +27,7 @@ def build_run_info(record: RunRecord) -> RunInfo:
         user=header.user,
         priority=header.priority,
         status=record.status,
-        task_count=record.plan.task_count,
+        task_count=len(record.outputs),
         committed_count=sum(record.template_commit_counts),
         submitted_at=record.submitted_at,
         finished_at=record.finished_at,
@@ -33,12 +38,22 @@ def build_run_info(record: RunRecord) -> RunInfo:
     )
 
 
-def build_run_result(record: RunRecord) -> RunResult:
+def build_run_result(
+    record: RunRecord, max_function_count: int = MAX_REPORTED_FUNCTION_COUNT
+) -> RunResult:
+    info = build_run_info(record, max_function_count)
     if not record.status.is_final:
-        return RunResult(build_run_info(record), [], b"")
-    outputs = (record.outputs[index] for index in unpack_indices(record.plan.output_indices))
-    committed_outputs = [output for output in outputs if output is not None]
-    return RunResult(build_run_info(record), committed_outputs, record.plan.metadata)
+        return RunResult(info, [], b"")
+    output_indices = unpack_indices(record.plan.output_indices)
+    outputs = [record.outputs[index] for index in output_indices]
+    if record.expansions:
+        graph = TaskGraph(record.plan, record.expansions)
+        outputs = [
+            replace(output, task_index=index)
+            for index in output_indices
+            if (output := record.outputs[graph.get_result_index(index)])
+        ]
+    return RunResult(info, list(filter(None, outputs)), record.plan.metadata)
 
 
 def list_blob_ids(record: RunRecord) -> list[BlobId]:
@@ -60,17 +75,25 @@ def list_logs(record: RunRecord) -> list[TaskLog]:
 
 
 def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
-    plan = record.plan
-    template_indices = unpack_indices(plan.template_indices)
-    offsets, input_indices = unpack_indices(plan.input_offsets), unpack_indices(plan.input_indices)
+    graph = TaskGraph(record.plan, record.expansions)
+    parent_indices: list[int | None] = [None] * record.plan.task_count
+    for expansion in record.expansions:
+        parent_indices += [expansion.parent_index] * len(expansion.tasks)
     no_faults = FaultCounts()
     tasks = []
-    for index in range(max(start, 0), min(stop, plan.task_count)):
-        inputs = list(input_indices[offsets[index] : offsets[index + 1]])
+    for index in range(max(start, 0), min(stop, len(record.outputs))):
+        inputs, parent_index = list(graph.get_inputs(index)), parent_indices[index]
+        # The first tasks of a returned graph wait only for the task that returned it.
+        if (
+            parent_index is not None
+            and (parent_commit := record.commits[parent_index])
+            and record.ready_indices[index] == parent_commit.log_index
+        ):
+            inputs.append(parent_index)
         commit, output = record.commits[index], record.outputs[index]
         assignment = record.assignments.get(index)
         faults = record.fault_counts.get(index, no_faults)
-        ready_at = None
+        ready_at, result_index = None, graph.get_result_index(index)
         if record.ready_indices[index] is not None:
             input_commits = filter(None, map(record.commits.__getitem__, inputs))
             commit_times = (input_commit.committed_at for input_commit in input_commits)
@@ -78,7 +101,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
         tasks.append(
             TaskInfo(
                 index=index,
-                name=plan.templates[template_indices[index]].name,
+                name=graph.get_template(index).name,
                 inputs=inputs,
                 worker=commit.worker_id if commit else assignment.owner if assignment else None,
                 attempts=faults.failure_count + faults.crash_count + (commit is not None),
@@ -93,6 +116,8 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 commit_index=commit.log_index if commit else None,
                 loss_count=faults.loss_count,
                 restore_count=faults.restore_count,
+                parent_index=parent_index,
+                result_index=None if result_index == index else result_index,
             )
         )
     return tasks

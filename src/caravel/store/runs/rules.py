@@ -11,7 +11,9 @@ from caravel.protocol.structs import FrozenRecord
 class ApplyRules(FrozenRecord, frozen=True):
     """A new field needs a literal default: the value that applied to earlier entries."""
 
-    version: int  # Selects the transitions. See `store.runs.version_1`.
+    # Selects the transitions. In version 1 a retry stays on its worker, no output is replaced, and
+    # a run completes without waiting for its restores.
+    version: int
     max_run_log_size: int
     max_reported_function_count: int
     max_blob_tombstone_count: int
@@ -20,10 +22,13 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_mismatched_restore_count: int
     default_retry_delay_ms: int
     max_retry_delay_ms: int
+    max_task_count: int = 0  # These three limit a run with its expansions.
+    max_edge_count: int = 0
+    max_plan_size: int = 0
 
 
 CURRENT_RULES = ApplyRules(
-    version=1,
+    version=2,
     max_run_log_size=executor_limits.MAX_TOTAL_RUN_LOG_SIZE,
     max_reported_function_count=limits.MAX_REPORTED_FUNCTION_COUNT,
     max_blob_tombstone_count=limits.MAX_BLOB_TOMBSTONE_COUNT,
@@ -32,6 +37,9 @@ CURRENT_RULES = ApplyRules(
     max_mismatched_restore_count=limits.MAX_MISMATCHED_RESTORE_COUNT,
     default_retry_delay_ms=limits.DEFAULT_RETRY_DELAY_MS,
     max_retry_delay_ms=limits.MAX_RETRY_DELAY_MS,
+    max_task_count=limits.MAX_TASK_COUNT,
+    max_edge_count=limits.MAX_EDGE_COUNT,
+    max_plan_size=limits.MAX_PLAN_SIZE,
 )
 
 # The constants of 0.2.1 and earlier releases. They are part of log entry format 1.

@@ -1,17 +1,22 @@
 """One unfinished run: its counters, first commits, claims and final status."""
 
-from collections.abc import Callable, Sequence
+import functools
+import itertools
+from collections.abc import Collection
+
+from msgspec.structs import replace
 
 from caravel.protocol import limits
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
-from caravel.protocol.identifiers import WorkerId, build_output_blob_id
-from caravel.protocol.plan import TaskTemplate, unpack_indices
+from caravel.protocol.identifiers import BlobId, WorkerId, build_output_blob_id, get_cpu_type
+from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.inline_sizes import compute_inline_sizes
+from caravel.store.runs.inline_sizes import InlineSizes
 from caravel.store.runs.ownership import TaskOwnership
 from caravel.store.runs.record import Commit, FaultCounts, RunRecord
+from caravel.store.runs.task_graph import TaskGraph
 
 
 class ActiveRun:
@@ -20,80 +25,101 @@ class ActiveRun:
         self.context = context
         self.run_id = record.header.run_id
         self.ownership = TaskOwnership(record)
-        plan = record.plan
-        self.output_indices = frozenset(unpack_indices(plan.output_indices))
-        self._inline_sizes = compute_inline_sizes(record)
-        self._template_indices = unpack_indices(plan.template_indices)
-        self._input_offsets = unpack_indices(plan.input_offsets)
-        self._input_indices = unpack_indices(plan.input_indices)
-        self._successor_offsets = unpack_indices(plan.successor_offsets)
-        self._successor_indices = unpack_indices(plan.successor_indices)
-        self._argument_offsets = unpack_indices(plan.argument_offsets)
-        self._literal_offsets = unpack_indices(plan.literal_offsets)
-        self._literal_indices = unpack_indices(plan.literal_indices)
-        self.templates = plan.templates
-        self.get_template_index: Callable[[int], int] = self._template_indices.__getitem__
-        self.remaining_task_count = plan.task_count - sum(record.template_commit_counts)
+        self.graph = TaskGraph(record.plan, record.expansions)
+        self.get_inputs, self.get_successors = self.graph.get_inputs, self.graph.get_successors
+        self.get_template = self.graph.get_template
+        self.get_template_index = self.graph.get_template_index
+        self.templates = record.plan.templates
+        self.inline_sizes = InlineSizes(record)
+        self.remaining_task_count = len(record.outputs) - sum(record.template_commit_counts)
+
+    @functools.cached_property
+    def template_indices(self) -> dict[TaskTemplate, int]:
+        return {template: index for index, template in enumerate(self.templates)}
+
+    @functools.cached_property
+    def stored_blob_ids(self) -> set[BlobId]:
+        return set(self.record.plan.stored_blob_ids)
+
+    def get_declining_workers(self, task_index: int) -> Collection[WorkerId]:
+        decline = self.record.declines.get(self.get_template_index(task_index))
+        return decline.worker_ids if decline else ()
 
     def list_excluded_workers(self, task_index: int) -> tuple[WorkerId, ...]:
-        return ()
+        faults = self.record.fault_counts.get(task_index)
+        if faults is None and not self.record.declines:
+            return ()
+        failed_ids = faults.worker_errors if faults else ()
+        worker_ids = itertools.chain(failed_ids, self.get_declining_workers(task_index))
+        return tuple(dict.fromkeys(itertools.islice(worker_ids, limits.MAX_EXCLUDED_WORKER_COUNT)))
 
-    def get_template(self, task_index: int) -> TaskTemplate:
-        return self.record.plan.templates[self._template_indices[task_index]]
-
-    def get_inputs(self, task_index: int) -> Sequence[int]:
-        offsets = self._input_offsets
-        return self._input_indices[offsets[task_index] : offsets[task_index + 1]]
-
-    def get_successors(self, task_index: int) -> Sequence[int]:
-        offsets = self._successor_offsets
-        return self._successor_indices[offsets[task_index] : offsets[task_index + 1]]
+    def get_producer_cpu_type(self, task_index: int) -> str:
+        commit = self.record.commits[task_index]
+        return get_cpu_type(commit.worker_id) if commit else ""
 
     def get_fault_counts(self, task_index: int) -> FaultCounts:
         return self.record.fault_counts.setdefault(task_index, FaultCounts())
 
     def build_spec(self, task_index: int) -> TaskSpec:
-        record = self.record
-        plan = record.plan
-        outputs = record.outputs
-        template = plan.templates[self._template_indices[task_index]]
-        literal_blob_ids = []
-        if plan.literal_blob_ids:
-            start, stop = self._literal_offsets[task_index : task_index + 2]
-            literal_blob_ids = [plan.literal_blob_ids[i] for i in self._literal_indices[start:stop]]
+        record, graph = self.record, self.graph
+        outputs, template = record.outputs, graph.get_template(task_index)
+        arguments, literal_blob_ids = graph.get_arguments(task_index)
         output = outputs[task_index]
-        faults = record.fault_counts.get(task_index)
-        offsets = self._argument_offsets
-        is_durable = template.is_checkpoint or task_index in self.output_indices
-        return TaskSpec(
+        is_durable = template.is_checkpoint or task_index in graph.durable_indices
+        spec = TaskSpec(
             self.run_id,
             task_index,
             record.epochs[task_index],
             0.0,
             template,
-            plan.arguments[offsets[task_index] : offsets[task_index + 1]],
+            arguments,
             literal_blob_ids,
             # An assigned task has no uncommitted input.
-            [outputs[index] for index in self.get_inputs(task_index)],  # type: ignore[misc]
+            [outputs[index] for index in graph.get_inputs(task_index)],  # type: ignore[misc]
             is_durable,
             None if output is None else output.digest,
-            faults is not None and faults.loss_count >= limits.ISOLATION_LOSS_COUNT,
-            self._inline_sizes[is_durable],
+            False,
+            self.inline_sizes.max_sizes[is_durable],
         )
+        if (faults := record.fault_counts.get(task_index)) or record.declines:
+            spec.excluded_worker_ids = self.list_excluded_workers(task_index)
+        if faults:
+            spec.must_claim_start = faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
+            loss_count = limits.START_CLAIM_LOSS_COUNT + faults.started_loss_count
+            spec.is_isolated = loss_count >= limits.ISOLATION_LOSS_COUNT
+        return spec
 
     def start_roots(self) -> None:
         record = self.record
         for task_index, pending_count in enumerate(record.pending_input_counts):
             if not pending_count:
-                self._mark_ready(task_index, None)
+                self.mark_ready(task_index, None)
         self.finish_if_done()
 
     def claim_tasks(self, command: ClaimTasks) -> CommandResult:
         self.record.status = RunStatus.RUNNING
+        if self.record.declines:
+            command = self._remove_declined_tasks(command)
         task_indices = self.ownership.claim_tasks(command)
-        return self._build_result(command.request_id, task_indices, len(task_indices))
+        return self.build_result(command.request_id, task_indices, len(task_indices))
 
-    def _build_result(
+    def _remove_declined_tasks(self, command: ClaimTasks) -> ClaimTasks:
+        tasks = []
+        for task_index, epoch in command.tasks:
+            if command.worker_id not in self.get_declining_workers(task_index):
+                tasks.append((task_index, epoch))
+            elif task_index in self.record.assignments and self.record.epochs[task_index] == epoch:
+                self.request_directed_offer(task_index)
+        return replace(command, tasks=tasks)
+
+    def request_directed_offer(self, task_index: int, delay_s: float = 0.0) -> None:
+        """Make the task unowned. After `delay_s` the leader offers it to a suitable worker."""
+        if task_index not in self.ownership.directed_indices:
+            self.ownership.set_owner(task_index, None, float(delay_s))
+            self.record.assignments[task_index].delayed_at = self.context.now
+            self.context.directed_tasks.append((self.run_id, task_index))
+
+    def build_result(
         self, request_id: int, task_indices: list[int], spec_count: int
     ) -> CommandResult:
         """Describe the first `spec_count` tasks in full, as far as one frame allows."""
@@ -111,77 +137,86 @@ class ActiveRun:
         return result
 
     def commit_first_output(self, command: CommitTask) -> CommandResult:
-        """Fix the output of an uncommitted task, and give its ready successors to the sender."""
-        record, context = self.record, self.context
+        """Fix the output of an assigned task, and give its ready successors to the sender."""
+        record, context, graph = self.record, self.context, self.graph
         task_index, output, worker_id = command.task_index, command.output, command.worker_id
-        if task_index not in record.assignments:
-            return CommandResult(command.request_id, [], [], is_output_rejected=True)
-        template_index = self._template_indices[task_index]
-        is_run_output = task_index in self.output_indices
         is_inline = output.inline_data is not None
         is_stored = not is_inline and (
-            is_run_output or record.plan.templates[template_index].is_checkpoint
+            task_index in graph.durable_indices or graph.get_template(task_index).is_checkpoint
         )
         if is_stored:
             blob_id = build_output_blob_id(self.run_id, output.digest)
             if not context.are_receipts_current(output.receipts or [], [blob_id]):
                 return CommandResult(command.request_id, [], [], are_receipts_stale=True)
             context.new_blob_ids.append(blob_id)
-
-        holder = None if is_inline else worker_id
-        successors = self.get_successors(task_index)
-        record.outputs[task_index] = OutputReference(
+        reference = OutputReference(
             task_index,
             output.digest,
             output.size,
-            holder,
+            None if is_inline else worker_id,
             0,
             output.inline_data,
             is_stored,
-            len(successors) or 1,
+            record.pending_reader_counts[task_index] or 1,
         )
+        self.record_commit(command, reference)
+        ready_indices = self.decrement_successors(task_index, worker_id)
+        is_run_output = task_index in graph.output_indices
+        record.pending_output_count -= is_run_output
+        if is_run_output or record.failure is not None:
+            self.finish_if_done()
+        result = self.build_result(command.request_id, ready_indices, command.spec_count)
+        result.committed_index = task_index
+        return result
+
+    def record_commit(self, command: CommitTask, reference: OutputReference) -> None:
+        record, context = self.record, self.context
+        task_index, output = command.task_index, command.output
+        record.outputs[task_index] = reference
         record.commits[task_index] = Commit(
-            worker_id,
+            command.worker_id,
             context.log_index,
             context.now,
             output.started_at,
             output.duration_s,
             output.fetch_s,
         )
-        record.template_commit_counts[template_index] += 1
+        record.template_commit_counts[self.get_template_index(task_index)] += 1
         self.remaining_task_count -= 1
         self.ownership.unassign_task(task_index)
         if output.log_text:
             self.append_log(task_index, output.log_text)
-        self._release_inputs(task_index)
+        self.release_inputs(task_index)
+        faults = record.fault_counts.get(task_index)
+        if faults and command.worker_id not in faults.worker_errors:
+            context.worker_errors += faults.worker_errors.items()
 
+    def decrement_successors(self, task_index: int, owner: WorkerId | None) -> list[int]:
+        """Return the successors that wait for no other input. They are ready and `owner`'s."""
         ready_indices = []
-        pending_counts = record.pending_input_counts
-        for successor in successors:
+        pending_counts = self.record.pending_input_counts
+        for successor in self.get_successors(task_index):
             pending_counts[successor] -= 1
             if not pending_counts[successor]:
-                self._mark_ready(successor, worker_id)
+                self.mark_ready(successor, owner)
                 ready_indices.append(successor)
-        record.pending_output_count -= is_run_output
-        if is_run_output or record.failure is not None:
-            self.finish_if_done()
-        result = self._build_result(command.request_id, ready_indices, command.spec_count)
-        result.committed_index = task_index
-        return result
+        return ready_indices
 
-    def _mark_ready(self, task_index: int, owner: WorkerId | None) -> None:
+    def mark_ready(self, task_index: int, owner: WorkerId | None) -> None:
         self.record.ready_indices[task_index] = self.context.log_index
         self.ownership.assign_task(task_index, owner)
 
-    def _release_inputs(self, task_index: int) -> None:
+    def release_inputs(self, task_index: int) -> None:
         reader_counts = self.record.pending_reader_counts
         for input_index in self.get_inputs(task_index):
             reader_counts[input_index] -= 1
-            if not reader_counts[input_index]:
-                output = self.record.outputs[input_index]
-                if output and output.holder and output.size > limits.MAX_HEAP_OBJECT_SIZE:
-                    message = OutputsConsumed(self.run_id, [input_index])
-                    self.context.outbox.append((output.holder, message))
+            if not reader_counts[input_index] and self.context.sends_results:
+                self.announce_consumed_output(input_index)
+
+    def announce_consumed_output(self, task_index: int) -> None:
+        output = self.record.outputs[task_index]
+        if output and output.holder and output.size > limits.MAX_HEAP_OBJECT_SIZE:
+            self.context.outbox.append((output.holder, OutputsConsumed(self.run_id, [task_index])))
 
     def append_log(self, task_index: int, text: str) -> None:
         record = self.record
@@ -208,9 +243,12 @@ class ActiveRun:
             self.finish(RunStatus.FAILED)
 
     def finish_if_done(self) -> None:
-        if not self.record.pending_output_count:
-            self.finish(RunStatus.COMPLETED)
-        elif self.record.failure is not None and not self.record.assignments:
+        # The end of the run would kill a restore, and leave the function's side effects half done.
+        record = self.record
+        if not record.pending_output_count:
+            if not record.assignments or self.context.rules.version == 1:
+                self.finish(RunStatus.COMPLETED)
+        elif record.failure is not None and not record.assignments:
             self.finish(RunStatus.FAILED)
 
     def finish(self, status: RunStatus) -> None:

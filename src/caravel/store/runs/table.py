@@ -16,8 +16,9 @@ from caravel.protocol.worker_messages import (
     FailAttempt,
     RestoreOutputs,
 )
-from caravel.store.runs import recovery
+from caravel.store.runs import attempts, recovery, restores
 from caravel.store.runs.command_validation import has_valid_task_indices
+from caravel.store.runs.commits import commit_task
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import (
     RunHeader,
@@ -46,7 +47,7 @@ class RunTable:
         runs = (ActiveRun(decode_record(data), context) for data in snapshot.records)
         self.runs: dict[RunId, ActiveRun] = {run.run_id: run for run in runs}
         # Every worker that may be a recorded owner. The leader releases those that are not live.
-        self.worker_ids = set(snapshot.worker_ids)
+        self.worker_ids = context.live_worker_ids = set(snapshot.worker_ids)
         self.committed_task_count = snapshot.committed_task_count
         # The value of `committed_task_count` if every task of the current runs commits.
         self._expected_task_count = self.committed_task_count + sum(
@@ -58,9 +59,9 @@ class RunTable:
         return RunTableSnapshot(records, sorted(self.worker_ids), self.committed_task_count)
 
     def add_run(
-        self, header: RunHeader, plan: Plan, slot_count: int, failed_record: RunRecord | None = None
+        self, header: RunHeader, plan: Plan, failed_record: RunRecord | None = None
     ) -> None:
-        """Save a run with a new ID and a valid `plan`, on a cluster of `slot_count` slots."""
+        """Save a run with a new ID and a valid `plan`."""
         run = ActiveRun(create_record(header, plan, self.context.now), self.context)
         self.runs[header.run_id] = run
         if failed_record is not None:
@@ -75,27 +76,29 @@ class RunTable:
         run = self.runs.get(command.run_id)
         if run is None:
             result = CommandResult(command.request_id, [], [])
-        elif not has_valid_task_indices(command, len(run.record.epochs)):
+        elif not has_valid_task_indices(run, command):
             logger.error("worker_id=%s sent a task index that its run lacks", command.worker_id)
             result = CommandResult(command.request_id, [], [])
         else:
             self.worker_ids.add(command.worker_id)
             run.ownership.add_participant(command.worker_id)
             if isinstance(command, CommitTask):
-                outputs = run.record.outputs
-                if (output := outputs[command.task_index]) is None:
-                    result = run.commit_first_output(command)
-                    self.committed_task_count += outputs[command.task_index] is not None
-                else:
-                    result = recovery.commit_later_output(run, command, output)
+                task_count = len(run.record.outputs)
+                result = commit_task(run, command)
+                self.committed_task_count += result.committed_index is not None
+                self._expected_task_count += len(run.record.outputs) - task_count
             elif isinstance(command, ClaimTasks):
                 result = run.claim_tasks(command)
-            elif isinstance(command, FailAttempt):
-                result = recovery.fail_attempt(run, command)
             elif isinstance(command, RestoreOutputs):
-                result = recovery.restore_outputs(run, command)
+                result = run.build_result(
+                    command.request_id, restores.restore_outputs(run, command), 0
+                )
             else:
-                result = recovery.adopt_outputs(run, command)
+                result = CommandResult(command.request_id, [], [])
+                if isinstance(command, FailAttempt):
+                    attempts.fail_attempt(run, command)
+                else:
+                    restores.adopt_outputs(run, command)
             if result.specs and run.ownership.released_ids:
                 recovery.announce_suspected_holders(
                     run, command.worker_id, result.specs, self.worker_ids
@@ -104,12 +107,17 @@ class RunTable:
         result.run_id = command.run_id
         self.context.outbox.append((command.worker_id, result))
 
-    def release_worker(self, worker_id: WorkerId) -> None:
+    def release_worker(self, worker_id: WorkerId, has_exited: bool = False) -> None:
         self.worker_ids.discard(worker_id)
         for run in list(self.runs.values()):
             if run.ownership.is_participant(worker_id):
-                recovery.release_worker(run, worker_id, self.worker_ids)
+                recovery.release_worker(run, worker_id, has_exited)
                 self._remove_if_finished(run)
+
+    def abandon_declined_task(self, run_id: RunId, task_index: int, epoch: int) -> None:
+        if run := self.runs.get(run_id):
+            attempts.abandon_declined_task(run, task_index, epoch)
+            self._remove_if_finished(run)
 
     def cancel_run(self, run_id: RunId, user: str) -> None:
         if run := self.runs.get(run_id):

@@ -29,6 +29,7 @@ def validate_plan(plan: Plan) -> None:
         _require(
             len(template.name) <= limits.MAX_NAME_LENGTH
             and 0 <= template.retries <= limits.MAX_RETRY_COUNT
+            and 0 <= (template.retry_delay_s or 0) <= limits.MAX_TASK_RETRY_DELAY_S
             and 1 <= template.cpu_count <= limits.MAX_TASK_CPU_COUNT
             and 0 <= template.memory_size <= limits.MAX_TASK_MEMORY_SIZE
             and (template.timeout_s is None or 0 < template.timeout_s < math.inf),

@@ -80,6 +80,13 @@ class Placer:
             [owner] if owner else []
         )
         assign_tickets(tickets, profiles, candidates, owner, link_rate)
+        if any(profile.excluded_worker_ids for profile in profiles):
+            # A worker that has failed a task may be the only one left.
+            assigned = {ticket.task_index for item in candidates for ticket in item.tickets}
+            tickets = [ticket for ticket in tickets if ticket.task_index not in assigned]
+            for profile in profiles:
+                profile.excluded_worker_ids = ()
+            assign_tickets(tickets, profiles, candidates, owner, link_rate)
         self._send_delegations(run, candidates, offer.is_pinned)
 
     def rebalance_tasks(self, loads: list[Load]) -> None:

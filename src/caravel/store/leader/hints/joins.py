@@ -33,7 +33,7 @@ class JoinNotices:
             pending_count = run.record.pending_input_counts[successor]
             if pending_count == 1:
                 spec.successor_probability = 1.0
-                if 1 < len(run.get_inputs(successor)) <= MAX_NARROW_JOIN_INPUT_COUNT:
+                if 1 < run.graph.count_inputs(successor) <= MAX_NARROW_JOIN_INPUT_COUNT:
                     spec.sibling_outputs += self._list_held_inputs(successor)
             elif pending_count and not spec.successor_probability:
                 spec.successor_probability = 1 / pending_count
@@ -44,7 +44,7 @@ class JoinNotices:
         for successor in successors if len(successors) <= MAX_SIBLING_READER_COUNT else ():
             if not (pending_count := run.record.pending_input_counts[successor]):
                 continue
-            if len(run.get_inputs(successor)) <= MAX_NARROW_JOIN_INPUT_COUNT:
+            if run.graph.count_inputs(successor) <= MAX_NARROW_JOIN_INPUT_COUNT:
                 if pending_count == 1:
                     self._notify_last_input(successor, outbox)
             elif collector := self.collectors.get(successor):

@@ -1,0 +1,132 @@
+"""Offers retries, declined tasks and restores, each when it is due and to a suitable worker."""
+
+import heapq
+import itertools
+import math
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+
+from caravel.protocol.identifiers import RunId, get_cpu_type, get_worker_host
+from caravel.protocol.limits import DECLINED_RUN_TIMEOUT_S
+from caravel.protocol.placement import Ticket
+from caravel.store.commands import AbandonDeclinedTask
+from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
+from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.table import RunTable
+
+REPEAT_INTERVAL_S = 0.5
+MAX_RETRY_CANDIDATE_COUNT = 64
+
+_TaskKey = tuple[RunId, int]
+
+
+class DirectedOffers:
+    def __init__(
+        self,
+        table: RunTable,
+        registry: WorkerRegistry,
+        send_offer: Callable[[WorkerSession, RunId, list[Ticket], bool], None],
+        add_command: Callable[[AbandonDeclinedTask], None],
+    ) -> None:
+        self._table = table
+        self._registry = registry
+        self._send_offer = send_offer
+        self._add_command = add_command
+        self._due_times: dict[_TaskKey, float] = {}
+        self._heap: list[tuple[float, _TaskKey]] = []  # Also has superseded times.
+        # The workers of an earlier leader count as disconnected until they have found this one.
+        self._last_disconnect_time = time.monotonic() if table.worker_ids else -math.inf
+        self._declined_since: dict[RunId, float] = {}  # When a task first had no worker left.
+        self.add_tasks(
+            (run_id, task_index)
+            for run_id, run in table.runs.items()
+            for task_index in sorted(run.ownership.directed_indices)
+        )
+
+    def add_tasks(self, keys: Iterable[_TaskKey]) -> None:
+        for run_id, task_index in keys:
+            if run := self._find_run(run_id, task_index):
+                assignment = run.record.assignments[task_index]
+                # Another leader's clock may have set `delayed_at`.
+                elapsed_s = max(time.time() - assignment.delayed_at, 0)
+                self._schedule_offer((run_id, task_index), (assignment.delay_s or 0) - elapsed_s)
+
+    def record_disconnect(self) -> None:
+        self._last_disconnect_time = time.monotonic()
+
+    def remove_run(self, run_id: RunId) -> None:
+        self._declined_since.pop(run_id, None)
+
+    def send_due_offers(self, extra_interval_s: float = 0.0) -> None:
+        now = time.monotonic()
+        tickets: defaultdict[tuple[WorkerSession, RunId], list[Ticket]] = defaultdict(list)
+        while self._heap and self._heap[0][0] <= now:
+            due_time, key = heapq.heappop(self._heap)
+            if self._due_times.get(key) != due_time:
+                continue
+            del self._due_times[key]
+            run_id, task_index = key
+            if (run := self._find_run(run_id, task_index)) is None:
+                continue
+            self._schedule_offer(key, REPEAT_INTERVAL_S + extra_interval_s)
+            ticket = run.ownership.get_ticket(task_index)
+            if session := self._choose_session(run, task_index):
+                tickets[session, run_id].append(ticket)
+            elif self._is_declined_for_good(run, task_index):
+                self._add_command(AbandonDeclinedTask(run_id, task_index, ticket.epoch))
+        for (session, run_id), session_tickets in tickets.items():
+            self._send_offer(session, run_id, session_tickets, True)
+
+    def _find_run(self, run_id: RunId, task_index: int) -> ActiveRun | None:
+        run = self._table.runs.get(run_id)
+        return run if run and task_index in run.ownership.directed_indices else None
+
+    def _schedule_offer(self, key: _TaskKey, delay_s: float) -> None:
+        due_time = self._due_times[key] = time.monotonic() + delay_s
+        heapq.heappush(self._heap, (due_time, key))
+
+    def _list_capable_sessions(self, run: ActiveRun, task_index: int) -> Iterable[WorkerSession]:
+        group = self._registry.find_group(run.record.header.pool, run.record.plan)
+        template = run.get_template(task_index)
+        return (
+            session
+            for session in group.sample_sessions(len(group.sessions))
+            if session.load.slot_count >= template.cpu_count
+            and session.load.memory_limit >= template.memory_size
+        )
+
+    def _choose_session(self, run: ActiveRun, task_index: int) -> WorkerSession | None:
+        """Prefer a worker, then a host, that has not failed the task, then the producer's CPU."""
+        declined_ids = run.get_declining_workers(task_index)
+        faults = run.record.fault_counts.get(task_index)
+        failed_ids = faults.worker_errors if faults else {}
+        failed_hosts = set(map(get_worker_host, failed_ids))
+        cpu_type = run.get_producer_cpu_type(task_index)
+        best_session, best_rank = None, (True, True, True)
+        sessions = self._list_capable_sessions(run, task_index)
+        candidates = (item for item in sessions if item.load.worker_id not in declined_ids)
+        for session in itertools.islice(
+            candidates, None if cpu_type else MAX_RETRY_CANDIDATE_COUNT
+        ):
+            worker_id = session.load.worker_id
+            rank = (
+                worker_id in failed_ids,
+                get_worker_host(worker_id) in failed_hosts,
+                bool(cpu_type) and get_cpu_type(worker_id) != cpu_type,
+            )
+            if not any(rank):
+                return session
+            if rank <= best_rank:
+                best_session, best_rank = session, rank
+        return best_session
+
+    def _is_declined_for_good(self, run: ActiveRun, task_index: int) -> bool:
+        if not any(self._list_capable_sessions(run, task_index)):
+            return False  # As any other task, it waits for a worker.
+        # A worker that has just disconnected may be the only suitable one, and may return.
+        now = time.monotonic()
+        start_time = min(
+            self._declined_since.setdefault(run.run_id, now), self._last_disconnect_time
+        )
+        return now - start_time >= DECLINED_RUN_TIMEOUT_S

@@ -1,0 +1,84 @@
+"""Transitions of a run after an attempt that produced no accepted output."""
+
+from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.worker_messages import CommitTask, FailAttempt
+from caravel.store.runs.record import Decline, FaultCounts
+from caravel.store.runs.restores import abandon_restore
+from caravel.store.runs.run import ActiveRun
+
+
+def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
+    """Make the task unowned, so that the leader offers it to another worker, or give it up."""
+    record, task_index, failure = run.record, command.task_index, command.failure
+    if not run.ownership.is_current_execution(command.worker_id, task_index, command.epoch):
+        return
+    if failure.log_text:
+        run.append_log(task_index, failure.log_text)
+    faults = run.get_fault_counts(task_index)
+    retries = run.get_template(task_index).retries
+    max_crash_count = max(run.context.rules.max_crash_count, retries + 1)
+    if failure.kind == "declined":
+        template_index = run.get_template_index(task_index)
+        decline = record.declines.setdefault(template_index, Decline(failure, {}))
+        decline.worker_ids[command.worker_id] = None
+        can_retry = True
+    elif failure.kind in ("crash", "worker_fault"):
+        faults.crash_count += 1
+        can_retry = faults.crash_count < max_crash_count
+    else:
+        faults.failure_count += 1
+        can_retry = failure.kind in ("exception", "timeout") and faults.failure_count <= retries
+    if not can_retry:
+        abandon_task(run, task_index, failure)
+    elif run.context.rules.version == 1:
+        run.ownership.renew_assignment(task_index, command.worker_id)
+    else:
+        if len(faults.worker_errors) < max_crash_count or failure.kind != "declined":
+            # Every user can list the workers, so this omits the message, which is private.
+            faults.worker_errors[command.worker_id] = f"{failure.type_name:.80} in run {run.run_id}"
+        run.ownership.renew_assignment(task_index, None)
+        delay_s = (
+            0 if failure.kind == "declined" else _compute_retry_delay_s(run, task_index, faults)
+        )
+        run.request_directed_offer(task_index, delay_s)
+
+
+def _compute_retry_delay_s(run: ActiveRun, task_index: int, faults: FaultCounts) -> float:
+    rules = run.context.rules
+    first_delay_s = run.get_template(task_index).retry_delay_s
+    if first_delay_s is None:
+        first_delay_s = rules.default_retry_delay_ms / 1000
+    delay_s = first_delay_s * (1 << (faults.failure_count + faults.crash_count - 1))
+    return min(delay_s, max(rules.max_retry_delay_ms / 1000, first_delay_s))
+
+
+def record_stale_commit(run: ActiveRun, command: CommitTask) -> None:
+    """Delay later takeovers of a task whose owners keep outliving their suspicion.
+
+    Each takeover invalidates the running execution. Once the delay exceeds the task's duration and
+    its owner's absence, an execution commits however often workers are suspected.
+    """
+    faults, rules = run.get_fault_counts(command.task_index), run.context.rules
+    if command.epoch is None or command.epoch in faults.stale_epochs:
+        return
+    if stale_count := len(faults.stale_epochs):
+        margin_ms = min(rules.default_retry_delay_ms << 3 * stale_count, rules.max_retry_delay_ms)
+        elapsed_s = run.context.now - command.output.started_at
+        # `elapsed_s` includes the upload and any pause, but it depends on the worker's clock.
+        duration_s = command.output.duration_s
+        duration_s = max(duration_s, min(elapsed_s, duration_s + 2 * faults.takeover_delay_s))
+        faults.takeover_delay_s = duration_s + margin_ms / 1000
+    faults.stale_epochs.append(command.epoch)
+
+
+def abandon_declined_task(run: ActiveRun, task_index: int, epoch: int) -> None:
+    decline = run.record.declines.get(run.get_template_index(task_index))
+    if decline and task_index in run.record.assignments and run.record.epochs[task_index] == epoch:
+        abandon_task(run, task_index, decline.first_failure)
+
+
+def abandon_task(run: ActiveRun, task_index: int, failure: TaskFailure) -> None:
+    if (output := run.record.outputs[task_index]) is None:
+        run.fail_task(task_index, failure)
+    else:
+        abandon_restore(run, output, failure)

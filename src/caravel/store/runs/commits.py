@@ -1,0 +1,44 @@
+"""Decides what a commit is: a first output, an expansion, a restore, a repeat or a stale one."""
+
+from caravel.protocol.worker_messages import CommandResult, CommitTask
+from caravel.store.runs import attempts, expansions, restores
+from caravel.store.runs.run import ActiveRun
+
+
+def commit_task(run: ActiveRun, command: CommitTask) -> CommandResult:
+    """Only the latest execution wins, so no run completes while a later one is half done."""
+    task_index, graph = command.task_index, command.output.returned_graph
+    if not run.ownership.is_current_execution(command.worker_id, task_index, command.epoch):
+        return answer_outdated_commit(run, command)
+    if (output := run.record.outputs[task_index]) is None:
+        if graph is None:
+            return run.commit_first_output(command)
+        return expansions.commit_expansion(run, command, graph)
+    ready_indices = restores.commit_restore(run, command, output)
+    result = run.build_result(command.request_id, ready_indices, command.spec_count)
+    result.is_output_rejected = not _has_committed_digest(run, command)
+    return result
+
+
+def answer_outdated_commit(run: ActiveRun, command: CommitTask) -> CommandResult:
+    """Handle a repeat or a superseded execution. No counter changes, so no join fires twice."""
+    task_index, assignments = command.task_index, run.record.assignments
+    task_indices = [task_index]
+    is_committed = run.record.outputs[task_index] is not None
+    if is_committed and not command.is_restore:
+        task_indices += run.get_successors(task_index)
+    elif task_index in assignments:
+        attempts.record_stale_commit(run, command)
+    # Tickets, not specs: the sender may already have delegated these tasks.
+    tickets = [
+        run.ownership.get_ticket(index)
+        for index in task_indices
+        if index in assignments and assignments[index].owner == command.worker_id
+    ]
+    is_rejected = not _has_committed_digest(run, command)
+    return CommandResult(command.request_id, [], tickets, is_output_rejected=is_rejected)
+
+
+def _has_committed_digest(run: ActiveRun, command: CommitTask) -> bool:
+    output = run.record.outputs[command.task_index]
+    return output is not None and output.digest == command.output.digest

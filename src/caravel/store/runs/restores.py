@@ -1,0 +1,220 @@
+"""Transitions of a run that recompute, move or replace a committed output."""
+
+from msgspec.structs import replace
+
+from caravel.protocol.identifiers import WorkerId, get_cpu_type
+from caravel.protocol.tasks import OutputReference, TaskFailure
+from caravel.protocol.worker_messages import AdoptOutputs, CommitTask, OutputsMoved, RestoreOutputs
+from caravel.store.runs.record import Assignment, Commit
+from caravel.store.runs.run import ActiveRun
+
+
+def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> list[int]:
+    """Tell the sender where each output is, now or later, and return the restores that it owns."""
+    record, reporter = run.record, command.worker_id
+    moved_outputs, owned_indices = [], []
+    for task_index, generation in command.outputs:
+        if (output := record.outputs[task_index]) is None:
+            continue
+        is_needed = record.pending_reader_counts[task_index] or run.context.rules.version == 1
+        if output.generation != generation or output.is_durable or not is_needed:
+            moved_outputs.append(output)
+            continue
+        assignment = record.assignments.get(task_index)
+        if assignment is None and _should_restore_on_reporter(run, output, reporter):
+            assignment = start_restore(run, task_index, reporter)
+            owned_indices.append(task_index)
+        elif assignment is None:
+            assignment = start_restore(run, task_index, None)
+            run.request_directed_offer(task_index)
+        if assignment.waiters is None:
+            assignment.waiters = []
+        if reporter not in assignment.waiters:
+            assignment.waiters.append(reporter)
+    if moved_outputs:
+        run.context.outbox.append((reporter, OutputsMoved(run.run_id, moved_outputs)))
+    return owned_indices
+
+
+def _should_restore_on_reporter(
+    run: ActiveRun, output: OutputReference, reporter: WorkerId
+) -> bool:
+    if get_cpu_type(reporter) == run.get_producer_cpu_type(output.task_index):
+        return True
+    # A partition may hide every result but the reporter's own.
+    was_restored = run.get_fault_counts(output.task_index).restore_count > 0
+    return was_restored and output.holder in run.context.live_worker_ids
+
+
+def start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
+    for input_index in run.get_inputs(task_index):
+        run.record.pending_reader_counts[input_index] += 1
+    return run.ownership.assign_task(task_index, owner)
+
+
+def restore_awaited_output(run: ActiveRun, task_index: int) -> None:
+    """Recompute an output of a suspected holder before a waiting join would miss it.
+
+    If no successor has ever been ready, no task has read the output. Its successors then wait for
+    the restore as for one more input, which keeps that true, so the restore may give other bytes.
+    """
+    record, successors = run.record, run.get_successors(task_index)
+    pending_counts = record.pending_input_counts
+    if task_index in record.assignments or all(pending_counts[index] <= 0 for index in successors):
+        return
+    assignment = start_restore(run, task_index, None)
+    is_unread = all(record.ready_indices[index] is None for index in successors)
+    if is_unread and run.context.rules.version > 1:
+        assignment.is_replaceable = True
+        for index in successors:
+            pending_counts[index] += 1
+    else:
+        run.request_directed_offer(task_index)
+
+
+def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference) -> list[int]:
+    """Apply the result of the current restore of `output`, and return the successors now ready."""
+    task_index, worker_id, result = command.task_index, command.worker_id, command.output
+    faults = run.get_fault_counts(task_index)
+    is_replaceable = run.record.assignments[task_index].is_replaceable and not result.returned_graph
+    if result.digest == output.digest or is_replaceable:
+        faults.restore_count += 1
+        if result.digest != output.digest:
+            output = replace(output, digest=result.digest, size=result.size)
+            run.record.commits[task_index] = Commit(
+                worker_id, 0, 0.0, result.started_at, result.duration_s, result.fetch_s
+            )
+        return _end_restore(run, _move_output(run, output, worker_id), worker_id)
+    if not command.is_restore:
+        return []
+    if not faults.has_cpu_mismatch and get_cpu_type(worker_id) != run.get_producer_cpu_type(
+        task_index
+    ):
+        faults.has_cpu_mismatch = True
+        run.ownership.renew_assignment(task_index, None)
+        run.request_directed_offer(task_index)
+    elif reader := _find_untried_reader(run, output):
+        faults.tried_reader_ids.append(reader)
+        _end_restore(run, _move_output(run, output, reader), None)
+    else:
+        message = (
+            f"the output of {run.get_template(task_index).name} is on no reachable worker, a task "
+            "may have read it, and recomputing it gave different bytes; retry the run, which sets "
+            "checkpoint=True for this function, or make the function deterministic"
+        )
+        failure = TaskFailure("digest_mismatch", "DigestMismatch", message)
+        abandon_restore(run, output, failure, command.mismatch_timeout_s)
+    return []
+
+
+def _find_untried_reader(run: ActiveRun, output: OutputReference) -> WorkerId | None:
+    """Return a live worker that has read the lost `output`, and so may have a cached copy."""
+    tried_ids = run.get_fault_counts(output.task_index).tried_reader_ids
+    if (
+        not _is_holder_gone(run, output)
+        or len(tried_ids) >= run.context.rules.max_mismatched_restore_count
+    ):
+        return None
+    excluded_ids = {*tried_ids, *(run.record.assignments[output.task_index].waiters or ())}
+    for successor in run.get_successors(output.task_index):
+        commit, assignment = run.record.commits[successor], run.record.assignments.get(successor)
+        reader = commit.worker_id if commit else assignment.owner if assignment else None
+        if reader in run.context.live_worker_ids and reader not in excluded_ids:
+            return reader
+    return None
+
+
+def _is_holder_gone(run: ActiveRun, output: OutputReference) -> bool:
+    """Return False if the holder may only be slow, paused or cut off."""
+    holder = output.holder
+    if holder is None:
+        return run.context.rules.version > 1
+    if run.record.released_holders.get(holder) and holder not in run.context.live_worker_ids:
+        return True
+    return holder in run.get_fault_counts(output.task_index).tried_reader_ids
+
+
+def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> None:
+    for task_index, generation in command.outputs:
+        output = run.record.outputs[task_index]
+        if output is not None and output.generation == generation:
+            output = _move_output(run, output, command.worker_id)
+            if (assignment := run.record.assignments.get(task_index)) is None:
+                continue
+            if run.context.rules.version == 1:
+                _end_restore(run, output, None)
+            else:  # The restore may have started, so the run still waits for its end.
+                _notify_waiters(run, assignment, output)
+
+
+def abandon_restore(
+    run: ActiveRun, failed_output: OutputReference, failure: TaskFailure, timeout_s: int = 0
+) -> None:
+    """Fail the run if a task waits for the output, and its holder has had its time to return."""
+    outputs, max_count = _list_dependent_restores(run, failed_output), 1
+    if all(_is_holder_gone(run, output) for output in outputs):
+        timeout_s = 0
+    elif failure.kind == "digest_mismatch":
+        max_count = run.context.rules.max_mismatched_restore_count
+    for output in outputs:
+        if any(run.record.outputs[index] is None for index in _list_waiting_tasks(run, output)):
+            faults = run.get_fault_counts(output.task_index)
+            faults.failed_restore_count += 1
+            if faults.failed_restore_count == 1:
+                faults.first_failed_restore_at = run.context.now
+            # Another leader's clock may be behind that of the first failure.
+            elapsed_s = abs(run.context.now - faults.first_failed_restore_at)
+            if faults.failed_restore_count >= max_count and elapsed_s >= timeout_s:
+                run.fail_task(failed_output.task_index, failure)
+                return
+    # The run may finish without these restores. A reader that needs one of the outputs, and still
+    # cannot reach its holder, reports it again.
+    for output in outputs:
+        for task_index in _end_restore(run, output, None):
+            run.request_directed_offer(task_index)
+
+
+def _move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> OutputReference:
+    moved_output = replace(output, holder=holder, generation=output.generation + 1)
+    run.record.outputs[output.task_index] = moved_output
+    return moved_output
+
+
+def _end_restore(run: ActiveRun, output: OutputReference, owner: WorkerId | None) -> list[int]:
+    """Return the successors that waited only for the restore. They are now ready and `owner`'s."""
+    task_index, ready_indices = output.task_index, []
+    assignment = run.ownership.unassign_task(task_index)
+    _notify_waiters(run, assignment, output)
+    run.release_inputs(task_index)
+    if not run.record.pending_reader_counts[task_index]:
+        run.announce_consumed_output(task_index)
+    if assignment.is_replaceable and (commit := run.record.commits[task_index]):
+        commit.log_index, commit.committed_at = run.context.log_index, run.context.now
+        ready_indices = run.decrement_successors(task_index, owner)
+    run.finish_if_done()
+    return ready_indices
+
+
+def _notify_waiters(run: ActiveRun, assignment: Assignment, output: OutputReference) -> None:
+    for waiter in assignment.waiters or ():
+        run.context.outbox.append((waiter, OutputsMoved(run.run_id, [output])))
+    assignment.waiters = None
+
+
+def _list_dependent_restores(run: ActiveRun, output: OutputReference) -> list[OutputReference]:
+    """Return `output` and the outputs whose restores wait for it, directly or not."""
+    outputs, pending_outputs = {output.task_index: output}, [output]
+    while pending_outputs:
+        for task_index in _list_waiting_tasks(run, pending_outputs.pop()):
+            if task_index not in outputs and (dependent := run.record.outputs[task_index]):
+                outputs[task_index] = dependent
+                pending_outputs.append(dependent)
+    return list(outputs.values())
+
+
+def _list_waiting_tasks(run: ActiveRun, output: OutputReference) -> list[int]:
+    """Return the assigned readers of `output`, if a reader has reported it as unreachable."""
+    assignments = run.record.assignments
+    if not assignments[output.task_index].waiters:
+        return []
+    return [index for index in run.get_successors(output.task_index) if index in assignments]

@@ -1,0 +1,96 @@
+"""The tasks and edges of a run: those of its plan, and those of the graphs that tasks returned."""
+
+from array import array
+from collections.abc import Callable, Sequence
+
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.plan import Plan, TaskTemplate, unpack_indices
+from caravel.store.runs.record import AddedTask, Expansion
+
+
+class TaskGraph:
+    """The last task of a returned graph takes over the successors of the task that returned it.
+
+    So after an expansion, an input may have a higher index than its reader.
+    """
+
+    def __init__(self, plan: Plan, expansions: Sequence[Expansion] = ()) -> None:
+        self._plan = plan
+        self._template_indices = array("I", plan.template_indices)
+        self._input_offsets = unpack_indices(plan.input_offsets)
+        self._input_indices = unpack_indices(plan.input_indices)
+        self._successor_offsets = unpack_indices(plan.successor_offsets)
+        self._successor_indices = unpack_indices(plan.successor_indices)
+        self._argument_offsets = unpack_indices(plan.argument_offsets)
+        self._literal_offsets = unpack_indices(plan.literal_offsets)
+        self._literal_indices = unpack_indices(plan.literal_indices)
+        self._added_tasks: dict[int, AddedTask] = {}
+        self._changed_successors: dict[int, Sequence[int]] = {}
+        # Between the first task of a series of expansions and the last, which computes its value.
+        self._result_indices: dict[int, int] = {}
+        self._origin_indices: dict[int, int] = {}
+        self.get_template_index: Callable[[int], int] = self._template_indices.__getitem__
+        self.output_indices = set(unpack_indices(plan.output_indices))
+        self.durable_indices = self.output_indices.copy()  # Besides the tasks of checkpoints.
+        for expansion in expansions:
+            self.add_expansion(expansion)
+
+    def get_template(self, task_index: int) -> TaskTemplate:
+        return self._plan.templates[self._template_indices[task_index]]
+
+    def get_inputs(self, task_index: int) -> Sequence[int]:
+        offsets = self._input_offsets
+        if not self._added_tasks:
+            return self._input_indices[offsets[task_index] : offsets[task_index + 1]]
+        if task := self._added_tasks.get(task_index):
+            indices: Sequence[int] = task.input_indices
+        else:
+            indices = self._input_indices[offsets[task_index] : offsets[task_index + 1]]
+        return list(map(self._result_indices.get, indices, indices))
+
+    def count_inputs(self, task_index: int) -> int:
+        if task := self._added_tasks.get(task_index):
+            return len(task.input_indices)
+        return self._input_offsets[task_index + 1] - self._input_offsets[task_index]
+
+    def get_successors(self, task_index: int) -> Sequence[int]:
+        if task_index in self._changed_successors:
+            return self._changed_successors[task_index]
+        offsets = self._successor_offsets
+        return self._successor_indices[offsets[task_index] : offsets[task_index + 1]]
+
+    def get_arguments(self, task_index: int) -> tuple[bytes, list[BlobId]]:
+        """Return the encoded arguments, and the blobs of their literals."""
+        if task := self._added_tasks.get(task_index):
+            return task.arguments, task.literal_blob_ids
+        plan, offsets, blob_ids = self._plan, self._argument_offsets, []
+        if plan.literal_blob_ids:
+            start, stop = self._literal_offsets[task_index : task_index + 2]
+            blob_ids = [plan.literal_blob_ids[index] for index in self._literal_indices[start:stop]]
+        return plan.arguments[offsets[task_index] : offsets[task_index + 1]], blob_ids
+
+    def get_result_index(self, task_index: int) -> int:
+        """Return the task that, as far as is known, computes the value of `task_index`."""
+        origin_index = self._origin_indices.get(task_index, task_index)
+        return self._result_indices.get(origin_index, origin_index)
+
+    def add_expansion(self, expansion: Expansion) -> None:
+        for task_index, task in enumerate(expansion.tasks, len(self._template_indices)):
+            self._template_indices.append(task.template_index)
+            self._added_tasks[task_index] = task
+            self._changed_successors[task_index] = []
+            for input_index in task.input_indices:
+                if not isinstance(successors := self.get_successors(input_index), list):
+                    successors = self._changed_successors[input_index] = list(successors)
+                successors.append(task_index)
+        parent_index, result_index = expansion.parent_index, len(self._template_indices) - 1
+        self._changed_successors[result_index] = self.get_successors(parent_index)
+        self._changed_successors[parent_index] = ()
+        origin_index = self._origin_indices.get(parent_index, parent_index)
+        self._origin_indices[result_index] = origin_index
+        self._result_indices[origin_index] = result_index
+        if parent_index in self.output_indices:
+            self.output_indices.remove(parent_index)
+            self.output_indices.add(result_index)
+        if parent_index in self.durable_indices or self.get_template(parent_index).is_checkpoint:
+            self.durable_indices.add(result_index)

@@ -1,0 +1,63 @@
+from unittest.mock import Mock
+
+import pytest
+
+from caravel.protocol.limits import DECLINED_RUN_TIMEOUT_S
+from caravel.protocol.worker_messages import Register
+from caravel.store.leader.directed_offers import DirectedOffers
+from caravel.store.leader.sessions import WorkerRegistry
+from tests.run_driver import RunDriver
+
+
+@pytest.fixture(autouse=True)
+def clock(mocker):
+    clock = mocker.patch("caravel.store.leader.directed_offers.time")
+    clock.time = clock.monotonic = Mock(return_value=0.0)
+    return clock.time
+
+
+def start_leader(run, worker_ids):
+    """Return the offers of a new leader, the IDs of their recipients, and its commands."""
+    registry, recipient_ids, commands = WorkerRegistry(), [], []
+    for worker_id in worker_ids:
+        registry.add_session(Mock(), Register(worker_id, worker_id, 1, "3.11"))
+
+    def send_offer(session, *_):
+        recipient_ids.append(session.registration.worker_id)
+
+    offers = DirectedOffers(run.table, registry, send_offer, commands.append)
+    offers.send_due_offers()
+    return offers, recipient_ids, commands
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 21])
+def test_retry_prefers_another_host_then_another_worker(clock, worker_count):
+    worker_ids = [*(f"first:{port}/0" for port in range(20)), "second:0/0"][:worker_count]
+    run = RunDriver([[]], retry_delay_s=5)
+    run.fail_attempt(worker_ids[0], 0, "exception")
+    offers, recipient_ids, _ = start_leader(run, worker_ids)
+    assert not recipient_ids
+    clock.return_value = 5
+    offers.send_due_offers()
+    assert recipient_ids == worker_ids[-1:]
+
+
+def test_restore_prefers_the_cpu_type_of_the_producer():
+    worker_ids = [*(f"host:{port}/0+avx2" for port in range(200)), "other:0/0+avx512"]
+    run = RunDriver([[], [0]])
+    run.commit_task("producer:0/0+avx512", 0)
+    run.report_output(worker_ids[0], 0)
+    assert start_leader(run, worker_ids)[1] == worker_ids[-1:]
+
+
+@pytest.mark.parametrize("worker_ids", [[], ["bad"], ["bad", "good"]])
+def test_run_fails_once_all_workers_have_declined_and_none_has_returned(clock, worker_ids):
+    run = RunDriver([[]])
+    run.fail_attempt("bad", 0, "declined")
+    offers, recipient_ids, commands = start_leader(run, worker_ids)
+    assert (recipient_ids, commands) == (worker_ids[1:], [])
+    clock.return_value = DECLINED_RUN_TIMEOUT_S
+    offers.send_due_offers()
+    for command in commands:
+        run.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
+    assert (run.record.status == "failed") == (worker_ids == ["bad"])

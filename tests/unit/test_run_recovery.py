@@ -1,0 +1,198 @@
+import pytest
+
+from caravel.protocol import limits
+from caravel.protocol.worker_messages import AdoptOutputs, OutputsConsumed
+from tests.run_driver import RunDriver
+
+ROOT, LEFT, RIGHT, JOIN = range(4)
+DIAMOND = [[], [ROOT], [ROOT], [LEFT, RIGHT]]
+
+
+def lose_left_input(has_exited=True):
+    run = RunDriver(DIAMOND)
+    run.commit_task("w1", ROOT)
+    run.commit_task("w2", LEFT)
+    run.table.release_worker("w2", has_exited)
+    return run
+
+
+def test_execution_that_was_taken_over_cannot_commit():
+    run = RunDriver([[]])
+    first_epoch = run.claim_task("w1", ROOT).epoch
+    run.table.release_worker("w1")
+    run.claim_task("w2", ROOT)
+    run.table.release_worker("w2")
+    run.claim_task("w1", ROOT)
+    assert run.commit_task("w1", ROOT, epoch=first_epoch).is_output_rejected
+    assert run.record.status == "running"
+    run.commit_task("w1", ROOT)
+    assert run.record.status == "completed"
+
+
+@pytest.mark.parametrize("reclaim_count", [0, 1, 3])
+def test_suspected_worker_commits_if_no_other_has_claimed_its_task(reclaim_count):
+    run = RunDriver([[]])
+    first_epoch = run.claim_task("w1", ROOT).epoch
+    for _ in range(reclaim_count):
+        run.table.release_worker("w1")
+        run.claim_task("w1", ROOT)
+    run.table.release_worker("w1")
+    run.commit_task("w1", ROOT, epoch=first_epoch)
+    assert run.record.status == "completed"
+
+
+@pytest.mark.parametrize(("duration_s", "absence_s"), [(10, 0), (100, 0), (4, 60)])
+def test_task_commits_although_every_owner_is_suspected_after_3_seconds(duration_s, absence_s):
+    run, executions = RunDriver([[]]), {}
+    for now in range(20 * (duration_s + absence_s)):
+        run.context.now = float(now)
+        if execution := executions.get(start := now - duration_s - absence_s):
+            worker_id, epoch = execution
+            run.commit_task(worker_id, ROOT, epoch=epoch, started_at=start, duration_s=duration_s)
+        if run.record.status.is_final:
+            break
+        if now - 3 in executions:
+            run.table.release_worker(executions[now - 3][0])
+        assignment = run.record.assignments[ROOT]
+        if assignment.owner is None and now >= assignment.delayed_at + (assignment.delay_s or 0):
+            executions[now] = f"w{now}", run.claim_task(f"w{now}", ROOT).epoch
+    assert run.record.status == "completed"
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_run_completes_only_after_a_restore_that_may_have_started(is_adopted):
+    run = RunDriver([[], [0]])
+    run.commit_task("w1", 0)
+    run.report_output("w2", 0)
+    if is_adopted:
+        run.apply_command(AdoptOutputs, "w3", [(0, 0)])
+    run.commit_task("w1", 1)
+    assert not run.record.status.is_final
+    run.commit_task("w2", 0, b"other")
+    assert run.record.status == "completed"
+
+
+@pytest.mark.parametrize("digest", [b"first", b"other"])
+def test_join_waits_for_an_unread_input_and_reads_its_replacement(digest):
+    run = lose_left_input(has_exited=False)
+    assert not run.commit_task("w1", RIGHT).specs
+    assert not run.commit_task("w2", LEFT, epoch=1, is_restore=False).specs
+    [spec] = run.commit_task("w3", LEFT, digest).specs
+    assert (spec.task_index, spec.inputs[0].digest, spec.inputs[0].holder) == (JOIN, digest, "w3")
+    assert run.record.ready_indices[JOIN] == run.record.commits[LEFT].log_index
+    assert run.commit_task("w3", LEFT, b"third").is_output_rejected
+
+
+def test_output_with_one_ready_reader_is_not_replaced():
+    run = RunDriver([[], [], [0], [0, 1]])
+    run.commit_task("w1", 0)
+    run.table.release_worker("w1", True)
+    assert run.commit_task("w2", 0, b"other").is_output_rejected
+    assert run.record.outputs[0].digest == b"first"
+
+
+def test_join_fires_when_the_restore_of_its_unread_input_is_given_up():
+    run = lose_left_input(has_exited=False)
+    run.commit_task("w1", RIGHT)
+    run.fail_attempt("w3", LEFT, "serialization")
+    assert run.claim_task("w1", JOIN).inputs[0].holder == "w2"
+
+
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_first_mismatch_fails_the_run_only_if_the_holder_has_exited(has_exited):
+    run = RunDriver([[], [0]])
+    run.commit_task("w1", 0)
+    run.table.release_worker("w1", has_exited)
+    run.report_output("w2", 0)
+    run.commit_task("w2", 0, b"other")
+    assert (run.record.status == "failed") == has_exited
+
+
+def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
+    run = RunDriver(DIAMOND)
+    run.commit_task("w1", ROOT)
+    run.commit_task("w2", LEFT)
+    run.table.release_worker("w1", True)
+    for expected_failure in (False, True):
+        run.report_output("w3", ROOT)
+        run.commit_task("w3", ROOT, b"other")
+        assert run.record.outputs[ROOT].holder == "w2"
+        assert (run.record.status == "failed") == expected_failure
+
+
+def test_restore_goes_to_the_leader_if_the_reporter_has_another_cpu_type():
+    run = RunDriver([[], [0]])
+    run.commit_task("w1+avx512", 0)
+    run.table.release_worker("w1+avx512", True)
+    assert not run.report_output("w2+avx2", 0).tickets
+    for expected_failure in (False, True):
+        assert run.get_active_run().ownership.directed_indices == {0}
+        run.claim_task("w2+avx2", 0)
+        run.commit_task("w2+avx2", 0, b"other")
+        assert (run.record.status == "failed") == expected_failure
+
+
+def test_restore_releases_its_input():
+    run = RunDriver([[], [0], [1]])
+    for task_index in (0, 1):
+        run.commit_task("w1", task_index)
+    for task_index in (1, 0):
+        run.report_output("w2", task_index)
+    message = "w2", OutputsConsumed(run.header.run_id, [0])
+    for task_index in (0, 1):
+        run.commit_task("w2", task_index)
+        assert (message in run.context.outbox) == (task_index == 1)
+
+
+def test_only_started_tasks_are_charged_with_losses():
+    run = RunDriver([[], []])
+    for index in range(limits.ISOLATION_LOSS_COUNT + 1):
+        started_spec, queued_spec = run.claim_task(f"w{index}", 0), run.claim_task(f"w{index}", 1)
+        assert started_spec.is_isolated == (index == limits.ISOLATION_LOSS_COUNT)
+        assert not queued_spec.is_isolated
+        if started_spec.must_claim_start:
+            run.claim_task(f"w{index}", 0, is_starting=True)
+        run.table.release_worker(f"w{index}")
+
+
+@pytest.mark.parametrize("kind", ["declined", "worker_fault", "crash"])
+def test_fault_of_a_worker_spends_no_retry_and_excludes_that_worker(kind):
+    run = RunDriver([[]], retries=0)
+    run.fail_attempt("w1", ROOT, kind)
+    assert run.claim_task("w2", ROOT).excluded_worker_ids == ("w1",)
+    run.commit_task("w2", ROOT)
+    assert run.record.status == "completed"
+    assert run.context.worker_errors == [("w1", f"OSError in run {run.header.run_id}")]
+
+
+def test_worker_that_declined_a_function_can_claim_none_of_its_tasks():
+    run = RunDriver([[], [], []], names="aab")
+    run.fail_attempt("w1", 0, "declined")
+    assert [bool(run.claim_task("w1", index)) for index in range(3)] == [False, False, True]
+    assert run.get_active_run().ownership.directed_indices == {0, 1}
+
+
+@pytest.mark.parametrize(
+    ("retry_delay", "expected_delays"),
+    [(None, [0.1, 0.2, 0.4]), (0, [0, 0, 0]), (10, [10, 20, 30]), (120, [120, 120, 120])],
+)
+def test_retry_delay_doubles_up_to_its_maximum(retry_delay, expected_delays):
+    run = RunDriver([[]], retries=3, retry_delay_s=retry_delay)
+    for expected_delay in expected_delays:
+        run.fail_attempt("w1", ROOT, "exception")
+        assert run.record.assignments[ROOT].delay_s == expected_delay
+
+
+def test_retry_discards_what_derives_from_any_lost_output_of_the_mismatched_function():
+    # Three samples, each with a copy that two run outputs read. Only the last has no reader left.
+    inputs = [row for start in (0, 4, 8) for row in ([], [start], [start + 1], [start + 1])]
+    run = RunDriver(inputs, names=["sample", "copy", "read", "read"] * 3)
+    for task_index in (0, 1, 2, 4, 5, 6, 8, 9, 10, 11):
+        run.commit_task("w1", task_index)
+    run.table.release_worker("w1", True)
+    for task_index in (1, 0):
+        run.report_output("w2", task_index)
+    run.commit_task("w2", 0, b"other")
+    run.retry_run()
+    assert [output.task_index for output in run.record.outputs if output] == [8, 9, 10, 11]
+    assert all(run.claim_task("w2", task_index).is_durable for task_index in (0, 4))
