@@ -18,6 +18,8 @@ SPILL_BYTES_PER_S = 1e8
 # A run's deadline shrinks between two reports, so a backlog up to this much later still precedes.
 DEADLINE_TOLERANCE = 1.5
 WAIT_TOLERANCE = 1.25
+# A queued task does not move to a peer that has work for longer: a later sample decides better.
+MOVE_HORIZON_S = 2.0
 # Long ranges keep subtrees on one worker, but set workers far apart in the depth-first order.
 MAX_BATCH_TASKS_PER_SLOT = 16
 
@@ -241,7 +243,8 @@ def count_surplus_tasks(
     wait_s = (owner.estimate_wait_s() - task_work_s / slot_count) / WAIT_TOLERANCE - MOVE_COST_S
     surplus_count = 0.0
     for peer in peers:
-        if (gain_s := wait_s - peer.estimate_wait_s()) > 0:
+        peer_wait_s = peer.estimate_wait_s()
+        if (gain_s := wait_s - peer_wait_s) > 0 and peer_wait_s < MOVE_HORIZON_S + 2 * task_work_s:
             surplus_count += max(peer.spare_slot_count, 1)
             surplus_count += gain_s * peer.load.slot_count / max(task_work_s, 1e-6)
     return int(min(surplus_count, task_count, -owner.spare_slot_count))

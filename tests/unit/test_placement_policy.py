@@ -1,0 +1,97 @@
+"""The placement policy, as a pure function."""
+
+import pytest
+
+from caravel.protocol.limits import GIB
+from caravel.protocol.placement import Backlog, InputSummary, Load, TaskProfile, Ticket
+from caravel.worker.scheduling.policy import Candidate, assign_tickets
+
+LINK_RATE = 1e9
+DEADLINE_S = 1.0
+
+
+def build_load(worker_id, queued_s=None, deadline_s=DEADLINE_S, slot_count=8):
+    """Return an idle worker, or a full one whose queue takes `queued_s`."""
+    if queued_s is None:
+        return Load(worker_id, slot_count, GIB, slot_count)
+    backlog = Backlog(deadline_s, slot_count, queued_s * slot_count)
+    return Load(worker_id, slot_count, GIB, 0, 0.1 * slot_count, [backlog])
+
+
+def count_assignments(profile, loads, task_count=1, link_rate=LINK_RATE):
+    """Return the task count of each of `loads`. The first is the owner's."""
+    candidates = [Candidate(load, DEADLINE_S) for load in loads]
+    tickets = [Ticket(index, 1) for index in range(task_count)]
+    assign_tickets(tickets, [profile], candidates, candidates[0], link_rate)
+    return [len(candidate.tickets) for candidate in candidates]
+
+
+def test_owner_fills_its_own_slots_first():
+    loads = [build_load(name) for name in "abc"]
+    assert count_assignments(TaskProfile(0.4, 0, []), loads, 8) == [8, 0, 0]
+
+
+def test_fan_out_queues_nothing_while_a_slot_is_free():
+    loads = [build_load(str(index)) for index in range(100)]
+    assert count_assignments(TaskProfile(0.4, 0, []), loads, 800) == [8] * 100
+
+
+def test_wide_fan_out_is_divided_by_slot_count():
+    loads = [build_load("a", slot_count=2), build_load("b", slot_count=8)]
+    counts = count_assignments(TaskProfile(0.4, 0, []), loads, 1000)
+    assert counts == pytest.approx([200, 800], abs=8)
+
+
+def test_tasks_that_are_shorter_than_a_move_stay():
+    loads = [build_load(name) for name in "ab"]
+    assert count_assignments(TaskProfile(1e-5, 0, []), loads, 200) == [200, 0]
+
+
+@pytest.mark.parametrize(
+    ("queued_s", "link_rate", "expected_counts"),
+    [(0.01, 1e9, [1, 0]), (1.0, 1e9, [0, 1]), (1.0, 1e7, [1, 0])],
+)
+def test_task_leaves_its_input_only_if_the_wait_exceeds_the_transfer(
+    queued_s, link_rate, expected_counts
+):
+    profile = TaskProfile(0.4, 0, [InputSummary(0, "a", 60_000_000, 1)])
+    loads = [build_load("a", queued_s), build_load("b")]
+    assert count_assignments(profile, loads, link_rate=link_rate) == expected_counts
+
+
+@pytest.mark.parametrize(("collector", "expected_counts"), [(None, [0, 1, 0]), ("c", [0, 0, 1])])
+def test_join_goes_to_the_worker_with_most_of_its_bytes(collector, expected_counts):
+    inputs = [InputSummary(0, "a", 100_000_000, 1), InputSummary(1, "b", 400_000_000, 1)]
+    profile = TaskProfile(0.4, 0, inputs, collector=collector)
+    assert count_assignments(profile, [build_load(name) for name in "abc"]) == expected_counts
+
+
+def test_short_readers_of_a_large_input_use_few_copies():
+    profile = TaskProfile(0.005, 0, [InputSummary(0, "0", 60_000_000, 1000)])
+    counts = count_assignments(profile, [build_load(str(index)) for index in range(128)], 1000)
+    assert 2 <= sum(map(bool, counts)) <= 16
+
+
+def test_only_a_more_urgent_backlog_delays_a_task():
+    loads = [build_load("a", 1.0), build_load("b", 9.0, deadline_s=100.0)]
+    assert count_assignments(TaskProfile(0.4, 0, []), loads) == [0, 1]
+
+
+def test_task_avoids_a_worker_that_would_spill_its_output():
+    loads = [build_load(name) for name in "ab"]
+    loads[0].stored_size = GIB
+    assert count_assignments(TaskProfile(0.4, 60_000_000, []), loads) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("needs", "expected_counts"),
+    [
+        ({"cpu_count": 16}, [0, 0, 1]),
+        ({"cpu_count": 17}, [0, 0, 0]),
+        ({"memory_size": 2 * GIB}, [0, 0, 0]),
+        ({"excluded_worker_ids": ("a", "b")}, [0, 0, 1]),
+    ],
+)
+def test_task_goes_only_to_a_worker_that_can_run_it(needs, expected_counts):
+    loads = [build_load("a"), build_load("b"), build_load("c", 60.0, slot_count=16)]
+    assert count_assignments(TaskProfile(0.4, 0, [], **needs), loads) == expected_counts
