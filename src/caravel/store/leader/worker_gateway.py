@@ -11,7 +11,9 @@ from caravel.protocol.placement import Load, Ticket
 from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
+    CommitTask,
     Delegate,
+    FailAttempt,
     HandOver,
     Heartbeat,
     Membership,
@@ -28,6 +30,7 @@ from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.heartbeat_replies import build_ownership
 from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.shard_hints import ShardHints
+from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.state import BatchEffects, ShardState
@@ -66,6 +69,7 @@ class WorkerGateway:
         self.on_activity: Callable[[], None] = lambda: None
         self._state = state
         self._batcher = batcher
+        self._log_budgets = LogBudgets(state)
         self._get_shards = get_shards
         self._shards = get_shards()
         self._releasing_ids: set[WorkerId] = set()
@@ -183,6 +187,10 @@ class WorkerGateway:
             elif len(queue) >= MAX_QUEUED_COMMAND_COUNT:
                 connection.close()
             else:
+                if type(message) is CommitTask and message.output.log_text:
+                    self._log_budgets.limit_commit_log(message)
+                elif type(message) is FailAttempt:
+                    self._log_budgets.limit_failure_log(message)
                 add_command(message)
 
         def handle_close() -> None:

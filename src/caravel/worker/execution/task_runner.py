@@ -322,4 +322,4 @@ def _needs_upload(spec: TaskSpec) -> bool:
 
 
 def _build_storage_failure(error: StorageFullError) -> TaskFailure:
-    return TaskFailure("exception", type(error).__name__, str(error))
+    return TaskFailure("worker_fault", type(error).__name__, str(error))
