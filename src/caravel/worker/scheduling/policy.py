@@ -157,7 +157,7 @@ def assign_tickets(
     `owner` is the one of `candidates` that needs no move.
     """
     by_worker_id = {candidate.load.worker_id: candidate for candidate in candidates}
-    least_loaded = _LeastLoaded(candidates)
+    least_loaded = _LeastLoaded([candidate for candidate in candidates if candidate is not owner])
     readers: dict[int, list[Candidate]] = {}  # By input: the candidates that were to fetch it.
     total_slot_count = sum([candidate.load.slot_count for candidate in candidates])
     previous, previous_join_index, position = None, -1, 0
