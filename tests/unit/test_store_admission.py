@@ -46,3 +46,12 @@ def test_history_backlog_refuses_runs(tmp_path):
     admission = AdmissionControl(tmp_path, lambda: MAX_UNWRITTEN_HISTORY_SIZE + 1)
     with pytest.raises(ClusterOverloadedError, match="unwritten_size"):
         admission.admit_run("run", "ada", PLAN)
+
+
+def test_returned_graphs_count_until_their_run_finishes(tmp_path):
+    admission = AdmissionControl(tmp_path, lambda: 0, {"task_count": 100})
+    admission.admit_run("first", "ada", PLAN)
+    admission.extend_run("first", {"task_count": 40})
+    assert count_admitted_runs(admission, "ada") == 0
+    admission.release_run("first")
+    assert count_admitted_runs(admission, "ada") == 5

@@ -62,7 +62,8 @@ class DownloadedResult:
 
 def build_run_failed_error(run_id: RunId, failure: RunFailure, metadata: bytes) -> RunFailedError:
     task_key = None
-    if failure.task_index is not None and (task_keys := get_task_keys(metadata)) is not None:
+    task_keys = get_task_keys(metadata) or []  # The tasks of a returned graph have none.
+    if failure.task_index is not None and failure.task_index < len(task_keys):
         task_key = task_keys[failure.task_index]
     error = RunFailedError(describe_failure(run_id, failure, task_key), run_id, failure.task_name)
     if failure.failure.pickled_exception is not None:

@@ -17,6 +17,7 @@ from caravel.protocol.identifiers import RunId, generate_run_id, get_shard_index
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
 
 # The only shard on which all clients agree, whichever version of the shard map each has.
@@ -47,6 +48,7 @@ async def submit_compiled_graph(
         finish_branches=bool(options.finish_branches),
         pool=options.pool or DEFAULT_POOL,
         is_shared=options.shared,
+        parent_run_id=running_task.run_id,
         graph_fingerprint=options.graph_fingerprint,
     )
     while True:

@@ -57,6 +57,7 @@ class ExecuteTask(Message):
     expected_digest: bytes | None = None  # Set if the task recomputes a lost output.
     run_id: RunId = ""
     requires_isolation: bool = False
+    input_digests: list[bytes] = []  # They show whether an input that the task passes on changed.
 
 
 class ExecuteBatch(Message):
@@ -80,6 +81,7 @@ class TaskSucceeded(Message):
     started_at: float
     duration_s: float
     should_retire: bool = False
+    is_graph: bool = False  # The output is a `ReturnedGraph` and its stored blobs.
 
 
 class ExecutorChanged(Message):

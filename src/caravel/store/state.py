@@ -65,6 +65,7 @@ class BatchEffects:
     outcomes: list[tuple[int, Outcome]] = dataclasses.field(default_factory=list)
     added_run_ids: list[RunId] = dataclasses.field(default_factory=list)
     released_worker_ids: list[WorkerId] = dataclasses.field(default_factory=list)
+    run_growths: list[tuple[RunId, int, int]] = dataclasses.field(default_factory=list)
     directed_tasks: list[tuple[RunId, int]] = dataclasses.field(default_factory=list)
     worker_errors: list[tuple[WorkerId, str]] = dataclasses.field(default_factory=list)
     final_results: list[RunResult] = dataclasses.field(default_factory=list)
@@ -126,7 +127,7 @@ class ShardState:
         context.log_index, context.now, context.rules = log_index, batch.proposed_at, batch.rules
         context.sends_results, context.outbox = is_leader, effects.outbox
         context.directed_tasks = effects.directed_tasks
-        context.worker_errors = effects.worker_errors
+        context.worker_errors, context.run_growths = effects.worker_errors, effects.run_growths
         apply_task_command = self.table.apply_command
         for command in batch.commands:
             if isinstance(command, TaskCommand):

@@ -80,6 +80,12 @@ class AdmissionControl:
     def add_saved_run(self, run_id: RunId, user: str, plan: Plan) -> None:
         self._reserve(run_id, user, _measure_plan(plan))
 
+    def extend_run(self, run_id: RunId, added_usage: dict[str, int]) -> None:
+        """Count a graph that a task returned. It is never refused, but later runs may be."""
+        if run_id in self._reservations:
+            user, usage = self._reservations[run_id]
+            self._reserve(run_id, user, Counter(usage) + Counter(added_usage))
+
     def release_run(self, run_id: RunId) -> None:
         if run_id in self._reservations:
             user, usage = self._reservations.pop(run_id)

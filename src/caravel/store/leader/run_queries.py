@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import heapq
+import time
 
 import msgspec
 
@@ -14,7 +15,12 @@ from caravel.raft.node import RaftNode
 from caravel.store.history.run_history import matches_query
 from caravel.store.leader.permissions import redact_run_info, require_reader
 from caravel.store.leader.sessions import WorkerRegistry
-from caravel.store.leader.stalls import describe_stall
+from caravel.store.leader.stalls import (
+    DEADLOCK_REASON,
+    MIN_STALL_AGE_S,
+    describe_stall,
+    find_deadlocked_pools,
+)
 from caravel.store.runs.record import RunRecord, decode_record
 from caravel.store.runs.reports import build_run_info
 from caravel.store.state import ShardState
@@ -30,6 +36,8 @@ class RunQueries:
         self._state = state
         self._raft = raft
         self._registry = registry
+        self._deadlocked_pools: set[str] = set()
+        self._deadlock_expiry_time = 0.0
         # The last archived record that was read, since a client lists its tasks page by page.
         self._record_cache: dict[RunId, RunRecord] = {}
         self._watches: dict[RunId, set[asyncio.Future[RunResult]]] = {}
@@ -104,4 +112,12 @@ class RunQueries:
     def _add_stall_reason(self, info: RunInfo) -> RunInfo:
         if run := self._state.table.runs.get(info.id):
             info.stall_reason = describe_stall(run.record, self._registry)
+            if info.stall_reason is None and run.record.header.pool in self._get_deadlocked_pools():
+                info.stall_reason = DEADLOCK_REASON
         return info
+
+    def _get_deadlocked_pools(self) -> set[str]:
+        if (now := time.monotonic()) >= self._deadlock_expiry_time:
+            self._deadlock_expiry_time = now + MIN_STALL_AGE_S
+            self._deadlocked_pools = find_deadlocked_pools(self._state.table, self._registry)
+        return self._deadlocked_pools

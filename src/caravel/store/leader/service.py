@@ -36,6 +36,8 @@ class LeaderService:
         self._next_transfer_time = time.monotonic() + FULL_DISK_TRANSFER_INTERVAL_S
         for run_id, run in state.table.runs.items():
             self.admission.add_saved_run(run_id, run.record.header.user, run.record.plan)
+            added_count = len(run.record.outputs) - run.record.plan.task_count
+            self.admission.extend_run(run_id, {"task_count": added_count})
         registry = self.workers.registry
         submissions = RunSubmissions(
             shard_index, state, raft, self.batcher, registry, self.admission
@@ -48,6 +50,8 @@ class LeaderService:
         self.workers.handle_effects(effects)
         for request_id, outcome in effects.outcomes:
             self.batcher.set_outcome(request_id, outcome)
+        for run_id, task_count, plan_size in effects.run_growths:
+            self.admission.extend_run(run_id, {"task_count": task_count, "plan_size": plan_size})
         for result in effects.final_results:
             self.admission.release_run(result.info.id)
             self.clients.queries.complete_watches(result)

@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from collections import Counter
 from collections.abc import Collection, Iterable
 
 from caravel.protocol.errors import InvalidArgumentError
@@ -9,9 +10,16 @@ from caravel.protocol.plan import Plan, TaskTemplate
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
+from caravel.store.runs.table import RunTable
 
 MIN_STALL_AGE_S = 1.0
 MAX_INSPECTED_TASK_COUNT = 256
+MIN_NESTED_RUNS_PER_SLOT = 0.25
+DEADLOCK_REASON = (
+    "every slot is busy, and runs that tasks submitted are waiting for one; a task that waits for "
+    "its own submission keeps its slot, so return the graph from the task instead "
+    "(docs/dynamic-graphs.md)"
+)
 
 
 def describe_unmet_need(
@@ -37,6 +45,30 @@ def check_needs(plan: Plan, pool: str, registry: WorkerRegistry) -> None:
         return
     if reason := describe_unmet_need(plan.templates, group.known_capacities, pool):
         raise InvalidArgumentError(reason)
+
+
+def find_deadlocked_pools(table: RunTable, registry: WorkerRegistry) -> set[str]:
+    """Return the pools in which, by all evidence, every slot waits for a run that needs a slot."""
+    records = [table.runs[run_id].record for run_id in table.nested_run_ids]
+    max_time = time.time() - MIN_STALL_AGE_S
+    run_counts = Counter(
+        item.header.pool
+        for item in records
+        if item.submitted_at < max_time and not _has_recent_commit(item, max_time)
+    )
+    pools = set()
+    for pool, run_count in run_counts.items():
+        sessions = [item for item in registry.sessions.values() if item.registration.pool == pool]
+        slot_count = sum(session.registration.slot_count for session in sessions)
+        is_full = sum(session.heartbeat.busy_slot_count for session in sessions) >= slot_count > 0
+        # A task may occupy several slots, and the other shards have their share of the runs.
+        if is_full and run_count >= MIN_NESTED_RUNS_PER_SLOT * slot_count:
+            pools.add(pool)
+    return pools
+
+
+def _has_recent_commit(record: RunRecord, min_time: float) -> bool:
+    return any(commit.committed_at >= min_time for commit in filter(None, record.commits))
 
 
 def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:

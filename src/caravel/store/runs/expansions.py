@@ -15,7 +15,11 @@ from caravel.store.runs.task_graph import TaskGraph
 def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) -> CommandResult:
     """Commit the task without a value, and give the new tasks that are ready to the sender."""
     record, context, parent_index = run.record, run.context, command.task_index
-    blob_ids = [item for item in graph.plan.stored_blob_ids if item not in run.stored_blob_ids]
+    blob_ids = [
+        item
+        for item in graph.plan.stored_blob_ids
+        if item not in run.stored_blob_ids and item not in record.plan.inline_blobs
+    ]
     if not context.are_receipts_current(command.output.receipts or [], blob_ids):
         return CommandResult(command.request_id, [], [], are_receipts_stale=True)
     if failure := _reserve_size(run, graph):
@@ -81,6 +85,7 @@ def _reserve_size(run: ActiveRun, graph: ReturnedGraph) -> TaskFailure | None:
             return TaskFailure("serialization", GraphTooLargeError.__name__, message)
     record.edge_count += edge_count
     record.plan_size += plan_size
+    run.context.run_growths.append((run.run_id, task_count - len(record.outputs), plan_size))
     return None
 
 
@@ -126,6 +131,7 @@ def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) 
     # User code built `template`, so it cannot choose the fields that the leader sets.
     template = replace(
         template,
+        environment_blob_id=template.environment_blob_id or parent.environment_blob_id,
         requires_isolation=parent.requires_isolation,
         client_key=parent.client_key,
         package_versions=parent.package_versions,

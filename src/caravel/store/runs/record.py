@@ -23,6 +23,7 @@ class RunHeader(Record):
     finish_branches: bool = False
     pool: str = DEFAULT_POOL
     is_shared: bool = False
+    parent_run_id: RunId | None = None  # Set if a task submitted the run.
 
 
 class Assignment(Record):

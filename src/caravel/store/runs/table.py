@@ -46,6 +46,9 @@ class RunTable:
         self.context = context
         runs = (ActiveRun(decode_record(data), context) for data in snapshot.records)
         self.runs: dict[RunId, ActiveRun] = {run.run_id: run for run in runs}
+        self.nested_run_ids = {
+            key for key, run in self.runs.items() if run.record.header.parent_run_id
+        }
         # Every worker that may be a recorded owner. The leader releases those that are not live.
         self.worker_ids = context.live_worker_ids = set(snapshot.worker_ids)
         self.committed_task_count = snapshot.committed_task_count
@@ -64,6 +67,8 @@ class RunTable:
         """Save a run with a new ID and a valid `plan`."""
         run = ActiveRun(create_record(header, plan, self.context.now), self.context)
         self.runs[header.run_id] = run
+        if header.parent_run_id:
+            self.nested_run_ids.add(header.run_id)
         if failed_record is not None:
             reuse_durable_outputs(run, failed_record)
         self._expected_task_count += run.remaining_task_count
@@ -129,6 +134,7 @@ class RunTable:
     def _remove_if_finished(self, run: ActiveRun) -> None:
         if run.record.finished_at is not None:
             del self.runs[run.run_id]
+            self.nested_run_ids.discard(run.run_id)
             self._expected_task_count -= run.remaining_task_count
             self.context.finished_records.append(run.record)
 

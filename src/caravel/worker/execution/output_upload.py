@@ -7,6 +7,7 @@ from caravel.protocol.identifiers import (
 from caravel.protocol.tasks import TaskOutput, TaskSpec
 from caravel.store.blobs.client import BlobClient
 from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.execution.returned_graphs import select_new_blobs
 
 
 async def attempt_upload(
@@ -27,7 +28,10 @@ async def attempt_upload(
             return False
         content = pinned_objects[0].content
         data = content if isinstance(content, bytes) else content.map_view()
-        blobs = {build_output_blob_id(spec.run_id, output.digest): data}
+        if output.returned_graph is None:
+            blobs = {build_output_blob_id(spec.run_id, output.digest): data}
+        else:
+            blobs = select_new_blobs(spec, data)
         shard_index = get_shard_index(spec.run_id)
         output.receipts = await blob_client.upload_blobs(shard_index, blobs, timeout_s)
         return True
