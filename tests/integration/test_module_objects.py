@@ -1,7 +1,5 @@
 """Tasks see the client's changes to the objects of local modules, or the submission is refused."""
 
-import textwrap
-
 import pytest
 
 from tests.integration.test_shipped_code import run_script
@@ -31,7 +29,7 @@ ACTIVE = PRESETS["small"]
 KERNEL = np.zeros(3)
 MODE = Mode.SLOW
 TABLE = []
-HANDLERS = {"pid": lambda: PID == os.getpid()}
+HANDLERS = {"pid": lambda: PID}
 PID = os.getpid()
 LOCK = threading.Lock()
 GENERATOR = np.random.default_rng()
@@ -61,9 +59,6 @@ CHANGES = [
     "settings.Limits.SIZE = 8",
     "settings.ACTIVE = settings.PRESETS['large']",
     "settings.scale = lambda value: 2 * value",
-]
-# These need a statement that the scan finds.
-SCANNED_CHANGES = [
     "settings.CONFIG = settings.Config(9)",
     "settings.KERNEL = settings.np.ones(100_000)",
     "settings.TABLE = list(range(5000))",
@@ -77,51 +72,27 @@ results = set()
 def compare_results():
     node = caravel.task(settings.read_settings).bind()
     result = client.submit(node).result(timeout=120)
-    assert result == caravel.run_sequential(node), result
+    assert result == caravel.run_sequential(node) == settings.read_settings(), result
     results.add(result)
 compare_results()
 """
 
 
-@pytest.mark.parametrize(
-    ("template", "changes"),
-    [
-        ("{0}", CHANGES + SCANNED_CHANGES),
-        ("globals().setdefault('_ih', []).append({0!r}); exec({0!r})", CHANGES + SCANNED_CHANGES),
-        ("exec({0!r})", CHANGES),
-    ],
-    ids=["script", "earlier_cell", "unscanned_code"],
-)
-def test_result_equals_a_sequential_run_after_each_change(cluster, tmp_path, template, changes):
-    steps = [f"{template.format(change)}\ncompare_results()\n" for change in changes]
+def test_result_equals_the_direct_call_after_each_change(cluster, tmp_path):
+    steps = [f"exec({change!r})\ncompare_results()\n" for change in CHANGES]
     source = PROLOGUE + "".join(steps) + "print(len(results))"
-    assert run_script(cluster, tmp_path, source, MODULES) == str(len(changes) + 1)
+    assert run_script(cluster, tmp_path, source, MODULES) == str(len(CHANGES) + 1)
 
 
-def test_unserializable_change_is_refused_only_if_tasks_use_it(cluster, tmp_path):
-    source = """
-        import threading
-        settings.UNUSED = settings.LOCK = threading.Lock()
-        client.submit(caravel.task(settings.scale).bind(1)).result(timeout=120)
-        try:
-            client.submit(caravel.task(settings.read_settings).bind())
-        except caravel.SerializationError as error:
-            print(error)
-    """
-    output = run_script(cluster, tmp_path, "import settings" + textwrap.dedent(source), MODULES)
-    assert output.startswith("tasks use settings.LOCK and would not see")
-
-
-def test_generator_and_environment_of_the_client_do_not_travel(cluster, tmp_path):
+def test_single_task_draws_from_the_generator_of_the_client(cluster, tmp_path):
     source = """
         import os, settings
         os.environ["CLIENT_SECRET"] = "secret"
         settings.GENERATOR.shuffle([1, 2])
         node = caravel.task(settings.read_process_state).bind()
-        number, secret = client.submit(node).result(timeout=120)
-        print(number == settings.GENERATOR.random(), secret)
+        print(client.submit(node).result(timeout=120) == settings.read_process_state())
     """
-    assert run_script(cluster, tmp_path, source, MODULES) == "False None"
+    assert run_script(cluster, tmp_path, source, MODULES) == "True"
 
 
 def test_workers_do_not_import_a_module_that_only_the_client_uses(cluster, tmp_path):

@@ -14,6 +14,7 @@ from tests.support import run_caravel
 SITE_SOURCE = """
 # The standard library adapts to its real platform, so it is imported first.
 import asyncio, ctypes, mmap, os, platform, re, select, shutil, signal, socket, sys, tempfile, time
+import psutil  # So does psutil.
 
 for name in ("fcntl", "grp", "pwd", "resource", "uvloop"):
     sys.modules[name] = None

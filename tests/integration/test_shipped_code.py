@@ -64,22 +64,23 @@ def test_dynamic_import_does_not_ship_the_script(cluster, tmp_path):
     assert run_script(cluster, tmp_path, source) == "1"
 
 
-def test_module_that_submits_its_own_tasks_at_import_is_refused(cluster, tmp_path):
+def test_module_that_submits_its_own_tasks_at_import_submits_once(cluster, tmp_path):
     module_source = f"""
         import caravel
         @caravel.task
         def get_number():
             return 1
-        RUN_ID = caravel.connect({str(tmp_path / "copy.toml")!r}).submit(get_number.bind()).id
+        client = caravel.connect({str(tmp_path / "copy.toml")!r})
+        RUN_ID = client.submit(get_number.bind(), name="submitted-at-import").id
     """
     source = """
         shutil.copy(sys.argv[1], pathlib.Path(__file__).with_name("copy.toml"))
         import job
         run = client.get_run(job.RUN_ID)
-        print(run.wait(timeout=120), run.get_info().failure)
+        print(run.result(timeout=120), len(client.list_runs(name_prefix="submitted-at-import")))
     """
     output = run_script(cluster, tmp_path, source, {"job.py": textwrap.dedent(module_source)})
-    assert output.startswith("failed") and "top-level code of module 'job'" in output
+    assert output == "1 1"
 
 
 def test_lazy_imports_work_without_the_client_files(cluster, tmp_path):
@@ -104,12 +105,13 @@ def test_lazy_imports_work_without_the_client_files(cluster, tmp_path):
     assert run_script(cluster, tmp_path / "project", source, modules) == "(1, 2, 3)"
 
 
-def test_each_submit_sees_the_latest_edit(cluster, tmp_path):
+def test_each_submit_sees_the_latest_reload(cluster, tmp_path):
     source = """
         import utils
         runs = []
         for version in range(10, 99):
             pathlib.Path(utils.__file__).write_text(f"def get_version(): return {version}")
+            importlib.reload(utils)
             runs.append(client.submit(caravel.task(utils.get_version).bind()))
         print([run.result(timeout=120) for run in runs])
     """
@@ -389,18 +391,12 @@ def test_tasks_see_assignments_made_outside_the_call_stack(cluster, tmp_path):
     assert run_script(cluster, tmp_path, source, modules) == "(5, {'a': 1})"
 
 
-def test_per_process_module_state_does_not_travel(cluster, tmp_path):
+def test_module_values_are_those_of_the_client(cluster, tmp_path):
     source = """
-        from caravel.graph.compiler import compile_outputs
         import state, tasks
-        node = tasks.read_state.bind()
-        templates = compile_outputs(node).plan.templates
-        caravel.run_sequential(node)
-        assert state.CALLS and state.CACHE and state.is_initialized
-        assert compile_outputs(node).plan.templates == templates
-        run = client.submit(node, environment_variables={"RUN_MODE": "fast"})
-        pid, *values = run.result(timeout=120)
-        print(pid != state.PID, values)
+        expected = tasks.read_state()
+        run = client.submit(tasks.read_state.bind(), environment_variables={"RUN_MODE": "fast"})
+        print(run.result(timeout=120) == expected, expected[1:])
     """
     state = """
         import os, threading
@@ -429,7 +425,7 @@ def test_per_process_module_state_does_not_travel(cluster, tmp_path):
                 return state.PID, state.MODE, state.SPEED, state.PLUGINS
     """
     modules = {"state.py": textwrap.dedent(state), "tasks.py": textwrap.dedent(tasks)}
-    assert run_script(cluster, tmp_path, source, modules) == "True ['fast', 2, ['tasks']]"
+    assert run_script(cluster, tmp_path, source, modules) == "True ('slow', 1, ['tasks'])"
 
 
 def test_time_zone_applies_to_its_run_only(client):
@@ -445,4 +441,8 @@ def test_traceback_has_the_source_of_a_notebook_cell(client, monkeypatch):
     source, path = "lambda: 1 / 0", "/absent/cell.py"
     monkeypatch.setitem(linecache.cache, path, (len(source), None, [source], path))
     with pytest.raises(caravel.RunFailedError, match=f"in <lambda>\n    {source}\n"):
-        client.submit(caravel.task(eval(compile(source, path, "eval")), retries=0).bind()).result()
+        client.submit(
+            caravel.task(
+                eval(compile(source, path, "eval"), vars(sys.modules["__main__"])), retries=0
+            ).bind()
+        ).result()

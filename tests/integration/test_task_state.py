@@ -1,4 +1,4 @@
-"""A task's changes to captured data reach no other task, and those to modules no other run."""
+"""A task's changes to captured data and to modules reach no other task."""
 
 import decimal
 import functools
@@ -130,15 +130,15 @@ def test_memoized_function_keeps_its_results_for_one_run(compute_outputs, table_
         ("def add(items=[]): items.append(0); return len(items)", "return add()"),
         ("class State: count = 0", "State.count += 1; return State.count"),
         ("ARRAY = numpy.zeros(1)", "return numpy.add(ARRAY, 1, out=ARRAY)[0]"),
-        ("COUNTER = (number for number in range(1, 9))", "return next(COUNTER)"),
-        ("load = functools.cache(lambda: [])", "load().append(0); return len(load())"),
+        ("COUNTER = iter(range(1, 9))", "return next(COUNTER)"),
+        ("load = functools.cache(lambda: []); load()", "load().append(0); return len(load())"),
     ],
 )
-def test_module_state_lasts_for_one_run(client, import_source, definition, statement):
+def test_module_state_lasts_for_one_task(client, import_source, definition, statement):
     source = f"import functools, numpy\n{definition}\ndef increment(): {statement}"
     increment = caravel.task(import_source(source).increment)
     for _ in range(3):
-        assert sorted(client.submit([increment.bind(), increment.bind()]).result(60)) == [1, 2]
+        assert sorted(client.submit([increment.bind(), increment.bind()]).result(60)) == [1, 1]
 
 
 def test_state_from_outside_a_constant_module_lasts_for_one_run(client, import_source):
@@ -240,17 +240,14 @@ def test_keyed_graph_refuses_a_shared_generator(client):
 
 
 @pytest.mark.parametrize("seed", ["7", "", "os.getpid()"])
-def test_module_generator_is_refused_only_with_a_fixed_seed(compute_outputs, import_source, seed):
+def test_module_generator_is_refused_with_any_seed(compute_outputs, import_source, seed):
     module = import_source(f"""
         import os, numpy
         generator = numpy.random.default_rng({seed})
         def draw_number(): return generator.random()
     """)
     nodes = [caravel.task(module.draw_number).bind() for _ in range(2)]
-    if seed == "7":
-        assert_draw_is_refused(compute_outputs, nodes)
-    else:
-        assert len(set(compute_outputs(nodes))) == 2
+    assert_draw_is_refused(compute_outputs, nodes)
 
 
 def draw_global_numbers():
@@ -297,8 +294,12 @@ def test_seed_of_a_module_applies_to_its_import_only(client, import_source, is_l
 
 
 def read_interpreter_settings():
-    log_settings = logging.root.level, len(logging.root.handlers)
-    return decimal.getcontext().prec, np.geterr()["divide"], warnings.filters[0][0], *log_settings
+    return (
+        decimal.getcontext().prec,
+        np.geterr()["divide"],
+        warnings.filters[0][0],
+        logging.root.level,
+    )
 
 
 def change_interpreter_settings():
@@ -308,25 +309,23 @@ def change_interpreter_settings():
     logging.basicConfig(level=logging.ERROR, force=True)
 
 
-def test_interpreter_settings_belong_to_their_task_or_module(client, import_source):
+def test_interpreter_settings_are_those_of_the_client_in_each_task(client, import_source):
+    def assert_settings_equal_those_of_the_client():
+        bind = caravel.task(module.call_function).bind
+        node = bind(read_interpreter_settings, bind(change_interpreter_settings))
+        assert client.submit(node).result(60) == read_interpreter_settings()
+
     with decimal.localcontext(), np.errstate(), warnings.catch_warnings():
         module = import_source("""
-            import decimal, logging, numpy, warnings
-            logging.basicConfig(level=logging.INFO)  # No effect beside pytest's handlers.
+            import decimal, numpy, warnings
             decimal.getcontext().prec = 50
             numpy.seterr(divide="ignore")
             warnings.simplefilter("once")
             def call_function(function, *inputs): return function()
         """)
-    defaults = client.submit(caravel.task(read_interpreter_settings).bind()).result(60)
-    cases = (
-        (module.call_function, (50, "ignore", "once", logging.INFO, 1)),
-        (lambda call, *_: call(), defaults),
-    )
-    for function, expected in cases * 2:
-        bind = caravel.task(function).bind
-        node = bind(read_interpreter_settings, bind(change_interpreter_settings))
-        assert client.submit(node).result(60) == expected
+        assert read_interpreter_settings()[:3] == (50, "ignore", "once")
+        assert_settings_equal_those_of_the_client()
+    assert_settings_equal_those_of_the_client()
 
 
 @pytest.mark.parametrize("array_count", [1, 200])

@@ -263,6 +263,7 @@ def test_operator_settings_override_the_defaults(monkeypatch):
         return list(map(os.environ.get, names))
 
     with caravel.LocalCluster(workers=1, slots=1, shards=1) as cluster, cluster.connect() as client:
+        monkeypatch.undo()  # Variables that the client sets would travel.
         assert run_function(client, report_settings) == ["2", "77", None]
 
 
@@ -351,5 +352,7 @@ def test_variables_that_a_shipped_module_sets_belong_to_its_runs(
     from tile_settings import get_bucket
 
     for _ in range(2):
+        monkeypatch.setenv("TILE_BUCKET", "scenes")
         assert run_function(single_slot_client, get_bucket) == "scenes"
+        monkeypatch.delenv("TILE_BUCKET")
         assert run_function(single_slot_client, os.getenv, "TILE_BUCKET") is None

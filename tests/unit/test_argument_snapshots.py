@@ -1,6 +1,7 @@
 """A task receives the values that its arguments had at `bind`."""
 
 import dataclasses
+import pathlib
 import tracemalloc
 import weakref
 
@@ -10,7 +11,7 @@ import pytest
 
 import caravel
 from caravel.graph.compiler import compile_outputs
-from caravel.serialization.arguments import snapshots as argument_snapshots
+from caravel.serialization.task_state import buffers, change_monitor
 
 return_value = caravel.task(lambda value: value)
 
@@ -73,13 +74,31 @@ def test_small_argument_is_compared_at_every_bind():
     assert [result["is_selected"] for result in results] == [False, True, False]
 
 
-def test_large_argument_is_stored_once_and_compared_rarely(monkeypatch):
+@pytest.fixture
+def disable_write_tracking(monkeypatch):
+    monkeypatch.setattr(buffers, "protect_range", lambda start, stop: None)
+    monkeypatch.setattr(change_monitor, "MAX_TOTAL_COMPARISON_COST", 300_000)
+
+
+def test_long_list_of_paths_in_each_argument_is_serialized_a_few_times():
+    class CountedPath(pathlib.PurePosixPath):
+        def __reduce__(self):
+            reductions.append(None)
+            return pathlib.PurePosixPath, (str(self),)
+
+    reductions = []
+    paths = [CountedPath(f"{index}.tif") for index in range(500)]
+    nodes = [return_value.bind({"paths": paths, "index": index}) for index in range(500)]
+    assert len(compile_outputs(nodes).plan.literal_blob_ids) == 1
+    assert len(reductions) <= 2 * len(paths)
+    assert caravel.run_sequential(nodes[7]) == {"paths": paths, "index": 7}
+
+
+def test_large_argument_is_stored_once_and_compared_rarely(monkeypatch, disable_write_tracking):
     comparisons = []
-    compute_fingerprint = argument_snapshots.compute_array_fingerprint
+    compute_digest = buffers.compute_digest
     monkeypatch.setattr(
-        argument_snapshots,
-        "compute_array_fingerprint",
-        lambda array: comparisons.append(None) or compute_fingerprint(array),
+        buffers, "compute_digest", lambda data: comparisons.append(None) or compute_digest(data)
     )
     array = np.zeros(1_000_000)
     nodes = [return_value.bind({"array": array, "index": index}) for index in range(3000)]
@@ -98,7 +117,7 @@ def test_views_with_equal_content_share_memory():
 
 
 @pytest.mark.parametrize("later_bind_count", [0, 1, 1000])
-def test_change_between_comparisons_is_refused(later_bind_count):
+def test_change_between_comparisons_is_refused(later_bind_count, disable_write_tracking):
     array = np.zeros(1_000_000)
     nodes = [return_value.bind([array]) for _ in range(100)]
     array[0] = 1
@@ -108,7 +127,7 @@ def test_change_between_comparisons_is_refused(later_bind_count):
             compile_outputs(nodes)
 
 
-def test_large_argument_may_change_after_submission():
+def test_large_argument_may_change_after_submission(disable_write_tracking):
     array = np.zeros(1_000_000)
     read_item = caravel.task(lambda values: values[0])
     nodes = [read_item.bind(array) for _ in range(100)]

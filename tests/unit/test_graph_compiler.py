@@ -54,7 +54,7 @@ def test_plan_is_depth_first_with_distinct_inputs():
     assert successors == [[1, 3], [4], [3], [4], []]
     options = [(item.retries, item.timeout_s, item.is_checkpoint) for item in plan.templates]
     assert options == [(2, None, False), (0, 5.0, True)]
-    assert plan.templates[0].environment_blob_id is None
+    assert len({item.environment_blob_id for item in plan.templates}) == 1
     assert list(unpack_indices(plan.output_indices)) == [1, 4]
     assert build_result(plan.metadata, [4, 10]) == {"join": 10, "others": (4, [10])}
     assert build_partial_result(plan.metadata, {1: 4}, 0) == {"join": 0, "others": (4, [0])}
@@ -166,7 +166,7 @@ def test_total_size_of_inline_blobs_is_bounded():
     compiled = compile_outputs([caravel.task(function).bind() for function in functions])
     inline_blobs = compiled.plan.inline_blobs
     assert sum(map(len, inline_blobs.values())) <= limits.MAX_TOTAL_INLINE_BLOB_SIZE
-    assert len(inline_blobs) + len(compiled.stored_blobs) == 300
+    assert len(inline_blobs) + len(compiled.stored_blobs) == 300 + 1  # And the environment.
 
 
 @pytest.mark.parametrize("item_count", [1, 2, 3, 4, 10, 28])

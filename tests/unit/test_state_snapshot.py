@@ -2,7 +2,6 @@
 
 import collections
 import dataclasses
-import hashlib
 import io
 import random
 import types
@@ -10,6 +9,7 @@ import types
 import numpy as np
 import pytest
 
+from caravel.serialization.task_state import buffers
 from caravel.serialization.task_state.snapshot import StateSnapshot
 
 
@@ -34,17 +34,51 @@ class Point:
         (np.zeros(2), "value.flags.writeable = False"),
         (np.zeros((), "M8[s]"), "value += 1"),
         (lambda x=1: x, "value.__defaults__ = (2,)"),
+        ([1] * 1000, "value[500] = True"),
+        ([1] * 1000, "value.clear()"),
+        ([[index] for index in range(10_000)], "value[-1][0] = 0"),
+        (dict.fromkeys(range(1000), 1), "value[999] = 1.0"),
+        (dict.fromkeys(map(str, range(1000))), "value['a'] = value.pop('999')"),
+        (np.array([None, [1]], object), "value[1].pop()"),
+        (np.ma.zeros(2), "value[0] = __import__('numpy').ma.masked"),
+        (bytearray(1), "value[0] = 1"),
+        (io.BytesIO(), "value.write(b'a')"),
+        (random.Random(), "value.random()"),
+        (iter([1, 2]), "next(value)"),
     ],
 )
 def test_change_is_detected(value, statement):
-    snapshot = StateSnapshot([value], (), 1024)
+    snapshot = StateSnapshot([value])
     assert snapshot.is_current()
     exec(statement, {"value": value})
     assert not snapshot.is_current()
 
 
-@pytest.mark.parametrize(
-    "value", [bytearray(1), io.BytesIO(), hashlib.md5(), random.Random(), iter([]), np.zeros(1024)]
-)
-def test_state_that_cannot_be_compared_counts_as_changed(value):
-    assert not StateSnapshot([value], (), 1024).is_current()
+@pytest.mark.parametrize("index", [0, 500_000, -1])
+@pytest.mark.parametrize("is_tracked", [True, False])
+def test_write_to_a_large_array_is_detected_through_each_view(monkeypatch, index, is_tracked):
+    if not is_tracked:
+        monkeypatch.setattr(buffers, "protect_range", lambda start, stop: None)
+    array = np.zeros(1_000_001)
+    snapshots = [StateSnapshot([view]) for view in (array, array[1:], array[1::1][::-1])]
+    assert all(snapshot.is_current() for snapshot in snapshots * 2)
+    array[1:][index] = 1
+    assert not any(snapshot.is_current() for snapshot in snapshots * 2)
+
+
+def test_write_by_the_kernel_is_detected(tmp_path):
+    (tmp_path / "data").write_bytes(b"x" * 8)
+    array = np.zeros(1_000_000)
+    snapshot = StateSnapshot([array])
+    assert snapshot.is_current() and snapshot.is_current()
+    with open(tmp_path / "data", "rb", buffering=0) as file:
+        file.readinto(array[500_000:500_001])
+    assert not snapshot.is_current()
+
+
+def test_write_to_a_mapped_file_is_detected(tmp_path):
+    array = np.memmap(tmp_path / "data", mode="w+", shape=1_000_000)
+    snapshot = StateSnapshot([array])
+    assert snapshot.is_current() and snapshot.is_current()
+    np.memmap(tmp_path / "data")[500_000] = 1
+    assert not snapshot.is_current()

@@ -1,5 +1,6 @@
-"""Building a graph from `FILE.py:FUNCTION` and command-line arguments."""
+"""Building a graph from `FILE.py:FUNCTION` or `PACKAGE.MODULE:FUNCTION`, and arguments."""
 
+import importlib.util
 import sys
 import traceback
 import types
@@ -8,31 +9,47 @@ from pathlib import Path
 
 from caravel.cli.pipeline_arguments import convert_arguments
 from caravel.protocol.errors import GraphError, InvalidArgumentError
-
-_MODULE_NAME = "__caravel_pipeline__"
+from caravel.serialization.modules.locations import PIPELINE_MODULE_NAME
 
 
 def build_pipeline_outputs(target: str, arguments: Sequence[str]) -> object:
-    """Execute the file that `target` names, and return what its function returns."""
-    file_name, _, function_name = target.rpartition(":")
-    if not file_name:
-        raise InvalidArgumentError(f"target={target!r} must have the form FILE.py:FUNCTION")
+    """Load the file or module that `target` names, and return what its function returns."""
+    name, _, function_name = target.rpartition(":")
+    if not name:
+        raise InvalidArgumentError(
+            f"target={target!r} must have the form FILE.py:FUNCTION or PACKAGE.MODULE:FUNCTION"
+        )
+    is_module_name = all(map(str.isidentifier, name.split("."))) and not name.endswith(".py")
+    module = (
+        _import_module(name) if is_module_name and not Path(name).is_file() else _load_file(name)
+    )
+    function = getattr(module, function_name, None)
+    if not callable(function):
+        raise InvalidArgumentError(f"{name} defines no function named {function_name!r}")
+    return _call_user_code(function, *convert_arguments(function, function_name, arguments))
+
+
+def _import_module(name: str) -> object:
+    """Search the working directory first, as `python -m` does, and its `src` directory last."""
+    sys.path.insert(0, str(Path.cwd()))
+    sys.path.append(str(Path.cwd() / "src"))
+    if not importlib.util.find_spec(name.partition(".")[0]):
+        raise InvalidArgumentError(
+            f"module={name!r} is not found; install its package, or run from its project directory"
+        )
+    return _call_user_code(importlib.import_module, name)
+
+
+def _load_file(file_name: str) -> object:
+    """Run the file as a script, so that workers never run its top level."""
     path = Path(file_name).absolute()
     if not path.is_file():
         raise InvalidArgumentError(f"the pipeline file {path} does not exist")
     sys.path.insert(0, str(path.parent))
-    module = sys.modules[_MODULE_NAME] = types.ModuleType(_MODULE_NAME)
+    module = sys.modules[PIPELINE_MODULE_NAME] = types.ModuleType(PIPELINE_MODULE_NAME)
     module.__file__ = str(path)
-    try:
-        _call_user_code(_execute_file, path, module)
-        function = getattr(module, function_name, None)
-        if not callable(function):
-            raise InvalidArgumentError(f"{path} defines no function named {function_name!r}")
-        return _call_user_code(function, *convert_arguments(function, function_name, arguments))
-    finally:
-        # The definitions of a module that is not in `sys.modules` are pickled by value, like a
-        # script's. Workers then never run the file's top-level code.
-        del sys.modules[_MODULE_NAME]
+    _call_user_code(_execute_file, path, module)
+    return module
 
 
 def _execute_file(path: Path, module: types.ModuleType) -> None:

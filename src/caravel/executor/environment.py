@@ -1,21 +1,26 @@
-"""Switches an executor between the modules, classes and environment variables of runs."""
+"""Imports the local modules of the one environment that an executor serves."""
 
+import contextlib
 import importlib.machinery
 import importlib.util
 import marshal
 import os
 import sys
-import time
+import traceback
 import types
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
+from caravel.executor.file_protection import FileProtection
 from caravel.executor.global_generators import swap_generator_states
-from caravel.executor.interpreter_settings import InterpreterSettings, settings_tracker
-from caravel.serialization.classes import activate_classes, load_classes
+from caravel.executor.package_files import iterate_distributions, map_package_directories
+from caravel.protocol.errors import SerializationError
+from caravel.serialization.classes import add_copied_classes, load_classes
 from caravel.serialization.generators import generator_tracker
-from caravel.serialization.modules.environment_spec import (
+from caravel.serialization.modules.locations import SCRIPT_NAMES
+from caravel.serialization.modules.stored_environment import (
     EnvironmentSpec,
     initializing_module_names,
 )
@@ -24,163 +29,138 @@ from caravel.serialization.values import deserialize_value
 
 
 class Environment:
-    """One loaded `EnvironmentSpec`. While active, it is the finder and loader of its modules."""
+    """The finder and loader of the modules of an `EnvironmentSpec`."""
 
     def __init__(self, spec: EnvironmentSpec) -> None:
-        self.module_variables: dict[str, str | None] = {}  # Set during imports of its modules.
-        self.modules: list[types.ModuleType] = []  # Those whose import has started.
-        self.settings: InterpreterSettings | None = None  # As its modules' imports left them.
+        self.import_count = 0
+        self._is_repeating_imports = False
+        self._file_protection = FileProtection(self)
         self._spec = spec
-        self._package_names = {name.partition(".")[0] for name in spec.modules}
-        self._requested_names: set[str] = set()
-        self._inactive_modules: dict[str, types.ModuleType] = {}
-        self._shadowed_modules: dict[str, types.ModuleType] = {}
-        self._shadowed_variables: dict[str, str | None] = {}
-        self._classes: dict[str, type] | None = None
-        self._generators: list[object] = []
-        self._unassigned_objects = spec.module_objects
-        self._should_swap_generators = not spec.is_stateless and any(
-            b"seed" in module.bytecode for module in spec.modules.values()
-        )
+        self._directories = map_package_directories(spec)
+        self._task_module_names: list[str] = []  # Imported by tasks, and not by the client.
+        self._has_missing_package = False
         self._generator_states: list[Any] | None = None
-
-    def activate(self) -> None:
-        if self._spec.variables:
-            self._shadowed_variables = {name: os.environ.get(name) for name in self._spec.variables}
-            assign_variables(self._spec.variables)
-        modules = sys.modules
-        for package_name in self._package_names:
-            if package_name in modules:
-                for name in list(modules):
-                    if name.partition(".")[0] == package_name:
-                        self._shadowed_modules[name] = modules.pop(name)
-        modules.update(self._inactive_modules)
+        package_names = {name.partition(".")[0] for name in spec.modules}
+        if not package_names.isdisjoint(sys.modules):
+            for name in [name for name in sys.modules if name.partition(".")[0] in package_names]:
+                del sys.modules[name]
         sys.meta_path.insert(0, self)
-        if self._classes is None and self._spec.class_definitions:
-            generator_tracker.take_generators()
-            self._classes = load_classes(self._spec.class_definitions)
-            self._generators = [item for _, item in generator_tracker.take_generators()]
-        if self._classes:
-            activate_classes(self._classes)
-        if self._unassigned_objects is not None:
-            generator_tracker.take_generators()
-            assign_objects(self._unassigned_objects)
-            self._unassigned_objects = None
-            self._generators += [item for _, item in generator_tracker.take_generators()]
-        if self._generators:
-            generator_tracker.run_generators = self._generators
+        sys.path += map(os.fsdecode, spec.search_paths)
+        if spec.version_1 is None:
+            self._main_module = sys.modules["__main__"]
+            sys.modules.update({name: types.ModuleType(name) for name in SCRIPT_NAMES})
 
-    def deactivate(self) -> None:
-        """Undo `activate`, also one that raised."""
-        if self._classes:
-            activate_classes({})
-        if self._generators:
-            generator_tracker.run_generators = []
-        if self in sys.meta_path:
-            sys.meta_path.remove(self)
-        modules = sys.modules
-        self._inactive_modules = {}
-        for name in self._requested_names:
-            if name in modules:
-                self._inactive_modules[name] = modules.pop(name)
-        if self._shadowed_modules:
-            modules.update(self._shadowed_modules)
-            self._shadowed_modules = {}
-        if self._shadowed_variables:
-            assign_variables(self._shadowed_variables)
-            self._shadowed_variables = {}
+    def load_version_1_state(self) -> None:
+        if (spec := self._spec.version_1) is not None:
+            add_copied_classes(classes := load_classes(spec.class_definitions))
+            self._classes = classes
+            if spec.module_objects is not None:
+                assign_objects(spec.module_objects)
+            generators = generator_tracker.take_generators()
+            generator_tracker.run_generators = [generator for _, generator in generators]
 
-    def list_classes(self) -> list[type]:
-        return list(self._classes.values()) if self._classes else []
-
-    def import_module(self, name: str) -> None:
-        """Import `name` if it is shipped.
-
-        This is the recipe "Approximating importlib.import_module()" of the `importlib` docs. In an
-        executor it costs a fraction of the import system. See journal/code-versions.md.
-        """
-        if name in sys.modules or name not in self._spec.modules:
-            return
-        parent_name, _, child_name = name.rpartition(".")
-        if parent_name:
-            self.import_module(parent_name)
-        if name in sys.modules or (spec := self.find_spec(name)) is None:
-            return
-        module = sys.modules[name] = types.ModuleType(name)
-        namespace = vars(module)
-        namespace.update(__spec__=spec, __loader__=self, __package__=parent_name)
-        if spec.origin is not None:
-            namespace.update(__file__=spec.origin, __cached__=None)
-        if spec.submodule_search_locations is not None:
-            namespace.update(__path__=spec.submodule_search_locations, __package__=name)
+    @contextlib.contextmanager
+    def repeat_imports(self) -> Iterator[None]:
+        """The client has made the imports of this block too, and its values replace theirs."""
+        self._is_repeating_imports = self._file_protection.is_enabled = not self._spec.version_1
         try:
-            self.exec_module(module)
-        except BaseException:
+            yield
+        finally:
+            self._is_repeating_imports = self._file_protection.is_enabled = False
+
+    def remove_task_modules(self) -> None:
+        """The top level of a module that a task has imported saw that task's state."""
+        while self._task_module_names:
+            parent_name, _, child_name = (name := self._task_module_names.pop()).rpartition(".")
             sys.modules.pop(name, None)
-            raise
-        if parent_name:
-            setattr(sys.modules[parent_name], child_name, sys.modules[name])
+            getattr(sys.modules.get(parent_name), "__dict__", {}).pop(child_name, None)
 
     def find_spec(
         self, name: str, path: object = None, target: object = None
     ) -> importlib.machinery.ModuleSpec | None:
-        # A submodule that was not shipped may load from the file system, and belongs here too.
-        if name.partition(".")[0] in self._package_names:
-            self._requested_names.add(name)
-        module = self._spec.modules.get(name)
-        if module is None:
+        if (module := self._spec.modules.get(name)) is None:
             return None
         spec = importlib.machinery.ModuleSpec(
             name,
             self,  # type: ignore[arg-type]  # Importing `importlib.abc.Loader` takes milliseconds.
-            origin=module.file_path,
+            origin=None if module.file_path is None else self._map_path(module.file_path),
         )
         spec.has_location = module.file_path is not None
-        spec.submodule_search_locations = module.search_paths
+        if module.search_paths is not None:
+            spec.submodule_search_locations = list(map(self._map_path, module.search_paths))
         return spec
+
+    def _map_path(self, path: bytes) -> str:
+        for client_directory, directory in self._directories.items():
+            if (path + b"/").startswith(client_directory + b"/"):
+                return os.fsdecode(directory + path[len(client_directory) :])
+        return os.fsdecode(path)
 
     def create_module(self, spec: importlib.machinery.ModuleSpec) -> None:
         """Select the default module type."""
 
     def exec_module(self, module: types.ModuleType) -> None:
         """A module's seed applies to later imports, and not to a task that imports it."""
-        if not self._should_swap_generators:
-            return self._initialize_module(module)
-        self._should_swap_generators = False  # For nested imports.
+        bytecode = zlib.decompress(self._spec.modules[module.__name__].compressed_bytecode)
+        if initializing_module_names or self._spec.version_1 is None:
+            return self._initialize_module(module, bytecode)
         task_states = swap_generator_states(self._generator_states)
         try:
-            self._initialize_module(module)
+            self._initialize_module(module, bytecode)
         finally:
-            self._should_swap_generators = True
             self._generator_states = swap_generator_states(task_states)
 
-    def _initialize_module(self, module: types.ModuleType) -> None:
-        self.modules.append(module)
-        if bytecode := self._spec.modules[module.__name__].bytecode:
-            initializing_module_names.add(name := module.__name__)
-            try:
-                exec(marshal.loads(bytecode), module.__dict__)
-            finally:
-                initializing_module_names.discard(name)
-        if values := self._spec.module_values.get(module.__name__):
-            assign_globals(module.__dict__, deserialize_value(values))
-        for name in self._spec.deleted_names.get(module.__name__, ()):
-            module.__dict__.pop(name, None)
-        if not self._spec.is_stateless:
-            self.settings = settings_tracker.capture_changed_settings()
+    def _initialize_module(self, module: types.ModuleType, bytecode: bytes) -> None:
+        self.import_count += 1
+        self._file_protection.install_hook_for(bytecode)
+        initializing_module_names.add(name := module.__name__)
+        try:
+            exec(marshal.loads(bytecode) if bytecode else "", vars(module))
+        finally:
+            initializing_module_names.discard(name)
+        if (spec := self._spec.version_1) is not None:
+            if values := spec.module_values.get(name):
+                assign_globals(vars(module), deserialize_value(values))
+            for deleted_name in spec.deleted_names.get(name, ()):
+                vars(module).pop(deleted_name, None)
+        elif not self._is_repeating_imports:
+            self._task_module_names.append(name)
 
-    def get_source(self, name: str) -> str | None:
+    def skip_statement(self, is_configuration: bool) -> None:
+        """Handle the exception of a top-level statement. `TopLevel` compiles in this call."""
+        error, frame = sys.exception(), sys._getframe(1)
+        assert error is not None
+        if not self._is_repeating_imports or isinstance(error, MemoryError | SerializationError):
+            raise error
+        self._has_missing_package |= isinstance(error, ImportError)
+        cause = "".join(traceback.format_exception_only(error)).strip()
+        text = f"{frame.f_code.co_filename}:{frame.f_lineno} fails on this worker ({cause:.500})"
+        # A package that this worker lacks needs no configuration.
+        if is_configuration and not (self._has_missing_package and isinstance(error, NameError)):
+            raise SerializationError(
+                f"{text}, and may configure an installed package; move it into a function"
+            ) from error
+        print(f"caravel: {text}; the task uses the client's values", file=sys.stderr)
+
+    def get_source(self, name: str) -> str:
         """Supply the lines of tracebacks."""
-        source = self._spec.modules[name].compressed_source
-        return importlib.util.decode_source(zlib.decompress(source)) if source else None
+        source = zlib.decompress(self._spec.modules[name].compressed_source)
+        return importlib.util.decode_source(source)
 
+    def get_data(self, path: str) -> bytes:
+        """Serve `pkgutil.get_data`."""
+        for module in self._spec.modules.values():
+            if module.file_path is not None and self._map_path(module.file_path) == path:
+                return zlib.decompress(module.compressed_source)
+        return Path(path).read_bytes()
 
-def assign_variables(variables: Mapping[str, str | None]) -> None:
-    """Set environment variables, and delete those whose value is None."""
-    for name, value in variables.items():
-        if value is None:
-            os.environ.pop(name, None)
-        else:
-            os.environ[name] = value
-    if "TZ" in variables:
-        time.tzset()  # The C library caches the time zone.
+    def get_resource_reader(self, name: str) -> object:
+        """Serve `importlib.resources`."""
+        module = self._spec.modules[name]
+        path = module.file_path or os.path.join((module.search_paths or [b""])[0], b"__init__.py")
+        readers = importlib.import_module("importlib.readers")
+        return readers.FileReader(types.SimpleNamespace(path=self._map_path(path)))
+
+    def find_distributions(self, context: Any = None) -> Iterator[object]:
+        """Serve `importlib.metadata`."""
+        return iterate_distributions(self._spec.distributions, getattr(context, "name", None))

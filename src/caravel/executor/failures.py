@@ -3,7 +3,7 @@
 import errno
 import traceback
 
-from caravel.protocol.errors import SharedGeneratorError
+from caravel.protocol.errors import SerializationError, SharedGeneratorError
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.tasks import FailureKind, TaskFailure
 from caravel.serialization.values import serialize_value
@@ -22,7 +22,8 @@ def select_failure_kind(error: BaseException, message_prefix: str) -> FailureKin
         return "worker_fault"
     if isinstance(error, ImportError) and message_prefix.startswith("cannot load"):
         return "declined"
-    is_from_function = not message_prefix and not isinstance(error, SharedGeneratorError)
+    is_refusal = isinstance(error, SerializationError | SharedGeneratorError)
+    is_from_function = not message_prefix and not is_refusal
     is_retryable = is_from_function or isinstance(error, OSError | MemoryError)
     return "exception" if is_retryable else "serialization"
 

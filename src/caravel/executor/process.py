@@ -2,7 +2,6 @@
 
 import contextlib
 import contextvars
-import logging
 import os
 import socket
 import sys
@@ -17,13 +16,11 @@ from caravel.executor.functions import FunctionCache
 from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
-from caravel.executor.interpreter_settings import settings_tracker
 from caravel.executor.lazy_imports import LazyImportRecorder
 from caravel.executor.leftovers import LeftoverDetector
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
-from caravel.executor.variables import variable_tracker
 from caravel.protocol.errors import PermissionDeniedError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
@@ -69,9 +66,6 @@ class Executor:
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
 
     def serve_forever(self) -> NoReturn:
-        settings_tracker.context.run(self._serve_tasks)
-
-    def _serve_tasks(self) -> NoReturn:
         while True:
             self.serve_task()
 
@@ -111,12 +105,7 @@ class Executor:
             )
             # The worker expects this process to have cached the function and read the inputs.
             return TaskFailed(build_failure("declined", error, ""), should_retire=True)
-        if settings_tracker.context:  # An earlier task has set a context variable.
-            reply = contextvars.Context().run(self.execute_task, task)
-        else:
-            reply = self.execute_task(task)
-        if settings_tracker.was_called or logging.root.handlers:
-            settings_tracker.restore_settings()
+        reply = contextvars.Context().run(self.execute_task, task)
         if not self._process_state.restore_state():
             reply.should_retire = True
         if type(reply) is TaskFailed:
@@ -124,7 +113,6 @@ class Executor:
                 set_arguments_text(reply.failure, self._describe_arguments(task))
             if int in map(type, task.inputs):
                 reply.should_retire = True  # The channel has unread inputs.
-        variable_tracker.end_task()
         # The reply lets the worker recycle the inputs' memory, so they are released first.
         if not self._reader.release_inputs():
             reply.should_retire = True
@@ -148,9 +136,10 @@ class Executor:
         error_prefix = "cannot load the function: "
         try:
             if task.code is not None and task.code.evicted_key is not None:
-                self.functions.evict_function(task.code.evicted_key, task.function_key)
-            function = self.functions.prepare_function(task.function_key, task.code, task.run_id)
-            variable_tracker.is_task_running = True
+                self.functions.evict_function(task.code.evicted_key)
+            function = self.functions.prepare_function(
+                task.function_key, task.code, task.run_id, task.literals
+            )
             if task.code is not None:
                 self._lazy_imports.start_recording()
             error_prefix = "cannot load the arguments: "
@@ -195,6 +184,9 @@ class Executor:
         except BaseException as error:
             if os.getpid() != self.pid:
                 exit_forked_child(error)
+            context = self.functions.context if isinstance(error, OSError) else None
+            if context and (problem := context.working_directory.describe_problem()):
+                error.add_note(problem)
             kind = select_failure_kind(error, error_prefix)
             return TaskFailed(build_failure(kind, error, error_prefix))
 

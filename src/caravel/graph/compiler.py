@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from caravel.graph.environments import build_environment
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import convert_keyed_graph, return_value
 from caravel.graph.metadata import (
@@ -19,23 +20,26 @@ from caravel.graph.metadata import (
     list_leaves,
     map_leaves,
 )
-from caravel.graph.nodes import Node, Task, task
+from caravel.graph.nodes import Binding, Node, task
 from caravel.graph.options import validate_environment_variables
 from caravel.graph.traversal import (
     OrderedGraph,
-    build_serialization_error,
     check_limit,
     serialize_to_bytes,
 )
 from caravel.protocol import limits
+from caravel.protocol.code_limits import MAX_RESULT_CLASSES_SIZE
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
-from caravel.serialization.modules.environment_spec import EnvironmentSpec, serialize_environment
-from caravel.serialization.modules.local_modules import collect_local_modules
-from caravel.serialization.modules.module_values import ModuleValueCollector
-from caravel.serialization.modules.source_scan import are_modules_stateless
-from caravel.serialization.pickler import CodeReferences, serialize_classes
+from caravel.serialization.classes import register_class
+from caravel.serialization.context.capture import override_variables
+from caravel.serialization.context.record import ClientContext
+from caravel.serialization.modules.stored_environment import serialize_environment
+from caravel.serialization.pickler import is_class_pickled_by_value, serialize_classes
+from caravel.serialization.task_state.references import ReferenceCollector
+
+_ARRAY_MODULE_NAME = b"caravel.serialization.arrays"
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -68,33 +72,24 @@ def compile_outputs(
         # A run has at least one task, so that task returns the empty result.
         outputs = task(return_value).bind(outputs)
         output_nodes = [outputs]
-    references = CodeReferences()
+    references = ReferenceCollector()
     graph = OrderedGraph(output_nodes, references)
     shape = map_leaves(graph.task_indices.__getitem__, outputs)
     result_shape = serialize_to_bytes(shape, references, "a dict key in outputs")
 
     blobs = _BlobTable()
     functions = FunctionTable(graph, references)
-    spec = _build_environment(references, variables)
-    functions.add_generator_checks(spec.modules)
-    functions.share_repeated_buffers()
-    add_blob = functools.cache(blobs.add_blob)
-    function_blob_ids = {item: add_blob(data) for item, data in functions.list_functions()}
-    class_definitions = spec.class_definitions
-    is_empty = not (spec.modules or class_definitions or variables)
-    environment_blob_id = None if is_empty else blobs.add_blob(serialize_environment(spec))
-    templates, template_indices = _build_templates(function_blob_ids, environment_blob_id)
+    templates, template_indices = _build_templates(functions, variables, blobs)
     literal_blob_ids = [blobs.add_blob(bytes(blob)) for blob in graph.literal_blobs]
+    _add_function_literals(graph, functions, literal_blob_ids, blobs)
 
-    class_tokens = list(references.class_tokens.values())
+    class_tokens, class_definitions = _serialize_result_classes(functions, references)
     metadata = RunMetadata(result_shape, class_tokens, class_definitions, _encode_keys(graph))
     successor_indices = _list_successors(graph.input_indices)
     plan = Plan(
         task_count=len(graph.nodes),
         templates=templates,
-        template_indices=pack_indices(
-            list(map(template_indices.__getitem__, functions.node_tasks))
-        ),
+        template_indices=pack_indices(list(map(template_indices.__getitem__, functions.bindings))),
         input_offsets=_pack_offsets(graph.input_indices),
         input_indices=_pack_rows(graph.input_indices),
         successor_offsets=_pack_offsets(successor_indices),
@@ -110,7 +105,9 @@ def compile_outputs(
         metadata=encode_metadata(metadata),
     )
     check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
-    return CompiledGraph(plan, blobs.stored_blobs, module_names=frozenset(references.module_names))
+    return CompiledGraph(
+        plan, blobs.stored_blobs, module_names=_list_module_names(graph, functions)
+    )
 
 
 @pause_garbage_collection()
@@ -145,8 +142,8 @@ class _BlobTable:
         self.stored_blobs: dict[BlobId, bytes] = {}
         self._free_inline_size = limits.MAX_TOTAL_INLINE_BLOB_SIZE
 
-    def add_blob(self, data: bytes) -> BlobId:
-        blob_id = compute_content_blob_id(data)
+    def add_blob(self, data: bytes, blob_id: BlobId | None = None) -> BlobId:
+        blob_id = blob_id or compute_content_blob_id(data)
         if blob_id not in self.inline_blobs:
             if len(data) <= min(limits.MAX_INLINE_BLOB_SIZE, self._free_inline_size):
                 self.inline_blobs[blob_id] = data
@@ -156,41 +153,62 @@ class _BlobTable:
         return blob_id
 
 
-def _build_environment(references: CodeReferences, variables: dict[str, str]) -> EnvironmentSpec:
-    """The objects of a module may need further code, so this repeats until they add none."""
-    while True:
-        class_definitions = serialize_run_classes(references)
-        spec = EnvironmentSpec(collect_local_modules(references), class_definitions, variables)
-        reference_count = references.count_references()
-        if spec.modules:
-            collector = ModuleValueCollector(spec.modules, references)
-            for module_name in spec.modules:
-                if values := collector.collect_module(module_name):
-                    spec.module_values[module_name] = values
-                if deleted_names := collector.list_deleted_names(module_name):
-                    spec.deleted_names[module_name] = deleted_names
-            spec.module_objects = collector.serialize_objects()
-            has_objects = spec.module_objects is not None or collector.has_mutable_values
-            spec.is_stateless = not has_objects and are_modules_stateless(spec.modules, references)
-        if references.count_references() == reference_count:
-            return spec
+def _list_module_names(graph: OrderedGraph, functions: FunctionTable) -> frozenset[str]:
+    names = {name for capture in functions.data for name in capture.collector.module_names}
+    # An array's pickle names no class of NumPy, but this module, near its start.
+    pickles = (b"".join(graph.arguments), *functions.data.values(), *graph.literal_blobs)
+    if any(data.find(_ARRAY_MODULE_NAME, 0, limits.LITERAL_PACK_SIZE) >= 0 for data in pickles):
+        names.add("numpy")
+    return frozenset(names)
 
 
-def serialize_run_classes(references: CodeReferences) -> bytes:
+def _add_function_literals(
+    graph: OrderedGraph, functions: FunctionTable, literal_blob_ids: list[BlobId], blobs: _BlobTable
+) -> None:
+    """Append the large arrays of each function to the literals of its tasks."""
+    literals = {item: None for capture in functions.data for item in capture.literals}
+    indices = {item: index for index, item in enumerate(literals, len(literal_blob_ids))}
+    literal_blob_ids += [blobs.add_blob(item.data, item.blob_id) for item in literals]
+    for task_index, binding in enumerate(functions.bindings) if literals else ():
+        graph.literal_indices[task_index] += tuple(
+            map(indices.__getitem__, binding.capture.literals)
+        )
+
+
+def _serialize_result_classes(
+    functions: FunctionTable, references: ReferenceCollector
+) -> tuple[list[str], bytes]:
+    """Return the tokens and definitions of the classes that a reader could not import."""
+    roots = itertools.chain(references.roots, *(item.collector.roots for item in functions.data))
+    classes = [root for root in dict.fromkeys(roots) if isinstance(root, type)]
+    if not (classes := list(filter(is_class_pickled_by_value, classes))):
+        return [], b""
     try:
-        return serialize_classes(references)
-    except Exception as error:
-        names = [cls.__qualname__ for cls in references.class_tokens]
-        raise build_serialization_error(f"one of the classes {names}", error) from error
+        definitions = serialize_classes(classes)
+    except Exception:  # Tasks do not need them, and a reader without the classes gets an error.
+        definitions = b""
+    is_small = len(definitions) <= MAX_RESULT_CLASSES_SIZE
+    return list(map(register_class, classes)), definitions if is_small else b""
 
 
 def _build_templates(
-    function_blob_ids: dict[Task[..., Any], BlobId], environment_blob_id: BlobId | None
-) -> tuple[list[TaskTemplate], dict[Task[..., Any], int]]:
-    """Return the distinct templates, and the index of each task's template."""
+    functions: FunctionTable, variables: dict[str, str], blobs: _BlobTable
+) -> tuple[list[TaskTemplate], dict[Binding, int]]:
+    """Return the distinct templates, and the index of each binding's template."""
+    spec = build_environment(functions.data)
+
+    @functools.cache
+    def add_environment(context: ClientContext) -> BlobId:
+        spec.context = override_variables(context, variables)
+        return blobs.add_blob(serialize_environment(spec))
+
     templates: dict[TaskTemplate, int] = {}
     template_indices = {}
-    for item, blob_id in function_blob_ids.items():
+    for binding in functions.distinct_bindings:
+        item, capture = binding.task, binding.capture
+        environment_blob_id = add_environment(binding.context)
+        data = functions.data[capture]
+        blob_id = blobs.add_blob(data, capture.blob_id if data is capture.data else None)
         options = item.task_options
         timeout_s = None if options.timeout is None else float(options.timeout)
         template = TaskTemplate(
@@ -204,7 +222,7 @@ def _build_templates(
             memory_size=options.parse_memory_size(),
             retry_delay_s=None if options.retry_delay is None else float(options.retry_delay),
         )
-        template_indices[item] = templates.setdefault(template, len(templates))
+        template_indices[binding] = templates.setdefault(template, len(templates))
     return list(templates), template_indices
 
 

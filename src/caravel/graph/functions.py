@@ -1,118 +1,58 @@
-"""Serializes the functions of a graph."""
+"""The function of each task of a graph, with its state."""
 
 import collections
-import functools
-import itertools
-import operator
-import types
-from collections.abc import Hashable
-from typing import Any
 
-from caravel.graph.nodes import Task
-from caravel.graph.traversal import OrderedGraph, serialize_to_segments
-from caravel.protocol.identifiers import compute_digest
-from caravel.protocol.limits import MIB
-from caravel.serialization.generators import call_and_check_generators
-from caravel.serialization.modules.environment_spec import ShippedModule
-from caravel.serialization.modules.source_scan import list_seeded_generators
-from caravel.serialization.pickler import CodeReferences
-from caravel.serialization.values import deserialize_value
-
-_MAX_REPEATED_BUFFER_SIZE = 16 * MIB
-
-
-class _DeferredCall:
-    """Loads as `function(*arguments)`."""
-
-    def __init__(self, function: object, *arguments: object) -> None:
-        self._reduction = function, arguments
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return self._reduction
+from caravel.graph.nodes import Binding
+from caravel.graph.traversal import OrderedGraph, build_serialization_error
+from caravel.serialization.task_state.capture import FunctionCapture, intern_roots
+from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.task_state.stored_function import decode_function, encode_function
 
 
 class FunctionTable:
-    """Serializes each function once, also if several tasks wrap it."""
+    """Captures the functions of the nodes that `bind` did not create, and verifies them all."""
 
-    def __init__(self, graph: OrderedGraph, references: CodeReferences) -> None:
+    def __init__(self, graph: OrderedGraph, references: ReferenceCollector) -> None:
         self._graph = graph
-        self._references = references
-        self.node_tasks = [node.task for node in graph.nodes]
-        self._keys = {item: _get_key(item.function) for item in dict.fromkeys(self.node_tasks)}
-        self._tasks = {key: item for item, key in self._keys.items()}
-        self._segment_digests: dict[Hashable, tuple[bytes, ...]] = {}
-        self._segments: dict[bytes, bytes | memoryview] = {}  # By digest.
-        self._generators: dict[Hashable, dict[int, object]] = {}
-        for key, item in self._tasks.items():
-            self._serialize_function(key, item.get_portable_function())
+        bindings = [node.binding for node in graph.nodes]
+        if None in bindings:
+            bindings = self._bind_remaining_nodes(references)
+        self.bindings: list[Binding] = bindings  # type: ignore[assignment]  # By task index.
+        self.distinct_bindings = list(dict.fromkeys(self.bindings))
+        self.data: dict[FunctionCapture, bytes] = {}
+        for binding in self.distinct_bindings:
+            try:
+                binding.capture.verify_content()
+            except Exception as error:
+                subject = f"the function of {binding.task!r}, or a variable that it uses"
+                raise build_serialization_error(subject, error) from error
+            self.data[binding.capture] = binding.capture.data
+        if graph.generators or any(capture.collector.generators for capture in self.data):
+            self._add_generator_checks()
 
-    def list_functions(self) -> list[tuple[Task[..., Any], bytes]]:
-        data = {
-            digests: b"".join(map(self._segments.__getitem__, digests))
-            for digests in set(self._segment_digests.values())
-        }
-        return [(item, data[self._segment_digests[key]]) for item, key in self._keys.items()]
+    def _bind_remaining_nodes(self, references: ReferenceCollector) -> list[Binding | None]:
+        """Each gets the code of all arguments and of all results, since any may reach it."""
+        nodes = self._graph.nodes
+        tasks = dict.fromkeys(node.task for node in nodes if node.binding is None)
+        captures = [node.binding.capture for node in nodes if node.binding is not None]
+        captures += [item.create_binding(()).capture for item in tasks]
+        root_sets = [intern_roots(references.roots), *(item.output_roots for item in captures)]
+        distinct_sets = tuple(filter(None, dict.fromkeys(root_sets)))
+        bindings = {item: item.create_binding(distinct_sets) for item in tasks}
+        return [node.binding or bindings[node.task] for node in nodes]
 
-    def share_repeated_buffers(self) -> None:
-        """Store an array once, also if each task has its own closure or partial that holds it.
-
-        Such a function becomes an argument of `operator.call`, since arguments share their parts.
-        """
-        if all(len(digests) == 1 for digests in self._segment_digests.values()):
-            return
-        keys = [self._keys[item] for item in self.node_tasks]
-        call_counts = collections.Counter(map(self._segment_digests.__getitem__, keys))
-        digests_by_task_index = {
-            task_index: digests
-            for task_index, digests in enumerate(map(self._segment_digests.__getitem__, keys))
-            if len(digests) > 1 and call_counts[digests] == 1
-        }
-        counts = collections.Counter(itertools.chain(*digests_by_task_index.values()))
-        repeated_size = sum(len(self._segments[item]) * (counts[item] - 1) for item in counts)
-        if repeated_size <= _MAX_REPEATED_BUFFER_SIZE:
-            return
-        segments = {digest: bytes(self._segments[digest]) for digest in counts}
-        for task_index, digests in digests_by_task_index.items():
-            # A long list would be pickled as one part.
-            parts = collections.deque(map(segments.__getitem__, digests))
-            data = _DeferredCall(bytearray.join, bytearray(), parts)
-            self._graph.prepend_argument(task_index, _DeferredCall(deserialize_value, data))
-            self._serialize_function(keys[task_index], operator.call)
-
-    def add_generator_checks(self, modules: dict[str, ShippedModule]) -> None:
-        """Call this after the classes are serialized, since they may hold generators too."""
-        graph = self._graph
-        global_names = list_seeded_generators(modules)
-        is_global = bool(self._references.take_generators() or global_names)
-        if len(graph.nodes) == 1 or not any(
-            [is_global, graph.generators, *self._generators.values()]
-        ):
-            return
+    def _add_generator_checks(self) -> None:
         task_counts = collections.Counter[int]()
-        ids_by_function = collections.defaultdict[Hashable, set[int]](set)
-        for node in graph.nodes:
-            key = self._keys[node.task]
-            generator_ids = {*self._generators[key], *graph.generators.get(node, ())}
-            task_counts.update(generator_ids)
-            ids_by_function[key] |= generator_ids
-        for key, generator_ids in ids_by_function.items():
-            shared_ids = frozenset(item for item in generator_ids if task_counts[item] > 1)
-            if shared_ids or is_global:
-                arguments = self._tasks[key].get_portable_function(), shared_ids, global_names
-                self._serialize_function(
-                    key, functools.partial(call_and_check_generators, *arguments)
-                )
-
-    def _serialize_function(self, key: Hashable, function: object) -> None:
-        subject = f"the function of {self._tasks[key]!r}, or a variable that it uses"
-        segments = serialize_to_segments(function, self._references, subject)
-        digests = self._segment_digests[key] = tuple(map(compute_digest, segments))
-        self._segments.update(zip(digests, segments, strict=True))
-        self._generators[key] = self._references.take_generators()
-
-
-def _get_key(function: object) -> Hashable:
-    """Each access to a method creates a new object, but its instance is serialized only once."""
-    if type(function) is types.MethodType:
-        return id(function.__func__), id(function.__self__)
-    return id(function)
+        argument_generators = collections.defaultdict[FunctionCapture, set[tuple[int, int]]](set)
+        for node, binding in zip(self._graph.nodes, self.bindings, strict=True):
+            keys_by_id = self._graph.generators.get(node, {})
+            own_ids = (id(item) for _, item in binding.capture.collector.generators)
+            task_counts.update({*own_ids, *keys_by_id})
+            argument_generators[binding.capture].update(keys_by_id.items())
+        for capture, generators in argument_generators.items():
+            keys = sorted({key for item_id, key in generators if task_counts[item_id] > 1})
+            items = capture.collector.generators
+            indices = [index for index, item in items if task_counts[id(item)] > 1]
+            if (keys or indices) and (stored := decode_function(capture.data)):
+                stored.shared_generator_keys, stored.shared_generator_indices = keys, indices
+                self.data[capture] = encode_function(stored)

@@ -3,8 +3,8 @@
 import datetime
 import functools
 import inspect
+import operator
 import pathlib
-import sys
 import types
 from collections.abc import Callable, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
@@ -13,18 +13,41 @@ from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOpti
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.structs import convert_to_exact_str
-from caravel.serialization.arguments.snapshots import DEFERRED_TYPES, snapshot_argument
+from caravel.serialization.arguments.snapshots import (
+    DEFERRED_TYPES,
+    ArgumentSnapshot,
+    snapshot_argument,
+)
+from caravel.serialization.context.capture import capture_context
+from caravel.serialization.context.record import ClientContext
+from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.pickler import Dependency
+from caravel.serialization.reducers import get_global_name, is_installed
+from caravel.serialization.task_state.capture import FunctionCapture, RootSet, capture_function
+from caravel.serialization.task_state.snapshot import UntrackedState
 
 P = ParamSpec("P")
 R = TypeVar("R")
 R_co = TypeVar("R_co", covariant=True)
 
 
+class Binding:
+    """A task, with its state and context at a `bind`. Consecutive equal binds share one."""
+
+    __slots__ = ("capture", "context", "task")
+
+    def __init__(
+        self, task: "Task[..., Any]", capture: FunctionCapture, context: ClientContext
+    ) -> None:
+        self.task = task
+        self.capture = capture
+        self.context = context
+
+
 class Node(Dependency, Generic[R_co]):
     """One call of a task. As an argument of another call, it stands for this call's output."""
 
-    __slots__ = ("arguments", "key", "keyword_names", "task")
+    __slots__ = ("arguments", "binding", "key", "keyword_names", "task")
 
     def __init__(
         self,
@@ -32,11 +55,14 @@ class Node(Dependency, Generic[R_co]):
         arguments: tuple[Any, ...],
         keyword_names: tuple[str, ...] = (),
         key: Hashable = None,
+        binding: Binding | None = None,
     ) -> None:
         self.task = task
         self.arguments = arguments  # The values of `keyword_names` come last.
         self.keyword_names = keyword_names
         self.key = key
+        self.binding = binding  # If None, the state and context are those at submission.
+        self.output_roots = None if binding is None else binding.capture.output_roots
 
     def __repr__(self) -> str:
         key_text = "" if self.key is None else f" key={self.key!r:.{MAX_NAME_LENGTH}}"
@@ -50,9 +76,15 @@ class Node(Dependency, Generic[R_co]):
         raise GraphError(f"{self!r} cannot be pickled; build the graph where it is submitted")
 
 
-_UNCOPIED_TYPES = DEFERRED_TYPES | {Node, pathlib.PosixPath, datetime.date, datetime.datetime}
+_IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date, datetime.datetime}
 _NODE_TYPES = frozenset({Node})
 _MAX_SCANNED_TUPLE_LENGTH = 128
+
+_get_output_roots = operator.attrgetter("output_roots")
+
+
+class _BindingCache(UntrackedState):
+    binding: Binding | None = None
 
 
 class Task(Generic[P, R_co]):
@@ -61,6 +93,7 @@ class Task(Generic[P, R_co]):
     def __init__(self, function: Callable[P, R_co], task_options: TaskOptions) -> None:
         functools.update_wrapper(self, function, updated=())
         self.function = function
+        self._cache = _BindingCache()
         self.task_options = task_options
         self.name = convert_to_exact_str(task_options.name or _get_function_name(function))
 
@@ -80,30 +113,51 @@ class Task(Generic[P, R_co]):
     def bind(self, /, *args: Any, **kwargs: Any) -> Node[R_co]:
         """Return a node that calls the function. Arguments may be, or contain, other nodes.
 
-        The task receives the values that the arguments have now.
+        The task sees the values that its arguments and globals have now.
         """
+        keyword_names: tuple[str, ...] = ()
         if kwargs:
             args += tuple(kwargs.values())
-        if not _UNCOPIED_TYPES.issuperset(map(type, args)):
-            args = tuple(map(_capture_argument, args))
-        return Node(self, args, tuple(map(convert_to_exact_str, kwargs)) if kwargs else ())
+            keyword_names = tuple(map(convert_to_exact_str, kwargs))
+        if _IMMUTABLE_TYPES.issuperset(map(type, args)):
+            return Node(self, args, keyword_names, None, self.create_binding(()))
+        root_sets: dict[Any, None] = {}
+        arguments = [
+            value if type(value) in _IMMUTABLE_TYPES else _capture_argument(value, root_sets)
+            for value in args
+        ]
+        root_sets.pop(None, None)
+        binding = self.create_binding(tuple(root_sets))
+        if indices := binding.capture.instance_indices:
+            for index, argument in enumerate(arguments):
+                references = argument.references if type(argument) is ArgumentSnapshot else None
+                if references and not references.instances.keys().isdisjoint(indices.keys()):
+                    arguments[index] = snapshot_argument(args[index], indices)
+        return Node(self, tuple(arguments), keyword_names, None, binding)
+
+    def create_binding(self, root_sets: tuple[RootSet, ...]) -> Binding:
+        """Capture the context, and the state that the function and `root_sets` can reach."""
+        binding = self._cache.binding
+        if binding and binding.capture.root_sets == root_sets and binding.capture.is_current():
+            capture = binding.capture
+        else:
+            # Only its decorator is importable from an installed package.
+            capture = capture_function(self if is_installed(self) else self.function, root_sets)
+        context = capture_context()
+        if binding is None or binding.capture is not capture or binding.context is not context:
+            binding = self._cache.binding = Binding(self, capture, context)
+        return binding
 
     def options(self, **overrides: Unpack[TaskOptionOverrides]) -> "Task[P, R_co]":
         """Return a task with the same function and with `overrides` applied to its options."""
         return Task(self.function, self.task_options.apply_overrides(overrides))
 
-    def get_portable_function(self) -> Callable[..., Any]:
-        """Return the callable to serialize. A decorated function is importable only as a task."""
-        module = None if self.__module__ == "__main__" else sys.modules.get(self.__module__)
-        attribute = getattr(module, getattr(self, "__qualname__", ""), None)
-        if isinstance(attribute, Task) and attribute.function is self.function:
-            return attribute
-        return self.function
+    def reduce_by_value(self) -> tuple[Any, ...]:
+        return Task, (self.function, self.task_options)
 
     def __reduce__(self) -> str | tuple[Any, ...]:
-        if self.get_portable_function() is self:
-            return str(vars(self)["__qualname__"])
-        return Task, (self.function, self.task_options)
+        name = get_global_name(self)
+        return name[1] if name and name[0] not in SCRIPT_NAMES else self.reduce_by_value()
 
     def __repr__(self) -> str:
         return f"<Task {self.name}>"
@@ -121,6 +175,7 @@ def task(function: Any = None, /, **options: Unpack[TaskOptionOverrides]) -> Any
     """Make `function` usable in graphs. Write `@task` or `@task(retries=0)`.
 
     retries: further attempts after an exception or a timeout (default 2).
+    retry_delay: seconds before the first retry; each later one waits twice as long (default 0.1).
     timeout: seconds for each attempt (default None, unlimited).
     checkpoint: make the output durable, so that it is never recomputed (default False).
     name: the name in status and errors (default: the function's).
@@ -158,20 +213,25 @@ def reduce(function: Callable[[list[Any]], R], nodes: Iterable[Any], arity: int 
     return combine.bind(level)
 
 
-def _capture_argument(value: Any) -> Any:
-    """Return an equivalent of `value` that later changes to it do not affect."""
+def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:
+    """Return an equivalent of `value` that later changes do not affect, and add its code."""
     value_type = type(value)
-    if value_type in _UNCOPIED_TYPES:
+    if value_type is Node:
+        root_sets[value.output_roots] = None
         return value
+    if value_type is list and _NODE_TYPES.issuperset(map(type, value)):
+        root_sets.update(dict.fromkeys(map(_get_output_roots, value)))
+        return value.copy()
     if (
         value_type is tuple
         and len(value) < _MAX_SCANNED_TUPLE_LENGTH
-        and _UNCOPIED_TYPES.issuperset(map(type, value))
+        and _IMMUTABLE_TYPES.issuperset(map(type, value))
     ):
         return value
-    if value_type is list and _NODE_TYPES.issuperset(map(type, value)):
-        return value.copy()
-    return snapshot_argument(value)
+    snapshot = snapshot_argument(value)
+    for root_set in snapshot.root_sets:
+        root_sets[root_set] = None
+    return snapshot
 
 
 def _get_function_name(function: Any) -> str:

@@ -7,7 +7,7 @@ from caravel.graph.nodes import Node
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
 from caravel.serialization.arguments.encoder import ArgumentEncoder
-from caravel.serialization.pickler import CodeReferences
+from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
 
 _IN_PROGRESS = -1
@@ -19,10 +19,10 @@ _EncodedCall = tuple[bytes, Collection[Node[Any]], Collection[int]]
 class OrderedGraph:
     """The ancestors of `output_nodes`. Each list but `literal_blobs` has one item for each task."""
 
-    def __init__(self, output_nodes: Iterable[Node[Any]], references: CodeReferences) -> None:
+    def __init__(self, output_nodes: Iterable[Node[Any]], references: ReferenceCollector) -> None:
         self._encoder = ArgumentEncoder(references)
         self._references = references
-        self.generators: dict[Node[Any], dict[int, object]] = {}  # Those in arguments, by `id`.
+        self.generators: dict[Node[Any], dict[int, int]] = {}  # In arguments: keys by `id`.
         self.task_indices: dict[Node[Any], int] = {}
         self.nodes: list[Node[Any]] = []
         self.arguments: list[bytes] = []
@@ -80,12 +80,12 @@ def check_limit(name: str, value: int, limit: int) -> None:
         )
 
 
-def serialize_to_bytes(value: object, references: CodeReferences, subject: str) -> bytes:
+def serialize_to_bytes(value: object, references: ReferenceCollector, subject: str) -> bytes:
     return b"".join(serialize_to_segments(value, references, subject))
 
 
 def serialize_to_segments(
-    value: object, references: CodeReferences, subject: str
+    value: object, references: ReferenceCollector, subject: str
 ) -> list[bytes | memoryview]:
     """Serialize `value`, or raise an error that names it as `subject`."""
     try:
@@ -95,8 +95,8 @@ def serialize_to_segments(
 
 
 def build_serialization_error(subject: str, cause: Exception) -> Exception:
-    if isinstance(cause, GraphError):
-        return GraphError(f"in {subject}: {cause}")
+    if isinstance(cause, GraphError | SerializationError):
+        return type(cause)(f"in {subject}: {cause}")
     return SerializationError(
         f"cannot serialize {subject}: {type(cause).__name__}: {cause}; create files, datasets, "
         "connections and locks inside the task that uses them"

@@ -1,34 +1,120 @@
 """Identifies by token the classes that cannot be imported, such as those of a script or notebook.
 
-A run carries the definitions once, and its functions, arguments and outputs carry only tokens.
-So an output's bytes do not depend on the state of a class, and two runs never share a class.
+A function's state carries their definitions, and arguments and outputs carry only tokens. So an
+output's bytes do not depend on the state of a class.
 """
 
+import contextlib
+import enum
 import functools
 import io
-import os
+import itertools
 import pickle
+import sys
+import threading
+import types
 import weakref
+from collections.abc import Callable
+from typing import Any
 
 from caravel.protocol.errors import SerializationError
+from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+
+HEAP_TYPE_FLAG = 1 << 9
+_NATIVE_TYPE_FLAGS = 1 << 7 | 1 << 8  # Py_TPFLAGS_DISALLOW_INSTANTIATION and _IMMUTABLETYPE.
 
 _tokens_by_class: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
 _classes_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
-# The classes of the run whose task this executor is running.
-_active_classes: dict[str, type] = {}
-_active_tokens: dict[type, str] = {}
+_copied_classes = weakref.WeakSet[type]()  # Those that an executor has created from definitions.
+_registration_lock = threading.Lock()
+
+
+def describe_class_layout(cls: type) -> str:
+    """Return what two classes must have in common to load each other's instances."""
+    members = cls.__members__.items() if issubclass(cls, enum.Enum) else ()
+    layout = [
+        [base.__name__ for base in cls.__bases__],
+        [(name, item.value if type(item.value) in (int, str) else None) for name, item in members],
+        *(list(vars(cls).get(name, ())) for name in ("__dataclass_fields__", "__match_args__")),
+    ]
+    return repr(list(filter(None, layout)))
 
 
 def register_class(cls: type) -> str:
-    """Return the token that resolves to `cls` in this process."""
-    token = _tokens_by_class.setdefault(cls, f"{cls.__name__}-{os.urandom(8).hex()}")
-    _classes_by_token[token] = cls
-    return token
+    """Return the token that resolves to `cls` here. Equal programs give equal tokens."""
+    if (token := _tokens_by_class.get(cls)) is not None:
+        return token
+    methods = [
+        (name, item.__code__.co_code, item.__code__.co_names, _list_literals(item.__code__))
+        for name, item in vars(cls).items()
+        if type(item) is types.FunctionType
+    ]
+    definition = repr((cls.__qualname__, describe_class_layout(cls), methods))
+    prefix = f"{cls.__name__}-{compute_digest(definition.encode()).hex()[:16]}"
+    with _registration_lock:
+        tokens = (f"{prefix}-{index}" for index in itertools.count())
+        token = next(item for item in tokens if item not in _classes_by_token)
+        _classes_by_token[token] = cls
+        return _tokens_by_class.setdefault(cls, token)
 
 
-def get_registered_token(cls: type) -> str | None:
-    return _tokens_by_class.get(cls)
+def _list_literals(code: types.CodeType) -> list[object]:
+    return [item for item in code.co_consts if type(item) in (int, float, str)]
+
+
+def is_copied_class(cls: type) -> bool:
+    return cls in _copied_classes
+
+
+def list_copied_classes() -> list[type]:
+    return list(_copied_classes)
+
+
+def get_copied_class_token(cls: type) -> str | None:
+    return _tokens_by_class[cls] if cls in _copied_classes else None
+
+
+def add_copied_classes(classes: dict[str, type]) -> None:
+    for token, cls in classes.items():
+        _classes_by_token[token], _tokens_by_class[cls] = cls, token
+        _copied_classes.add(cls)
+
+
+def copy_class(token: str, constructor: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    """Return the class of `token`, or create it without attributes. Stored pickles call this."""
+    if (cls := _classes_by_token.get(token)) is None:
+        add_copied_classes({token: (cls := constructor(*arguments))})
+    return cls
+
+
+def create_empty_class(
+    metaclass: Any, name: str, bases: tuple[Any, ...], namespace: dict[str, Any]
+) -> type:
+    """The user's hooks must not see an empty class. Stored pickles call this."""
+    library_metaclass = next(item for item in metaclass.__mro__ if not _is_user_class(item))
+    with contextlib.ExitStack() as stack:
+        for base in set().union(*(item.__mro__ for item in types.resolve_bases(bases))):
+            if _is_user_class(base) and (hook := vars(base).get("__init_subclass__")):
+                type.__delattr__(base, "__init_subclass__")
+                stack.callback(type.__setattr__, base, "__init_subclass__", hook)
+        if metaclass is not library_metaclass:
+            metaclass = functools.partial(library_metaclass.__new__, metaclass)
+        return types.new_class(
+            name, bases, {"metaclass": metaclass}, lambda body: body.update(namespace)
+        )
+
+
+def _is_user_class(cls: type) -> bool:
+    return get_module_kind(cls.__module__) in USER_KINDS
+
+
+def is_native_class(cls: type) -> bool:
+    return (
+        cls.__flags__ & (HEAP_TYPE_FLAG | _NATIVE_TYPE_FLAGS) != HEAP_TYPE_FLAG
+        or getattr(vars(cls).get("__new__"), "__self__", None) is cls
+    )
 
 
 def has_base_class(cls: type, class_names: frozenset[tuple[str, str]]) -> bool:
@@ -39,22 +125,12 @@ def has_base_class(cls: type, class_names: frozenset[tuple[str, str]]) -> bool:
 
 
 def resolve_class(token: str) -> type:
-    cls = _active_classes.get(token, _classes_by_token.get(token))
+    cls = _classes_by_token.get(token)
     if cls is None:
-        raise SerializationError(f"class {token!r} belongs to a run whose classes are not loaded")
+        raise SerializationError(
+            f"class {token!r} is not defined; read the result in the script that defines it"
+        )
     return cls
-
-
-def get_active_token(cls: type) -> str | None:
-    return _active_tokens.get(cls)
-
-
-def activate_classes(classes: dict[str, type]) -> None:
-    _active_classes.clear()
-    _active_tokens.clear()
-    for token, cls in classes.items():
-        _active_classes[token] = cls
-        _active_tokens[cls] = token
 
 
 def load_classes(definitions: bytes) -> dict[str, type]:
@@ -69,6 +145,10 @@ def load_classes(definitions: bytes) -> dict[str, type]:
 
 def import_classes(tokens: list[str], definitions: bytes) -> None:
     """Make `tokens` resolvable in a client. The submitting process keeps its original classes."""
+    for token in tokens:
+        # Another process of the same script has an equal class of its own.
+        if isinstance(cls := getattr(sys.modules["__main__"], token.partition("-")[0], None), type):
+            register_class(cls)
     if not all(token in _classes_by_token for token in tokens):
         for token, cls in _load_and_retain_classes(definitions).items():
             _classes_by_token.setdefault(token, cls)

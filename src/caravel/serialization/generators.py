@@ -8,6 +8,7 @@ import functools
 import pickle
 import pkgutil
 import threading
+import zlib
 from collections.abc import Callable
 from typing import Any
 
@@ -25,13 +26,13 @@ _BASE_CLASSES = frozenset(
 
 class _GeneratorTracker(threading.local):
     def __init__(self) -> None:
-        self.run_generators: list[object] = []  # Held by the current run's classes and modules.
+        self.run_generators: list[object] = []  # Held by the current function's state.
         self.loaded_generators = collections.deque[tuple[int, object]](
             maxlen=MAX_TRACKED_GENERATOR_COUNT
         )
 
     def take_generators(self) -> list[tuple[int, object]]:
-        """Return the copies loaded since the last call, each after the `id` of its original."""
+        """Return the copies loaded since the last call, each after its key."""
         generators = list(self.loaded_generators)
         self.loaded_generators.clear()
         return generators
@@ -50,14 +51,19 @@ def _is_generator_type(cls: type) -> bool:
     return has_base_class(cls, _BASE_CLASSES)
 
 
-def reduce_generator(generator: Any) -> tuple[Any, ...]:
+def compute_generator_key(generator: object, holder_name: str) -> int:
+    """Identify a generator among a task's arguments. Unlike `id`, this is reproducible."""
+    return zlib.crc32(holder_name.encode() + _serialize_state(generator))
+
+
+def reduce_generator(generator: Any, key: int) -> tuple[Any, ...]:
     constructor, arguments, *remainder = generator.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-    return _create_generator, (id(generator), constructor, arguments), *remainder
+    return _create_generator, (key, constructor, arguments), *remainder
 
 
-def _create_generator(original_id: int, constructor: Callable[..., Any], arguments: Any) -> Any:
+def _create_generator(key: int, constructor: Callable[..., Any], arguments: Any) -> Any:
     generator = constructor(*arguments)
-    generator_tracker.loaded_generators.append((original_id, generator))
+    generator_tracker.loaded_generators.append((key, generator))
     return generator
 
 

@@ -1,70 +1,51 @@
-"""The base pickler: cloudpickle, plus a record of the code that a pickle needs in order to load."""
+"""The base pickler: cloudpickle, with tokens for classes and a hook for the user's code."""
 
+import abc
 import enum
 import io
 import sys
 import types
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Iterable
+from typing import Any, Protocol
 
 import cloudpickle
 
 from caravel.protocol.errors import GraphError
+from caravel.serialization.annotations import evaluate_annotations, get_annotations
 from caravel.serialization.classes import (
-    get_active_token,
-    get_registered_token,
+    HEAP_TYPE_FLAG,
+    create_empty_class,
+    get_copied_class_token,
     register_class,
     resolve_class,
 )
-from caravel.serialization.generators import is_generator, reduce_generator
+from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.reducers import (
     OUTPUT_REDUCERS_BY_TYPE_NAME,
     REDUCERS,
     REDUCERS_BY_TYPE_NAME,
     SINGLE_DISPATCH_CODE,
     extend_enum_reduction,
+    get_global_name,
     reduce_single_dispatch,
 )
+from caravel.serialization.task_state.sentinels import loaded_sentinels, reduce_loaded_sentinel
+from caravel.serialization.task_state.state_reducers import STATE_REDUCERS
 
 PICKLE_PROTOCOL = 5
-# cloudpickle reduces a class by value to (constructor, arguments, state, None, None, setter).
-_BY_VALUE_REDUCTION_LENGTH = 6
 
 
 class Dependency:
     """Stands for another task's output in the arguments of a task."""
 
-    __slots__ = ()
+    __slots__ = ("output_roots",)
+    output_roots: Any  # The `RootSet` of the code that the output may refer to, or None.
 
 
-class CodeReferences:
-    """The code that the pickles of one run refer to."""
+class CodeReferences(Protocol):
+    """Reduces the user's code for a client, and records what must travel with the pickle."""
 
-    def __init__(self) -> None:
-        self.module_names: set[str] = set()
-        self.definition_names: set[str] = set()  # Of functions and classes pickled by name.
-        self.code_objects: set[tuple[types.CodeType, str]] = set()  # Each with its `__package__`.
-        self.class_tokens: dict[type, str] = {}
-        self.generators: list[object] = []  # The random generators since `take_generators`.
-
-    def count_references(self) -> int:
-        return sum(map(len, vars(self).values())) - len(self.generators)
-
-    def is_empty(self) -> bool:
-        """A definition or a generator also adds the name of its module."""
-        return not (self.module_names or self.code_objects or self.class_tokens)
-
-    def add_references(self, other: "CodeReferences") -> None:
-        self.module_names |= other.module_names
-        self.definition_names |= other.definition_names
-        self.code_objects |= other.code_objects
-        self.class_tokens |= other.class_tokens
-        self.generators += other.generators
-
-    def take_generators(self) -> dict[int, object]:
-        generators = {id(generator): generator for generator in self.generators}
-        self.generators.clear()
-        return generators
+    def reduce_value(self, value: Any) -> Any: ...
 
 
 class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -80,6 +61,12 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.references = references
 
     def reducer_override(self, value: Any) -> Any:
+        references = self.references
+        if references is None:
+            if id(value) in loaded_sentinels:
+                return reduce_loaded_sentinel(value)
+        elif (reduction := references.reduce_value(value)) is not NotImplemented:
+            return reduction
         if issubclass(type(value), type):
             return self._reduce_class(value)
         if isinstance(value, Dependency):
@@ -90,71 +77,76 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         # cloudpickle would silently replace a readable file with a copy of its text.
         if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
             raise TypeError(f"cannot pickle the file object {value!r}")
-        by_name = OUTPUT_REDUCERS_BY_TYPE_NAME if self.references is None else REDUCERS_BY_TYPE_NAME
+        by_name = OUTPUT_REDUCERS_BY_TYPE_NAME if references is None else REDUCERS_BY_TYPE_NAME
         reducer = REDUCERS.get(type(value)) or by_name.get(type(value).__name__)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
-        if self.references is not None and is_generator(value):
-            self.references.generators.append(value)
-            return reduce_generator(value)
-        reduction = super().reducer_override(value)
-        if reduction is not NotImplemented and value.__code__ is SINGLE_DISPATCH_CODE:
+        is_function = type(value) is types.FunctionType
+        if not is_function or (get_global_name(value) and value.__module__ not in SCRIPT_NAMES):
+            return NotImplemented
+        if value.__code__ is SINGLE_DISPATCH_CODE:
             return reduce_single_dispatch(value)
-        if self.references is not None:
-            _record_references(self.references, value, reduction is NotImplemented)
-        return reduction
+        return self._dynamic_function_reduce(evaluate_annotations(value))
 
     def _reduce_class(self, cls: type) -> Any:
-        references = self.references
-        token = get_active_token(cls) if references is None else references.class_tokens.get(cls)
-        if token is None and references is not None and (token := get_registered_token(cls)):
-            references.class_tokens[cls] = token
-        if token is not None:
+        if (token := get_copied_class_token(cls)) is not None:
             return resolve_class, (token,)
-        reduction = self._define_class(cls)
-        if references is not None and cls in references.class_tokens:
-            return resolve_class, (references.class_tokens[cls],)
-        return reduction
+        return _reduce_with_cloudpickle(cls)
 
-    def _define_class(self, cls: type) -> Any:
-        """Reduce `cls` to its name if it is importable, and otherwise to its definition."""
-        reduction = super().reducer_override(cls)
-        if reduction is NotImplemented or len(reduction) != _BY_VALUE_REDUCTION_LENGTH:
-            if self.references is not None:
-                self.references.module_names.add(cls.__module__)
-                self.references.definition_names.update(cls.__qualname__.split("."))
-            return reduction
-        if self.references is not None:
-            self.references.class_tokens[cls] = register_class(cls)
-        constructor, (*arguments, _tracking_id, extra), state, *remainder = reduction
-        state[0].pop("__slotnames__", None)  # A cache that pickling an instance fills.
-        # The tracking ID is random, and a load with it overwrites the class of an earlier load.
-        reduction = constructor, (*arguments, None, extra), state, *remainder
-        return extend_enum_reduction(cls, reduction) if issubclass(cls, enum.Enum) else reduction
+
+def is_class_pickled_by_value(cls: type) -> bool:
+    if get_global_name(cls):
+        return cls.__module__ in SCRIPT_NAMES
+    return bool(cls.__flags__ & HEAP_TYPE_FLAG)
+
+
+def _reduce_with_cloudpickle(cls: type) -> Any:
+    """Reduce `cls` to its name if it is importable, and otherwise to its definition."""
+    if not is_class_pickled_by_value(cls):
+        return cloudpickle.Pickler.reducer_override(None, cls)
+    reduction = cloudpickle.cloudpickle._dynamic_class_reduce(cls)
+    constructor, (*arguments, _tracking_id, extra), state, *remainder = reduction
+    state[0].pop("__slotnames__", None)  # A cache that pickling an instance fills.
+    # The tracking ID is random, and a load with it overwrites the class of an earlier load.
+    reduction = constructor, (*arguments, None, extra), state, *remainder
+    return extend_enum_reduction(cls, reduction) if issubclass(cls, enum.Enum) else reduction
+
+
+def reduce_class_definition(cls: type) -> tuple[Any, ...]:
+    """Return `(constructor, arguments, state, None, None, setter)`."""
+    constructor, arguments, state, *remainder = _reduce_with_cloudpickle(cls)
+    if issubclass(cls, enum.Enum):
+        return constructor, arguments, state, *remainder
+    namespace = arguments[3]
+    namespace["__qualname__"] = cls.__qualname__
+    if type(cls) in (type, abc.ABCMeta) and vars(cls).get("__slots__"):
+        namespace["__slots__"] = vars(cls)["__slots__"]
+    state[0].pop("__annotations_cache__", None)
+    state[0]["__annotations__"] = get_annotations(cls)
+    return create_empty_class, arguments[:4], state, *remainder
 
 
 class _ClassDefinitionPickler(CodePickler):
+    def __init__(self, write: Callable[[bytes], object]) -> None:
+        super().__init__(write, None)
+        self.classes: dict[str, type] = {}
+
+    def reducer_override(self, value: Any) -> Any:
+        reducer = STATE_REDUCERS.get(type(value))
+        return super().reducer_override(value) if reducer is None else reducer(value)
+
     def _reduce_class(self, cls: type) -> Any:
-        return self._define_class(cls)
+        if not is_class_pickled_by_value(cls):
+            return _reduce_with_cloudpickle(cls)
+        self.classes[register_class(cls)] = cls
+        return reduce_class_definition(cls)
 
 
-def serialize_classes(references: CodeReferences) -> bytes:
-    """Return the definitions of `references.class_tokens`, for `classes.load_classes`."""
-    if not references.class_tokens:
-        return b""
+def serialize_classes(classes: Iterable[type]) -> bytes:
+    """Return definitions with which a process without the script can read results."""
     chunks: list[bytes] = []
-    pickler = _ClassDefinitionPickler(chunks.append, references)
+    pickler = _ClassDefinitionPickler(chunks.append)
     # The first pickle discovers the classes that these refer to. The second names them all.
-    pickler.dump(list(references.class_tokens))
-    pickler.dump({token: cls for cls, token in references.class_tokens.items()})
+    pickler.dump(list(classes))
+    pickler.dump(pickler.classes)
     return b"".join(chunks)
-
-
-def _record_references(references: CodeReferences, value: Any, is_importable: bool) -> None:
-    if isinstance(value, types.ModuleType):
-        references.module_names.add(value.__name__)
-    elif not is_importable:
-        references.code_objects.add((value.__code__, value.__globals__.get("__package__") or ""))
-    elif callable(value) and isinstance(name := getattr(value, "__module__", None), str):
-        references.module_names.add(name)
-        references.definition_names.update(str(getattr(value, "__qualname__", "")).split("."))

@@ -12,6 +12,8 @@ from typing import Any
 
 import cloudpickle
 
+from caravel.serialization.annotations import ANNOTATION_REDUCERS
+from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.storage_objects import STORAGE_REDUCERS, reduce_file_manager_without_id
 
 # By type name, the objects of which each process has its own. `from random import random` and
@@ -83,8 +85,11 @@ def _create_code(file_name: str, *arguments: Any) -> types.CodeType:
 
 def _reduce_cached_function(function: Any) -> Any:
     """Pickle would name the function, also if workers cannot import that name."""
-    if is_importable(function):
-        return NotImplemented
+    is_importable = get_global_name(function) and function.__module__ not in SCRIPT_NAMES
+    return NotImplemented if is_importable else reduce_empty_cache(function)
+
+
+def reduce_empty_cache(function: Any) -> Any:
     return _create_cached_function, (function.__wrapped__, function.cache_parameters())
 
 
@@ -94,12 +99,23 @@ def _create_cached_function(function: Callable[..., Any], parameters: dict[str, 
     return cached_function if hook is None else hook(cached_function)
 
 
-def is_importable(function: Any) -> bool:
+def get_global_name(definition: Any) -> tuple[str, str] | None:
+    """Return the module name and the qualified name of `definition`, if they resolve to it."""
     try:
-        attribute = operator.attrgetter(function.__qualname__)(sys.modules[function.__module__])
-    except (AttributeError, KeyError, TypeError):
-        return False
-    return attribute is function and function.__module__ != "__main__"
+        module_name = definition.__module__
+        is_plain = issubclass(type(definition), type | types.FunctionType)
+        # Ordinary attribute access could run the `__getattr__` of a settings object.
+        name = (getattr if is_plain else object.__getattribute__)(definition, "__qualname__")
+        attribute = operator.attrgetter(name)(sys.modules[module_name])
+    except Exception:
+        return None
+    return (module_name, name) if attribute is definition else None
+
+
+def is_installed(definition: Any) -> bool:
+    """Return whether workers can import `definition` from an installed package."""
+    name = get_global_name(definition)
+    return name is not None and get_module_kind(name[0]) is ModuleKind.INSTALLED
 
 
 def _reduce_cached_property(descriptor: Any) -> tuple[Any, ...]:
@@ -118,6 +134,7 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
 REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
     **STORAGE_REDUCERS,
+    **ANNOTATION_REDUCERS,
 }
 # Arguments keep the ID, with which the tasks of an executor share one open file.
 OUTPUT_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {

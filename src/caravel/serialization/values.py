@@ -12,7 +12,6 @@
 import io
 import pickle
 import struct
-from collections.abc import Callable
 from typing import Any
 
 import xxhash
@@ -37,14 +36,6 @@ _BUFFERS_HEADER = struct.Struct("<cIQ")
 class _CanonicalUnpickler(pickle.Unpickler):
     def persistent_load(self, representative: Any) -> Any:
         return representative
-
-
-class _FunctionUnpickler(_CanonicalUnpickler):
-    import_module: Callable[[str], None]
-
-    def find_class(self, module_name: str, name: str) -> Any:
-        self.import_module(module_name)
-        return super().find_class(module_name, name)
 
 
 def serialize_value(
@@ -113,15 +104,6 @@ def load_pickle(data: bytes, buffers: list[Any]) -> Any:
 
 def is_aligned_bytes(data: memoryview) -> bool:
     return data[:1] == _ALIGNED_BYTES_FORMAT
-
-
-def deserialize_function(data: bytes, import_module: Callable[[str], None] | None) -> Any:
-    """Like `deserialize_value`, but call `import_module` first for each module that is needed."""
-    if import_module is None or data[:1] != _PICKLE_FORMAT:
-        return deserialize_value(data)
-    unpickler = _FunctionUnpickler(io.BytesIO(data[1:]))
-    unpickler.import_module = import_module
-    return unpickler.load()
 
 
 def deserialize_value(data: memoryview | bytes) -> Any:

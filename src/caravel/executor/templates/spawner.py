@@ -15,14 +15,12 @@ from typing import NoReturn
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import configure_allocator, occupy_free_blocks, release_free_pages
-from caravel.executor.interpreter_settings import settings_tracker
 from caravel.executor.leftovers import track_user_threads
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.templates import fork_handlers
 from caravel.executor.templates.prepared_executor import PreparedExecutor
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
 from caravel.executor.templates.warm_up import warm_up_spawner
-from caravel.executor.variables import variable_tracker
 from caravel.protocol.template_messages import ExecutorSettings
 
 # A fork takes 1 to 10 ms, so a spawner with a backlog divides into processes that share its socket.
@@ -167,9 +165,7 @@ def run_spawner(
     configure_standard_streams()
     configure_multiprocessing()
     configure_allocator(settings.memory_share)
-    variable_tracker.track_assignments()
     seed_tracker.track_seeds()
-    settings_tracker.track_settings()
     track_user_threads()
     spawner = Spawner(listener, registry_connection, PreparedExecutor(settings.memory_share))
     warm_up_spawner()

@@ -10,7 +10,8 @@ from caravel.serialization.arguments.literals import BlobRange, LiteralTable
 from caravel.serialization.arguments.pickler import ArgumentPickler
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot
 from caravel.serialization.canonical import NUMBER_TYPES
-from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences, Dependency
+from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
+from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
 
 _MAX_INDIRECT_ARGUMENTS_SIZE = 40
@@ -23,12 +24,12 @@ _EncodedArgument = tuple[_Reference, list[_Reference] | None]
 class ArgumentEncoder:
     """Serializes each argument object once, and finds the dependencies inside it."""
 
-    def __init__(self, references: CodeReferences) -> None:
+    def __init__(self, references: ReferenceCollector) -> None:
         self.literal_table = LiteralTable()
         self._references = references
         self._pickler = ArgumentPickler(references)
         # An entry has the object's random generators, and holds it so that its `id` is not reused.
-        self._entries: dict[int, tuple[_EncodedArgument, list[object], object]] = {}
+        self._entries: dict[int, tuple[_EncodedArgument, list[Any], object]] = {}
         self._inline_size = 0
 
     def encode_arguments(
@@ -93,7 +94,7 @@ class ArgumentEncoder:
         if type(value) is ArgumentSnapshot:
             value.verify_content()
             if value.references is not None:
-                self._references.add_references(value.references)
+                self._references.generators += value.references.generators
             return value.data, value.parts
         if is_part or self._pickler.is_shareable(value):
             return b"".join(serialize_value(value, self._references)), None

@@ -1,18 +1,24 @@
 """Pickles one argument without its dependencies and the parts that other tasks may also hold."""
 
+import dataclasses
 import functools
-import marshal
+import pickle
 import types
 from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class
-from caravel.serialization.pickler import CodePickler, CodeReferences, Dependency
+from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 
 _MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
 _ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("pandas", "NDFrame")})
+_VALUE_BASE_CLASSES = frozenset(
+    {("pathlib", "PurePath"), ("enum", "Enum"), ("decimal", "Decimal"), ("uuid", "UUID")}
+    | {("datetime", "date"), ("datetime", "timedelta"), ("builtins", "complex")}
+    | {("numpy", "generic"), ("numpy", "ndarray"), ("shapely", "Geometry")}
+)
 
 
 class SharedValue:
@@ -78,10 +84,31 @@ class ArgumentPickler(CodePickler):
     def is_plain_data(self, collection: Any) -> bool:
         """Return whether `collection` holds no dependency and no object with an identity."""
         try:
-            marshal.dumps(collection)
-        except ValueError:
+            _PlainDataPickler(types.SimpleNamespace(write=len), PICKLE_PROTOCOL).dump(collection)
+        except Exception:
             return False
         return True
+
+
+class _PlainDataPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """The pickler calls this for all but the built-in scalars and containers."""
+        if value is tuple:
+            return NotImplemented
+        cls: Any = type(value)
+        if _is_value_type(cls):
+            return tuple, ()
+        if issubclass(cls, tuple):
+            return tuple, (list(value),)
+        options = getattr(cls, "__dataclass_params__", None)
+        if options is not None and options.frozen and options.eq:
+            return tuple, ([getattr(value, field.name) for field in dataclasses.fields(cls)],)
+        raise TypeError(f"{cls} has an identity")
+
+
+@functools.lru_cache
+def _is_value_type(cls: type) -> bool:
+    return has_base_class(cls, _VALUE_BASE_CLASSES)
 
 
 @functools.lru_cache

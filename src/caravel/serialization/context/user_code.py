@@ -6,7 +6,7 @@ import sys
 from types import FrameType
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.modules.local_modules import is_local_path
+from caravel.serialization.modules.locations import is_local_path
 
 _CARAVEL_DIRECTORY = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _SCRIPTS_DIRECTORY = os.path.join(sys.prefix, "bin", "")

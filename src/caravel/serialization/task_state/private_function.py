@@ -1,41 +1,139 @@
-"""Gives each execution of a function the captured data that was submitted."""
+"""Gives each call of a function the state that was captured at `bind`."""
 
+import functools
+import importlib
 import itertools
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Sequence
 from typing import Any
 
-from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE
-from caravel.serialization.reducers import cached_function_hook, is_importable
+from caravel.serialization.classes import list_copied_classes
+from caravel.serialization.generators import call_and_check_generators, generator_tracker
+from caravel.serialization.reducers import cached_function_hook
+from caravel.serialization.task_state.live_state import LiveState, deactivate_state
+from caravel.serialization.task_state.resources import (
+    UnavailableValue,
+    check_resources,
+    remove_absent_resources,
+)
 from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.stored_function import decode_function
+from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
+
+BufferLoader = Callable[[], memoryview | bytearray]
+"""Returns a private, writable copy of a literal."""
 
 
 class PrivateFunction:
-    """Reuses a loaded function until a call may have changed it, then loads it for each call."""
+    """Reuses a loaded function until a call has changed its state, and then loads it again."""
 
-    __slots__ = ("_deserialize", "_function", "_is_used", "_snapshot", "cached_functions")
-
-    def __init__(self, deserialize: Callable[[], Callable[..., Any]]) -> None:
-        # The `functools.cache` functions, by their position in the pickle. All loads share them.
-        self.cached_functions: dict[int, object] = {}
-        self._deserialize = deserialize
-        function = self._load_function()
-        self._function: Callable[..., Any] | None = function
+    def __init__(self, data: bytes) -> None:
+        self.buffer_loaders: Sequence[BufferLoader] = ()  # One for each of `literal_blob_ids`.
+        self._stored = decode_function(data)
+        self._value_data = b"" if self._stored else data
+        self.literal_blob_ids = self._stored.literal_blob_ids if self._stored else []
+        self._state = LiveState()
+        self._function: Any = None
+        self._generators: list[object] = []
         self._snapshot: StateSnapshot | None = None
-        self._is_used = False
-        if not isinstance(function, type) and not is_importable(function):
-            self._snapshot = StateSnapshot([function], (), MAX_COPIED_INPUT_SIZE)
+        # The empty caches of the client, by their position in the pickle. All loads share them.
+        self._shared_caches: dict[int, object] = {}
+        self._miss_counts: list[tuple[Any, int]] = []
+
+    def import_modules(self) -> None:
+        """A top level must neither see nor change the client's values."""
+        deactivate_state()
+        if self._stored is None:
+            self._load_function()  # Its pickle imports them.
+        for name in self._stored.module_names if self._stored else ():
+            importlib.import_module(name)
+
+    def discard_cached_results(self) -> None:
+        """Forget what tasks have memoized, since files may change between runs."""
+        if any(function.cache_info().misses != count for function, count in self._miss_counts):
+            self._snapshot = None
+            self._shared_caches.clear()
 
     def prepare_call(self) -> Callable[..., Any]:
-        if self._snapshot is not None:
-            if self._is_used and not self._snapshot.is_current():
-                self._function = self._snapshot = None
-            self._is_used = True
-        return self._load_function() if self._function is None else self._function
+        """Apply the function's state to this process, and return the function."""
+        self._state.activate()
+        if self._snapshot is None or not self._snapshot.is_current():
+            self._load_function()
+        if self._stored is not None:
+            generator_tracker.run_generators = self._generators
+        function: Callable[..., Any] = self._function
+        return function
 
-    def _load_function(self) -> Callable[..., Any]:
-        positions, functions = itertools.count(), self.cached_functions
-        token = cached_function_hook.set(lambda item: functions.setdefault(next(positions), item))
+    def _load_function(self) -> None:
+        self._snapshot = self._function = None
+        state = self._state = LiveState()
+        state.activate()
+        positions, caches = itertools.count(), self._shared_caches
+        token = cached_function_hook.set(lambda item: caches.setdefault(next(positions), item))
         try:
-            return self._deserialize()
+            function = self._deserialize_function()
         finally:
             cached_function_hook.reset(token)
+        remove_absent_resources(state)
+        _register_dask_tokens()
+        self._take_snapshot([function, *(value for _, _, value in state.assignments)])
+        if self._stored and (shared_ids := self._stored.shared_generator_keys) is not None:
+            function = functools.partial(
+                call_and_check_generators, function, frozenset(shared_ids), ()
+            )
+        self._function = (
+            functools.partial(_call_with_resources, function, state)
+            if state.resources
+            else function
+        )
+
+    def _deserialize_function(self) -> Any:
+        if self._stored is None:
+            return deserialize_value(self._value_data)
+        literals = [memoryview(load_buffer()) for load_buffer in self.buffer_loaders]
+        buffers = [
+            bytearray(item) if isinstance(item, bytes) else literals[item[0]][item[1] : item[2]]
+            for item in self._stored.buffers
+        ]
+        function, _, instances, generators = load_pickle(self._stored.pickle, buffers)
+        self._state.instances = list(instances)
+        self._generators = [generators[index][1] for index in self._stored.shared_generator_indices]
+        return function
+
+    def _take_snapshot(self, roots: list[object]) -> None:
+        state = self._state
+        lookups = [(owner, name) for owner, name, _ in state.assignments if isinstance(owner, dict)]
+        skipped_ids = [id(value) for _, value in state.resources]
+        self._snapshot = StateSnapshot(
+            [*roots, *state.cached_results], lookups, state.namespaces, skipped_ids
+        )
+        shared_ids = set(map(id, self._shared_caches.values()))
+        self._miss_counts = [
+            (function, 0 if id(function) in shared_ids else function.cache_info().misses)
+            for function in self._snapshot.cached_functions
+        ]
+
+
+def _register_dask_tokens() -> None:
+    """Dask groups keys by their cloudpickle, which gives a script's class a random ID."""
+    if tokenize := sys.modules.get("dask.tokenize"):
+        for cls in list_copied_classes():
+            if not hasattr(cls, "__dask_tokenize__"):
+                tokenize.normalize_token.register(
+                    cls, lambda value: b"".join(serialize_value(value))
+                )
+
+
+def _call_with_resources(
+    function: Callable[..., Any], state: LiveState, /, *args: Any, **kwargs: Any
+) -> Any:
+    state.errors.clear()
+    try:
+        result = function(*args, **kwargs)
+    except Exception as error:
+        for resource, value in [] if error in state.errors else state.resources[:8]:
+            if type(value) is UnavailableValue or value is None:
+                error.add_note(f"A possible cause: {resource.message}")
+        raise
+    check_resources(state)
+    return result

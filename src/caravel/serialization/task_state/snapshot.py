@@ -1,174 +1,303 @@
-"""Detects changes to the objects that loaded code holds. See journal/task-state.md."""
+"""Detects changes to an object graph without serializing it. See journal/change-detection.md."""
 
 import builtins
 import collections
-import copyreg
+import contextvars
+import ctypes
 import functools
 import gc
 import itertools
 import operator
-import sys
+import pickle
+import threading
 import types
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sized
 from typing import Any
 
 from caravel.protocol.identifiers import compute_digest
 from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.classes import has_base_class
-from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_importable, is_process_singleton
+from caravel.serialization.classes import has_base_class, is_native_class
+from caravel.serialization.modules.code_paths import scan_function
+from caravel.serialization.modules.locations import get_namespace, get_registered_name
+from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
+from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed, is_process_singleton
+from caravel.serialization.task_state.buffers import ArrayMonitor, get_array_monitor, is_array
+from caravel.serialization.task_state.live_state import ABSENT
 
 _SKIPPED_TYPES = SCALAR_TYPES | {
-    *(range, types.EllipsisType, types.CodeType, types.ModuleType, types.GenericAlias),
-    *(types.UnionType, types.GetSetDescriptorType, types.MemberDescriptorType),
+    *(range, types.EllipsisType, types.CodeType, types.GenericAlias, types.UnionType),
+    *(types.GetSetDescriptorType, types.MemberDescriptorType),
     *(types.MethodDescriptorType, types.WrapperDescriptorType),
 }
 # By package and name, the base classes of objects that are immutable or belong to the process.
 _SKIPPED_BASE_CLASSES = frozenset(
     {("datetime", name) for name in ("date", "time", "timedelta", "tzinfo")}
-    | {("numpy", name) for name in ("dtype", "number", "bool", "datetime64", "ufunc")}
+    | {("numpy", name) for name in ("dtype", "number", "bool", "datetime64", "character", "ufunc")}
     | {("typing", name) for name in ("_Final", "TypeVar", "ParamSpec", "TypeAliasType")}
+    | {("pandas", name) for name in ("BlockValuesRefs", "IndexEngine", "SharedEngine")}
+    | {("pandas", "BaseMultiIndexCodesEngine"), ("pandas", "BlockPlacement")}
+    | {("pyarrow", "_Weakrefable"), ("shapely", "Geometry"), ("uuid", "UUID")}
     | {("pathlib", "PurePath"), ("re", "Pattern"), ("decimal", "Decimal"), ("_struct", "Struct")}
-    | {("logging", "Logger"), ("os", "_Environ"), ("_abc", "_abc_data")}
+    | {("logging", "Logger"), ("os", "_Environ"), ("weakref", "ReferenceType")}
+    | {("_thread", "lock"), ("_thread", "RLock"), ("numba", "Dispatcher")}
+    | {("pyproj", "CRS"), ("pyproj", "Transformer"), ("rasterio", "CRS")}
     | {("_collections", "_tuplegetter"), ("collections", "_tuplegetter"), ("builtins", "sentinel")}
 )
 # The native types whose whole mutable state is their references to other objects.
 _TRAVERSABLE_TYPES = SCALAR_TYPES | {
     *(object, tuple, list, dict, set, frozenset, slice, property, staticmethod, classmethod),
     *(collections.OrderedDict, collections.defaultdict, collections.deque, functools.partial),
-    *(types.CellType, types.MethodType, types.BuiltinFunctionType),
+    *(types.CellType, types.MethodType, types.BuiltinFunctionType, threading.local),
     *(types.SimpleNamespace, types.MappingProxyType),
     getattr(builtins, "frozendict", dict),  # Added in Python 3.15.
 }
-_HEAP_TYPE_FLAG = 1 << 9
-_NATIVE_TYPE_FLAGS = 1 << 7 | 1 << 8  # Py_TPFLAGS_DISALLOW_INSTANTIATION and _IMMUTABLETYPE.
-_IMPORT_ATTRIBUTE_NAMES = ("__builtins__", "__spec__", "__loader__", "__path__")
+_TRAVERSABLE_MODULE_NAMES = frozenset({"typing", "pandas._libs.internals", "pandas._libs.arrays"})
+_MIN_TABLE_LENGTH = 64
+# A unit of cost is the comparison of one reference, or of this many bytes.
+_SIZE_PER_COST = 256
+_PICKLED_SIZE_PER_COST = 16
+
+_get_array_layout = operator.attrgetter("shape", "strides", "dtype", "flags.writeable")
+
+Lookup = tuple[dict[str, Any], str]
+"""A namespace and a name, which may be absent from it."""
 
 
-class StateSnapshot:
-    """The state of `roots`, of `modules` and of all that they refer to, except other modules.
+class UntrackedState:
+    """The base class of Caravel's own caches inside the user's objects."""
 
-    State that cannot be compared counts as changed: that of other native types, and arrays with
-    more than `max_array_size` bytes in total.
-    """
 
-    def __init__(
-        self, roots: Iterable[object], modules: Collection[types.ModuleType], max_array_size: int
-    ) -> None:
-        self.cached_functions: list[Any] = []  # Their caches are not part of the snapshot.
+class Comparison:
+    """A part of the recorded state."""
+
+    def __init__(self) -> None:
+        self.cost = 0
+        self._namespaces: list[dict[str, Any]] = []
+        self._names: list[str] = []
         self._objects: list[object] = []
         self._dicts: list[dict[Any, Any]] = []
-        self._containers: list[Collection[object]] = []
-        self._arrays: list[Any] = []
-        try:
-            self._is_valid = (
-                self._add_objects(list(roots), modules)
-                and sum(array.nbytes for array in self._arrays) <= max_array_size
-            )
-        except Exception:  # A proxy's attribute access may raise anything.
-            self._is_valid = False
-        if self._is_valid:
-            self._dicts = list(filter(None, self._dicts))  # The length covers an empty one.
-            self._lengths = list(map(len, self._containers))
-            self._references = self._list_references()
-            self._fingerprints = list(map(compute_array_fingerprint, self._arrays))
+        self._references: list[object] = []
+        self._containers: list[Sized] = []
+        self._lengths: list[int] = []
+        self._regions: list[Any] = []
+        self._region_copies: list[bytes] = []
+        self._table_items: list[object] = []  # Keeps the addresses in `_region_copies` in use.
+        self._getters: list[Callable[[], object]] = []
+        self._fingerprints: list[object] = []
+        self._array_monitors: list[ArrayMonitor] = []
 
     def is_current(self) -> bool:
-        """Return whether the state is unchanged, now and at each earlier call."""
-        if self._is_valid:
-            references = self._list_references()
-            self._is_valid = (
-                len(references) == len(self._references)
-                and all(map(operator.is_, references, self._references))
-                and list(map(len, self._containers)) == self._lengths
+        references = self._list_references()
+        return (
+            len(references) == len(self._references)
+            and all(map(operator.is_, references, self._references))
+            and list(map(len, self._containers)) == self._lengths
+            # One call holds the GIL throughout, and stops at a header whose table has moved.
+            and (
+                not self._regions or all(map(bytes.startswith, self._region_copies, self._regions))
             )
-        if self._is_valid and self._arrays:
-            self._is_valid = (
-                list(map(compute_array_fingerprint, self._arrays)) == self._fingerprints
-            )
-        return self._is_valid
+            and (not self._getters or list(map(operator.call, self._getters)) == self._fingerprints)
+        )
+
+    def compute_cost(self) -> int:
+        return self.cost + sum(map(ArrayMonitor.get_cost, self._array_monitors)) // _SIZE_PER_COST
+
+    def record_references(self) -> None:
+        self._references = self._list_references()
 
     def _list_references(self) -> list[object]:
         references = gc.get_referents(*self._objects)
+        references += map(dict.get, self._namespaces, self._names, itertools.repeat(ABSENT))
         for keys in self._dicts:  # `get_referents` omits string keys.
             references += keys
         return references
 
-    def _add_objects(self, pending: list[Any], modules: Collection[types.ModuleType]) -> bool:
-        """Return False if some state cannot be compared."""
-        root_ids = set(map(id, pending))
-        module_names = set()
-        visited_ids: set[int] = set()
-        for namespace in map(vars, modules):
-            module_names.add(namespace["__name__"])
-            pending.append(namespace)
+    def add_lookup(self, namespace: dict[str, Any], name: str) -> None:
+        self._namespaces.append(namespace)
+        self._names.append(name)
+
+    def add_length(self, container: Sized) -> None:
+        self._containers.append(container)
+        self._lengths.append(len(container))
+
+    def add_references(self, value: Any) -> list[object]:
+        """Record which objects `value` refers to, and return them."""
+        referents = gc.get_referents(value)
+        value_type = type(value)
+        if value_type in (dict, list) and len(value) >= _MIN_TABLE_LENGTH:
+            self._add_table(value)
+            self._table_items += value, referents, list(value)
+            return referents
+        self._objects.append(value)
+        self.cost += len(referents) + 1
+        if issubclass(value_type, dict):
+            keys = value if value_type is dict else dict.keys(value)
+            self.add_length(keys)
+            self._dicts += [keys] if keys else []  # type: ignore[list-item]
+        elif issubclass(value_type, list | set | collections.deque):
+            self.add_length(value)
+        return referents
+
+    def _add_table(self, container: Any) -> None:
+        """Compare CPython's table of item pointers as memory, which is 50 times faster."""
+        pointer_size = ctypes.sizeof(ctypes.c_void_p)
+        header_address = id(container) + object.__basicsize__
+        header_size = type(container).__basicsize__ - object.__basicsize__
+        if type(container) is list:  # `ob_size`, then `ob_item`.
+            offset, size = pointer_size, len(container) * pointer_size
+        else:  # `ma_used`, a tag, then `ma_keys`.
+            offset, size = pointer_size + 8, container.__sizeof__() - dict.__basicsize__
+        table_address = ctypes.c_size_t.from_address(header_address + offset).value
+        for address, region_size in (header_address, header_size), (table_address, size):
+            self._regions.append(region := (ctypes.c_char * region_size).from_address(address))
+            self._region_copies.append(bytes(region))
+        self.cost += size // _SIZE_PER_COST
+
+    def add_fingerprint(self, get_fingerprint: Callable[[], Any]) -> Any:
+        self._getters.append(get_fingerprint)
+        self._fingerprints.append(fingerprint := get_fingerprint())
+        self.cost += 1
+        return fingerprint
+
+    def add_cache(self, cached_function: object) -> None:
+        """Record the entries of a `functools.lru_cache`: a linked list, or else a dict."""
+        for referent in self.add_references(cached_function):
+            if type(referent) is dict:
+                self.add_references(referent)
+
+    def add_array(self, array: Any) -> None:
+        self.add_fingerprint(functools.partial(_get_array_layout, array))
+        if array.dtype.hasobject:
+            self.add_fingerprint(array.tobytes)
+            self._table_items.append(array.copy())
+            self.cost += array.nbytes // _SIZE_PER_COST
+        else:
+            self._array_monitors.append(monitor := get_array_monitor(array))
+            self.add_fingerprint(monitor.compute_digest)
+
+
+class StateSnapshot:
+    """The state of `roots` and of all that they refer to, except classes and modules.
+
+    `near` has the small objects closest to the roots, and `far` the rest, if there is any.
+    """
+
+    _MAX_NEAR_COST = 4096
+    _MAX_NEAR_OBJECT_COST = 256
+
+    def __init__(
+        self,
+        roots: Iterable[object],
+        lookups: Iterable[Lookup] = (),
+        namespaces: Iterable[dict[str, Any]] = (),
+        skipped_ids: Collection[int] = (),
+    ) -> None:
+        """The bindings of `lookups` and `namespaces` are recorded, and their values are not."""
+        self.cached_functions: list[Any] = []  # Their caches are not part of the snapshot.
+        self.near = Comparison()
+        self._far = Comparison()
+        for namespace, name in lookups:
+            self.near.add_lookup(namespace, name)
+        for namespace in namespaces:
+            self.near.add_references(namespace)
+        visited_ids = set(skipped_ids)
+        pending = list(roots)
         for value in pending:
-            value_type = type(value)
-            if value_type in _SKIPPED_TYPES or id(value) in visited_ids:
-                continue
-            visited_ids.add(id(value))
-            if value_type is dict:
-                if "__builtins__" in value or "__loader__" in value:
-                    visited_ids.update(map(id, map(value.get, _IMPORT_ATTRIBUTE_NAMES)))
-                self._objects.append(value)
-                self._containers.append(value)
-                self._dicts.append(value)
-                pending += itertools.chain(value, value.values())
-            elif issubclass(value_type, type):
-                if id(value) in root_ids or value.__module__ in module_names:
-                    # Pickling the first instance would otherwise add `__slotnames__` to the class.
-                    copyreg._slotnames(value)  # type: ignore[attr-defined]
-                    pending += [*gc.get_referents(vars(value)), *value.__bases__]
-            elif (
-                callable(value)
-                and getattr(value, "__module__", None) not in module_names
-                and is_importable(value)
-            ):
-                continue
-            elif value_type is types.FunctionType:
-                self._objects.append(value)
-                pending += value.__defaults__, value.__kwdefaults__, value.__closure__, vars(value)
-                module = sys.modules.get(value.__globals__.get("__name__"))
-                if module is None or vars(module) is not value.__globals__:
-                    pending.append(value.__globals__)
-            elif not self._add_instance(value, pending):
-                return False
-        return True
+            if id(value) not in visited_ids and not _is_skipped_type(type(value)):  # type: ignore[arg-type]
+                visited_ids.add(id(value))
+                referents = self._add_object(value)
+                if not all(map(_is_skipped_type, set(map(type, referents)))):
+                    pending += referents
+        self.near.record_references()
+        self._far.record_references()
+        self.far = self._far if self._far.cost else None
 
-    def _add_instance(self, value: Any, pending: list[Any]) -> bool:
-        bases = type(value).__mro__
-        if type(value) is CACHED_FUNCTION_TYPE:
+    def is_current(self) -> bool:
+        return self.near.is_current() and (self.far is None or self.far.is_current())
+
+    def _select_comparison(self, cost: int = 0) -> Comparison:
+        is_near = cost <= self._MAX_NEAR_OBJECT_COST and self.near.cost <= self._MAX_NEAR_COST
+        return self.near if is_near else self._far
+
+    def _add_object(self, value: Any) -> list[Any]:
+        """Return the objects that `value` refers to."""
+        value_type: Any = type(value)
+        if value_type is tuple or value_type is frozenset:
+            return list(value)
+        if value_type in (dict, list, set):
+            cost = len(value) if value_type is set else value.__sizeof__() // _SIZE_PER_COST
+            return self._select_comparison(cost).add_references(value)
+        if issubclass(value_type, types.ModuleType):
+            if get_registered_name(namespace := get_namespace(value)):
+                return []
+            self.near.add_references(namespace)
+            return [item for name, item in namespace.items() if not name.startswith("__")]
+        if (callable(value) and is_installed(value)) or is_process_singleton(value):
+            return []
+        if value_type is types.FunctionType:
+            return self._add_function(value)
+        has_dict = value_type.__dictoffset__
+        # The dict is created lazily, which would otherwise count as a change.
+        referents = (
+            [object.__getattribute__(value, "__dict__")]
+            if has_dict and _has_dict(value_type)
+            else []
+        )
+        if value_type is CACHED_FUNCTION_TYPE:
             self.cached_functions.append(value)
-            pending.append(vars(value))
-        elif is_plain_array(value):
-            self._arrays.append(value)
-        elif not is_process_singleton(value) and not has_base_class(
-            type(value), _SKIPPED_BASE_CLASSES
-        ):
-            if any(map(_is_native_class, set(bases) - _TRAVERSABLE_TYPES)):
-                return False
-            if type(value).__dictoffset__:
-                pending.append(object.__getattribute__(value, "__dict__"))  # It is created lazily.
-            if dict in bases:
-                self._dicts.append(value)
-            if isinstance(value, dict | list | set | collections.deque):
-                self._containers.append(value)
-            self._objects.append(value)
-            pending += gc.get_referents(value)
-        return True
+        elif value_type is contextvars.ContextVar:
+            self.near.add_fingerprint(lambda: id(value.get(None)))
+            referents.append(value.get(None))
+            self.near.add_references(referents)  # Keeps that `id` in use.
+        elif is_array(value) and value.dtype.kind != "T":
+            self._select_comparison(value.nbytes // _SIZE_PER_COST).add_array(value)
+            referents += value.ravel().tolist() if value.dtype.hasobject else []
+        elif _is_traversable_type(value_type):
+            referents += self._select_comparison().add_references(value)
+        else:
+            self._add_native_object(value)
+        return referents
+
+    def _add_function(self, function: types.FunctionType) -> list[Any]:
+        referents: list[Any] = [function.__defaults__, function.__kwdefaults__, vars(function)]
+        self._select_comparison().add_references(function)
+        if get_registered_name(function.__globals__) is None:
+            for path in scan_function(function, "").paths:
+                if path.names and not path.module_name:
+                    self.near.add_lookup(function.__globals__, path.names[0])
+                    referents.append(function.__globals__.get(path.names[0]))
+        return [*referents, function.__closure__]
+
+    def _add_native_object(self, value: object) -> None:
+        cost = _compute_pickle_fingerprint(value)[0] // _PICKLED_SIZE_PER_COST
+        comparison = self._select_comparison(cost)
+        comparison.add_fingerprint(functools.partial(_compute_pickle_fingerprint, value))
+        comparison.cost += cost
 
 
-def is_plain_array(value: Any) -> bool:
-    numpy = sys.modules.get("numpy")
-    return numpy is not None and type(value) is numpy.ndarray and not value.dtype.hasobject
+def _compute_pickle_fingerprint(value: object) -> tuple[int, bytes]:
+    try:
+        data = pickle.dumps(value, PICKLE_PROTOCOL)
+    except Exception:
+        return 0, repr(list(map(id, gc.get_referents(value)))).encode()
+    return len(data), compute_digest(data)
 
 
-def compute_array_fingerprint(array: Any) -> object:
-    digest = compute_digest(array.ravel("A").view("u1").data) if array.nbytes else None
-    return digest, array.shape, array.strides, array.dtype, array.flags.writeable
+@functools.lru_cache(1024)
+def _is_skipped_type(cls: type) -> bool:
+    is_skipped = cls in _SKIPPED_TYPES or issubclass(cls, type | Dependency | UntrackedState)
+    return is_skipped or has_base_class(cls, _SKIPPED_BASE_CLASSES)
 
 
-def _is_native_class(cls: type) -> bool:
-    return (
-        cls.__flags__ & (_HEAP_TYPE_FLAG | _NATIVE_TYPE_FLAGS) != _HEAP_TYPE_FLAG
-        or getattr(vars(cls).get("__new__"), "__self__", None) is cls
+@functools.lru_cache(1024)
+def _has_dict(cls: type) -> bool:
+    return any("__dict__" in vars(base) for base in cls.__mro__)
+
+
+@functools.lru_cache(1024)
+def _is_traversable_type(cls: type) -> bool:
+    return not any(
+        is_native_class(base)
+        for base in cls.__mro__
+        if base not in _TRAVERSABLE_TYPES and base.__module__ not in _TRAVERSABLE_MODULE_NAMES
     )

@@ -12,7 +12,7 @@ from caravel.protocol.errors import CaravelError
 from caravel.protocol.executor_messages import DataSource
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest, Variables
-from caravel.serialization.modules.environment_spec import decode_environment
+from caravel.serialization.modules.stored_environment import decode_environment
 from caravel.worker.execution.executions import Execution
 
 _ModuleNames = tuple[str, ...]
@@ -76,9 +76,8 @@ class SpawnerRequests:
 
 def _summarize_environment(data: bytes) -> tuple[_ModuleNames, Variables]:
     spec = decode_environment(data)
-    module_names = ["numpy", "numpy.random"]
-    variables: dict[bytes, bytes | None] = {}
-    variables.update((os.fsencode(key), os.fsencode(text)) for key, text in spec.variables.items())
+    module_names = spec.context.imported_modules + spec.preloaded_modules
+    variables = dict(spec.context.variables)
     if len(msgspec.msgpack.encode(variables)) > executor_limits.MAX_TEMPLATE_VARIABLES_SIZE:
         return (), ()  # The executor sets the variables, and then imports everything itself.
     return _limit_names(module_names), tuple(variables.items())

@@ -1,0 +1,75 @@
+"""Gives the local packages of an environment their data files and their metadata."""
+
+import os
+import re
+import tempfile
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from caravel.protocol.code_limits import MAX_PACKAGE_DATA_FILE_COUNT, MAX_PACKAGE_DATA_SIZE
+from caravel.protocol.errors import SerializationError
+from caravel.serialization.modules.stored_environment import EnvironmentSpec, PackageData
+
+
+def map_package_directories(spec: EnvironmentSpec) -> dict[bytes, bytes]:
+    """Return a copy's directory for each package whose files differ at the client's path."""
+    return {
+        package.directory: _write_package(package, spec)
+        for package in spec.package_data
+        if not _is_shared(package)
+    }
+
+
+def _is_shared(package: PackageData) -> bool:
+    directory = Path(os.fsdecode(package.directory))
+    if package.files is None and not directory.is_dir():
+        raise SerializationError(
+            f"the data files in {directory} exceed max_size={MAX_PACKAGE_DATA_SIZE} or "
+            f"max_file_count={MAX_PACKAGE_DATA_FILE_COUNT}, and this worker lacks that directory; "
+            "move the large files out of the package, to storage that workers share"
+        )
+    try:
+        files = (package.files or {}).items()
+        return all((directory / os.fsdecode(name)).read_bytes() == data for name, data in files)
+    except OSError:
+        return False
+
+
+def _write_package(package: PackageData, spec: EnvironmentSpec) -> bytes:
+    prefix = package.directory + b"/"
+    files = {
+        module.file_path.removeprefix(prefix): zlib.decompress(module.compressed_source)
+        for module in spec.modules.values()
+        if module.file_path is not None and module.file_path.startswith(prefix)
+    }
+    name = os.fsdecode(os.path.basename(package.directory))
+    directory = Path(tempfile.mkdtemp(prefix="caravel-package-"), name)
+    for relative_path, data in (files | (package.files or {})).items():
+        path = directory / os.fsdecode(relative_path)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
+    return os.fsencode(directory)
+
+
+def iterate_distributions(distributions: list[dict[str, str]], name: str | None) -> Iterator[Any]:
+    import importlib.metadata  # The caller has imported it. Other executors save 20 ms.
+
+    class ShippedDistribution(importlib.metadata.Distribution):
+        def __init__(self, texts: dict[str, str]) -> None:
+            self._texts = texts
+
+        def read_text(self, filename: str) -> str | None:
+            return self._texts.get(filename)
+
+        def locate_file(self, path: Any) -> Any:
+            return Path(path)
+
+    for distribution in map(ShippedDistribution, distributions):
+        if name is None or _normalize_name(name) == _normalize_name(distribution.name):
+            yield distribution
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[-_.]+", "-", name).lower()

@@ -1,0 +1,74 @@
+"""Reducers for type annotations, which Python evaluates lazily since 3.12 and 3.14."""
+
+import sys
+import types
+import typing
+from collections.abc import Callable
+from typing import Any
+
+if sys.version_info >= (3, 14):
+    import annotationlib
+
+
+def get_annotations(definition: Any) -> dict[str, Any]:
+    """Return the annotations of a function or class, as text if they cannot be evaluated."""
+    if sys.version_info >= (3, 14):
+        try:
+            return annotationlib.get_annotations(definition)
+        except Exception:
+            return annotationlib.get_annotations(definition, format=annotationlib.Format.STRING)
+    return dict(definition.__annotations__)
+
+
+def evaluate_annotations(function: types.FunctionType) -> types.FunctionType:
+    """Return `function`, or a copy whose `__annotations__` can be read."""
+    try:
+        function.__annotations__  # noqa: B018
+    except Exception:
+        original = function
+        function = types.FunctionType(
+            original.__code__, original.__globals__, None, None, original.__closure__
+        )
+        for name in ("name", "qualname", "module", "doc", "defaults", "kwdefaults", "dict"):
+            setattr(function, f"__{name}__", getattr(original, f"__{name}__"))
+        function.__annotations__ = get_annotations(original)
+    return function
+
+
+def _reduce_type_alias(alias: Any) -> Any:
+    """Pickle would name the alias, also if it belongs to a script."""
+    if type(alias) is not getattr(typing, "TypeAliasType", None):
+        return NotImplemented
+    try:
+        value = alias.__value__
+    except NameError:  # It uses an import under `TYPE_CHECKING`.
+        value = Any
+    arguments = alias.__name__, alias.__module__, [item.__name__ for item in alias.__type_params__]
+    holder: list[Any] = []
+    return create_type_alias, (*arguments, holder), (holder, value), None, None, set_alias_value
+
+
+def create_type_alias(name: str, module_name: str, parameters: list[str], holder: list[Any]) -> Any:
+    """Only the `type` statement evaluates lazily, which a recursive alias requires."""
+    namespace = {"__name__": module_name, "__holder__": holder}
+    parameter_list = f"[{', '.join(parameters)}]" if parameters else ""
+    exec(f"type {name}{parameter_list} = __holder__[0]", namespace)
+    return namespace[name]
+
+
+def set_alias_value(alias: object, state: tuple[list[Any], Any]) -> None:
+    holder, value = state
+    holder.append(value)
+
+
+def _reduce_forward_reference(reference: Any) -> Any:
+    """Omit the namespaces that it holds."""
+    if sys.version_info < (3, 14) or type(reference) is not typing.ForwardRef:
+        return NotImplemented
+    return typing.ForwardRef, (reference.__forward_arg__,)
+
+
+ANNOTATION_REDUCERS: dict[str, Callable[[Any], Any]] = {
+    "ForwardRef": _reduce_forward_reference,
+    "TypeAliasType": _reduce_type_alias,
+}

@@ -1,0 +1,148 @@
+"""Lists the globals and modules that code can reach. Their values are read from the process."""
+
+import dis
+import functools
+import importlib.util
+import re
+import sys
+import types
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+
+
+class GlobalPath(NamedTuple):
+    """The expression `module.a.b`. Without `names`, it stands for every global of the module."""
+
+    module_name: str
+    names: tuple[str, ...] = ()
+
+
+ANY_MODULE = GlobalPath("*")
+"""Stands for the modules whose names the code computes."""
+ANY_ITEM = "[]"
+"""Among `stored_names`, stands for an assignment to an item."""
+
+_NAMESPACE_FUNCTION_NAMES = frozenset({"globals", "eval", "exec"})
+_NAMESPACE_ATTRIBUTE_NAMES = frozenset({"__globals__", "f_globals"})
+_IMPORT_FUNCTION_NAMES = frozenset({"import_module", "__import__", "resolve_name", "entry_points"})
+_COMPREHENSION_NAMES = frozenset({"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"})
+_QUERY_VARIABLE = re.compile(r"@([^\W\d]\w*)")  # `DataFrame.query` reads its caller's globals.
+_ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
+
+
+class CodePaths:
+    """What a code object of the module `module_name`, with its nested functions, refers to."""
+
+    def __init__(self, code: types.CodeType, module_name: str, package_name: str) -> None:
+        # The value is False if the code only calls the path, so that it cannot return its value.
+        self.paths: dict[GlobalPath, bool] = {}
+        self.closure_paths: dict[GlobalPath, None] = {}  # Those of functions that it may return.
+        self.imported_names: dict[str, None] = {}  # `from a import b` gives `a` and `a.b`.
+        self.stored_names: set[str] = set()
+        self.names = set(code.co_names)
+        self.nested_paths: dict[str, CodePaths] = {}  # By the name of a function or class.
+        self._module_name = module_name
+        self._package_name = package_name
+        self._scan_instructions(code)
+        for constant in code.co_consts:
+            if type(constant) is types.CodeType:
+                self._add_nested_code(constant)
+            elif type(constant) is str and not self.names.isdisjoint(("query", "eval")):
+                for name in _QUERY_VARIABLE.findall(constant):
+                    self._add_path(GlobalPath(module_name, (name,)))
+        if not _NAMESPACE_ATTRIBUTE_NAMES.isdisjoint(code.co_names):
+            self._add_path(GlobalPath(module_name))
+
+    def _add_path(self, path: GlobalPath, is_value: bool = True) -> None:
+        self.paths[path] = is_value or self.paths.get(path, False)
+
+    def _add_nested_code(self, code: types.CodeType) -> None:
+        nested = scan_code(code, self._module_name, self._package_name)
+        self.nested_paths[code.co_name] = nested
+        for path, is_value in nested.paths.items():
+            self._add_path(path, is_value)
+        is_comprehension = code.co_name in _COMPREHENSION_NAMES
+        self.closure_paths |= dict.fromkeys(
+            nested.closure_paths if is_comprehension else nested.paths
+        )
+        self.imported_names |= nested.imported_names
+        self.stored_names |= nested.stored_names
+        self.names |= nested.names
+
+    def _scan_instructions(self, code: types.CodeType) -> None:
+        items = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+        for index, instruction in enumerate(items):
+            operation, name = instruction.opname, instruction.argval
+            if operation in ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"):
+                self._add_global_load(items, index)
+            elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
+                self._add_path(GlobalPath(self._module_name, (name,)))
+            elif operation == "IMPORT_NAME":
+                self._add_import("." * items[index - 2].argval + name, items[index - 1].argval)
+            if operation in ("STORE_GLOBAL", "STORE_ATTR"):
+                self.stored_names.add(name)
+            elif operation == "STORE_SUBSCR" or name == "setdefault":
+                self.stored_names.add(ANY_ITEM)
+            elif operation.startswith("LOAD_") and operation != "LOAD_CONST":
+                is_module_table = name == "modules" and items[index - 1].argval == "sys"
+                if is_module_table or name in _IMPORT_FUNCTION_NAMES:
+                    self._add_dynamic_import(items[index + 1 : index + 4])
+
+    def _add_global_load(self, items: list[dis.Instruction], start: int) -> None:
+        stop = start + 1
+        while items[stop].opname in _ATTRIBUTE_LOADS:
+            stop += 1
+        is_called = any(_iterate_call_flags(items[start], items[stop - 1], items[stop]))
+        stop += items[stop].opname in ("STORE_ATTR", "DELETE_ATTR")
+        names = tuple(item.argval for item in items[start:stop])
+        self._add_path(GlobalPath(self._module_name, names), not is_called)
+        if names[0] in _NAMESPACE_FUNCTION_NAMES:
+            self._add_path(GlobalPath(self._module_name))
+
+    def _add_import(self, relative_name: str, from_names: tuple[str, ...] | None) -> None:
+        try:
+            module_name = importlib.util.resolve_name(relative_name, self._package_name)
+        except ImportError:
+            return
+        self.imported_names[module_name] = None
+        if not from_names:
+            self._add_path(GlobalPath(module_name.partition(".")[0]))
+        for name in from_names or ("*",):
+            self.imported_names[f"{module_name}.{name}"] = None
+            self._add_path(GlobalPath(module_name, () if name == "*" else (name,)))
+
+    def _add_dynamic_import(self, next_items: list[dis.Instruction]) -> None:
+        operations = [(item.opname, item.argval) for item in next_items]
+        match [item for item in operations if item[0] != "PUSH_NULL"]:
+            case [("LOAD_CONST", str(name)), ("PRECALL" | "CALL" | "BINARY_SUBSCR", _), *_]:
+                self._add_import(name.partition(":")[0], None)
+            case [
+                ("LOAD_GLOBAL" | "LOAD_NAME", "__name__"),
+                ("BINARY_SUBSCR" | "BINARY_OP", _),
+                *_,
+            ]:
+                self._add_path(GlobalPath(self._module_name))
+            case [("CONTAINS_OP", _), *_]:
+                pass
+            case _:
+                self._add_path(ANY_MODULE)
+                self.imported_names[ANY_MODULE.module_name] = None
+
+
+def _iterate_call_flags(
+    first: dis.Instruction, last: dis.Instruction, following: dis.Instruction
+) -> Iterator[bool]:
+    """A callable is loaded together with NULL or `self`, in a way that depends on the version."""
+    yield first.opname == "LOAD_GLOBAL" and bool((first.arg or 0) & 1)
+    yield last.opname == "LOAD_METHOD"
+    yield sys.version_info >= (3, 12) and last.opname == "LOAD_ATTR" and bool((last.arg or 0) & 1)
+    yield sys.version_info >= (3, 13) and following.opname == "PUSH_NULL"
+
+
+scan_code = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(CodePaths)
+
+
+def scan_function(function: types.FunctionType, module_name: str) -> CodePaths:
+    return scan_code(function.__code__, module_name, function.__globals__.get("__package__") or "")

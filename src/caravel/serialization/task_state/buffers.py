@@ -1,0 +1,96 @@
+"""Digests and copies of array content. Those of a large, unwritten array cost no read of it."""
+
+import functools
+import mmap
+import sys
+import weakref
+from typing import Any
+
+from caravel.protocol.identifiers import BlobId, compute_content_blob_id, compute_digest
+from caravel.protocol.limits import KIB
+from caravel.serialization.task_state.write_tracking import ProtectedRange, protect_range
+
+MIN_TRACKED_SIZE = 128 * KIB
+
+private_mappings = weakref.WeakSet[Any]()
+"""The `mmap` objects to which no other process writes."""
+
+
+class ArrayMonitor:
+    def __init__(self, array: Any) -> None:
+        self._array = array
+        self._digest = b""
+        self._range: ProtectedRange | None = None
+        self._edges: list[memoryview] = []  # They share their pages with other objects.
+        self._edge_copies: list[bytes] = []
+
+    def get_cost(self) -> int:
+        """Return the number of bytes that `compute_digest` reads if nothing has changed."""
+        return 0 if self._range is not None else int(self._array.nbytes)
+
+    def compute_digest(self) -> bytes:
+        if (
+            self._range is not None
+            and not self._range.may_be_written()
+            and all(map(bytes.startswith, self._edge_copies, self._edges))
+        ):
+            return self._digest
+        array, self._range = self._array, None
+        content = array.ravel("K").view("u1").data if array.nbytes else memoryview(b"")
+        protected_range = None
+        # An array that is read only once is not worth the protection.
+        if self._digest and array.nbytes >= MIN_TRACKED_SIZE and _is_private(array):
+            address = array.ctypes.data
+            start = -address % mmap.PAGESIZE
+            stop = array.nbytes - (address + array.nbytes) % mmap.PAGESIZE
+            protected_range = protect_range(address + start, address + stop)
+            self._edges = [content[:start], content[stop:]]
+            self._edge_copies = list(map(bytes, self._edges))
+        self._digest, self._range = compute_digest(content), protected_range
+        return self._digest
+
+
+class BufferCopy:
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+
+    @functools.cached_property
+    def blob_id(self) -> BlobId:
+        return compute_content_blob_id(self.data)
+
+
+_monitors = weakref.WeakValueDictionary[tuple[int, int], ArrayMonitor]()
+_copies = weakref.WeakValueDictionary[bytes, BufferCopy]()
+
+
+def is_array(value: object) -> bool:
+    numpy = sys.modules.get("numpy")
+    return numpy is not None and issubclass(type(value), numpy.ndarray)
+
+
+def get_array_monitor(array: Any) -> ArrayMonitor:
+    """Return a monitor of memory that includes `array`, whose items must not be objects."""
+    if not array.flags.forc and array.nbytes >= MIN_TRACKED_SIZE and is_array(array.base):
+        array = array.base
+    array = sys.modules["numpy"].asarray(array)
+    if array.nbytes < MIN_TRACKED_SIZE or not array.flags.forc:
+        return ArrayMonitor(array)
+    return _monitors.setdefault((array.ctypes.data, array.nbytes), ArrayMonitor(array))
+
+
+def copy_buffer(buffer: memoryview) -> BufferCopy:
+    """Return the one copy of this content."""
+    array: Any = buffer.obj
+    is_whole_array = is_array(array) and array.flags.forc and array.nbytes == len(buffer)
+    digest = get_array_monitor(array).compute_digest() if is_whole_array else compute_digest(buffer)
+    return _copies.get(digest) or _copies.setdefault(digest, BufferCopy(bytes(buffer)))
+
+
+def _is_private(array: Any) -> bool:
+    owner = array
+    while type(owner) is memoryview or (is_array(owner) and owner.base is not None):
+        owner = owner.obj if type(owner) is memoryview else owner.base
+    if type(owner) is mmap.mmap:
+        return bool(array.flags.forc) and owner in private_mappings
+    is_heap = owner.flags.owndata if is_array(owner) else type(owner) in (bytes, bytearray)
+    return bool(array.flags.forc and is_heap)

@@ -1,0 +1,157 @@
+"""Serializes a function and its state at `bind`. Binds share the result while nothing changes."""
+
+import functools
+import sys
+import types
+import weakref
+from collections.abc import Hashable, Iterable
+from typing import Any
+
+from caravel.protocol.errors import GraphError, SerializationError
+from caravel.protocol.identifiers import BlobId, compute_content_blob_id
+from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
+from caravel.serialization.canonical import ValuePickler
+from caravel.serialization.context.capture import register_shipped_code
+from caravel.serialization.modules.sources import ModuleSource, order_imports
+from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer
+from caravel.serialization.task_state.change_monitor import ChangeMonitor
+from caravel.serialization.task_state.collector import StateCollector
+from caravel.serialization.task_state.references import Root
+from caravel.serialization.task_state.resource_search import ResourceSearch
+from caravel.serialization.task_state.resources import describe_resource
+from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.stored_function import StoredFunction, encode_function
+from caravel.serialization.values import BUFFER_ALIGNMENT
+
+
+class RootSet:
+    """Equal sets are identical, so that `bind` compares and hashes them in constant time."""
+
+    def __init__(self, roots: tuple[Root, ...]) -> None:
+        self.roots = roots
+
+
+_root_sets = weakref.WeakValueDictionary[tuple[Root, ...], RootSet]()
+
+
+def intern_roots(roots: Iterable[Root]) -> RootSet | None:
+    if not (key := tuple(roots)):
+        return None
+    return _root_sets.get(key) or _root_sets.setdefault(key, RootSet(key))
+
+
+class FunctionCapture:
+    """A function, and the state that it and the code in `root_sets` can reach."""
+
+    def __init__(self, function: object, root_sets: tuple[RootSet, ...]) -> None:
+        self.function = function
+        self.root_sets = root_sets
+        self.data = b""
+        self.literals: list[BufferCopy] = []
+        self.output_roots: RootSet | None = None  # The code that its result may refer to.
+        self.instance_indices: dict[int, int] = {}
+        self.collector = StateCollector((), None)
+        self.monitor: ChangeMonitor | None = None
+        self._error: Exception | None = None
+        try:
+            self._serialize_state()
+        except Exception as error:
+            self._error = error
+
+    @functools.cached_property
+    def blob_id(self) -> BlobId:
+        return compute_content_blob_id(self.data)
+
+    def is_current(self) -> bool:
+        return self.monitor is not None and self.monitor.is_current()
+
+    def verify_content(self) -> None:
+        """Raise an error unless `data` is the state at each bind. Submission names the task."""
+        if self._error is not None:
+            raise self._error
+        if self.monitor is not None:
+            self.monitor.raise_if_change_was_missed()
+
+    def _serialize_state(self) -> None:
+        search = ResourceSearch()
+        try:
+            pickler = self._pickle_state(None)
+        except Exception:
+            pickler = self._pickle_state(search)
+            stored_names = set().union(*(item.stored_names for item in self.collector.code_paths))
+            names = frozenset(resource.get_stored_name() for resource, _ in search.resources)
+            for resource, error in search.missing_resources:
+                if isinstance(error, GraphError):
+                    raise GraphError(resource.message) from None
+                if resource.get_stored_name() not in stored_names:
+                    raise SerializationError(resource.message) from None
+            if names & stored_names:
+                pickler = self._pickle_state(search := ResourceSearch(names & stored_names))
+        collector = self.collector
+        module_names = list(collector.module_names)
+        data = b"".join(pickler.chunks)
+        register_shipped_code(data, module_names)
+        for source in collector.sources.values():
+            _register_source(source)
+        self.monitor = ChangeMonitor(self._take_snapshot(search))
+        buffers = self._store_buffers(pickler.buffers)
+        blob_ids = [item.blob_id for item in self.literals]
+        stored = StoredFunction(order_imports(module_names), data, buffers, blob_ids)
+        self.data = encode_function(stored)
+        self.output_roots = intern_roots(collector.output_roots)
+        self.instance_indices = {key: index for index, key in enumerate(collector.instances)}
+
+    def _pickle_state(self, search: ResourceSearch | None) -> ValuePickler:
+        roots = [root for root_set in self.root_sets for root in root_set.roots]
+        self.collector = StateCollector(roots, search)
+        pickler = ValuePickler(self.collector, flattens_mutable_items=False)
+        pickler.dump(self.collector.build_payload(self.function))
+        return pickler
+
+    def _store_buffers(self, buffers: list[memoryview]) -> list[bytes | tuple[int, int, int]]:
+        """Functions share literals: one for each large buffer, and one for all the others."""
+        if sum(map(len, buffers)) <= MAX_PACKED_LITERAL_SIZE:
+            return list(map(bytes, buffers))
+        pack = bytearray()
+        ranges = []
+        for buffer in buffers:
+            literal = copy_buffer(buffer) if len(buffer) > MAX_COPIED_INPUT_SIZE else None
+            start = 0 if literal else len(pack)
+            ranges.append((literal, start, start + len(buffer)))
+            if literal is None:
+                pack += bytes(buffer) + bytes(-len(buffer) % BUFFER_ALIGNMENT)
+        pack_copy = copy_buffer(memoryview(pack))
+        self.literals = list(dict.fromkeys(literal or pack_copy for literal, _, _ in ranges))
+        indices = {literal: index for index, literal in enumerate(self.literals)}
+        return [(indices[literal or pack_copy], start, stop) for literal, start, stop in ranges]
+
+    def _take_snapshot(self, search: ResourceSearch) -> StateSnapshot:
+        collector = self.collector
+        snapshot = StateSnapshot(
+            collector.values, collector.lookups, collector.namespaces, search.replacements
+        )
+        snapshot.near.add_length(sys.modules)
+        for function in snapshot.cached_functions:
+            snapshot.near.add_cache(function)
+        for _, value in search.resources:
+            snapshot.near.add_fingerprint(functools.partial(describe_resource, value))
+        snapshot.near.record_references()
+        return snapshot
+
+
+_captures = weakref.WeakValueDictionary[Hashable, FunctionCapture]()
+
+
+def capture_function(function: Any, root_sets: tuple[RootSet, ...]) -> FunctionCapture:
+    # Each access to a method creates a new object.
+    is_method = type(function) is types.MethodType
+    key = (id(function.__func__), id(function.__self__)) if is_method else id(function), root_sets
+    capture = _captures.get(key)
+    if capture is None or not capture.is_current():
+        capture = _captures[key] = FunctionCapture(function, root_sets)
+    return capture
+
+
+@functools.lru_cache(1024)
+def _register_source(source: ModuleSource) -> None:
+    register_shipped_code(source.text, source.code_paths.imported_names)

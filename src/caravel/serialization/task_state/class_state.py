@@ -1,0 +1,111 @@
+"""The attributes of the user's classes. Stored pickles call these functions by name."""
+
+import enum
+import operator
+import sys
+import types
+from typing import Any
+
+from caravel.protocol.errors import SerializationError
+from caravel.serialization.classes import describe_class_layout, is_copied_class
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_registered_name
+from caravel.serialization.task_state.live_state import (
+    get_active_state,
+    remove_other_names,
+    resolve_namespace,
+)
+
+_NATIVE_DESCRIPTOR_TYPES = types.MemberDescriptorType, types.GetSetDescriptorType
+_METHOD_PACKAGE_NAMES = frozenset({"builtins", "functools", "caravel", "abc"})
+_CONSTRUCTOR_NAMES = "__init__", "__new__"
+
+
+def resolve_module_class(module_name: str, qualified_name: str, layout: str) -> Any:
+    """Return the class that this process's import of the module has defined."""
+    namespace = types.SimpleNamespace(**resolve_namespace(module_name))
+    try:
+        cls = operator.attrgetter(qualified_name)(namespace)
+    except AttributeError:
+        cls = None
+    if not isinstance(cls, type) or describe_class_layout(cls) != layout:
+        raise SerializationError(
+            f"the top level of module {module_name!r} does not define the client's class "
+            f"{qualified_name}{layout:.300} on this worker; if the file was edited after its "
+            "import, restart the client, and otherwise see the task's log for failed statements"
+        )
+    return cls
+
+
+def select_attributes(cls: type) -> dict[str, Any]:
+    """Return the user's attributes of `cls`, without those that Python or a framework derives."""
+    framework_name = _get_package_name(type(cls))
+    members = cls.__members__ if issubclass(cls, enum.Enum) else {}
+    attributes = {}
+    for name, value in vars(cls).items():
+        package_name = _get_package_name(type(value))
+        if name.startswith(("_abc_", "_sa_")) or name in members:
+            continue
+        if name[:1] == name[-1:] == "_":
+            is_selected = is_user_function(get_plain_function(value)) and "annotate" not in name
+        elif get_module_kind(type(value).__module__) in USER_KINDS:
+            is_selected = True
+        elif package_name in _METHOD_PACKAGE_NAMES:
+            is_selected = type(value) not in _NATIVE_DESCRIPTOR_TYPES
+        else:
+            is_selected = package_name != framework_name and not hasattr(type(value), "__get__")
+        if is_selected:
+            attributes[name] = value
+    return attributes
+
+
+def collect_defaults(cls: type, attributes: dict[str, Any]) -> tuple[dict[str, Any], ...]:
+    """Return the defaults of generated constructors, and those of a Pydantic model's fields."""
+    constructors = {name: get_plain_function(vars(cls).get(name)) for name in _CONSTRUCTOR_NAMES}
+    constructor_defaults = {
+        name: (function.__defaults__, function.__kwdefaults__)
+        for name, function in constructors.items()
+        if function is not None and name not in attributes and not issubclass(cls, enum.Enum)
+    }
+    fields = vars(cls).get("__pydantic_fields__", {}) if hasattr(cls, "model_rebuild") else {}
+    return constructor_defaults, {name: field.default for name, field in fields.items()}
+
+
+def set_module_class_state(cls: Any, state: tuple[Any, ...]) -> None:
+    attributes, names, (constructor_defaults, field_defaults) = state
+    _assign_attributes(cls, attributes, names)
+    for name, defaults in constructor_defaults.items():
+        function = get_plain_function(vars(cls).get(name))
+        if function and repr(defaults) != repr((function.__defaults__, function.__kwdefaults__)):
+            function.__defaults__, function.__kwdefaults__ = defaults
+    for name, default in field_defaults.items():
+        if repr((field := cls.__pydantic_fields__[name]).default) != repr(default):
+            field.default = default
+            cls.model_rebuild(force=True)
+
+
+def set_copied_class_state(cls: type, state: tuple[Any, ...]) -> None:
+    attributes, names, set_definition, definition = state
+    if is_copied_class(cls):
+        set_definition(cls, definition)
+    _assign_attributes(cls, attributes, names)
+
+
+def _assign_attributes(cls: type, attributes: dict[str, Any], names: list[str]) -> None:
+    state = get_active_state()
+    for name, value in attributes.items():
+        state.assign_value(cls, sys.intern(name), value)
+    remove_other_names(cls, names)
+
+
+def get_plain_function(value: Any) -> types.FunctionType | None:
+    function = value.__func__ if type(value) in (staticmethod, classmethod) else value
+    return function if type(function) is types.FunctionType else None
+
+
+def is_user_function(function: types.FunctionType | None) -> bool:
+    module_name = function and get_registered_name(function.__globals__)
+    return get_module_kind(module_name) in USER_KINDS
+
+
+def _get_package_name(cls: type) -> str:
+    return str(cls.__module__).partition(".")[0]

@@ -1,0 +1,422 @@
+"""Pickles a function with every global and class attribute that it can reach.
+
+One pickle holds them all, so aliases survive. Loading it assigns them. See journal/live-state.md.
+"""
+
+import collections
+import functools
+import importlib
+import itertools
+import pkgutil
+import re
+import sys
+import types
+import typing
+from collections.abc import Iterable
+from typing import Any
+
+from caravel.serialization.annotations import get_annotations
+from caravel.serialization.classes import copy_class, describe_class_layout, register_class
+from caravel.serialization.modules.code_paths import (
+    ANY_MODULE,
+    CodePaths,
+    GlobalPath,
+    scan_function,
+)
+from caravel.serialization.modules.locations import (
+    SCRIPT_NAMES,
+    USER_KINDS,
+    ModuleKind,
+    get_module_kind,
+    get_namespace,
+    get_registered_name,
+    list_local_modules,
+)
+from caravel.serialization.modules.sources import ModuleSource, collect_sources, get_source
+from caravel.serialization.pickler import is_class_pickled_by_value, reduce_class_definition
+from caravel.serialization.reducers import (
+    CACHED_FUNCTION_TYPE,
+    SINGLE_DISPATCH_CODE,
+    get_global_name,
+    is_installed,
+    reduce_empty_cache,
+    reduce_single_dispatch,
+)
+from caravel.serialization.task_state import class_state
+from caravel.serialization.task_state.live_state import (
+    ABSENT,
+    assign_global,
+    get_class_namespace,
+    remove_other_names,
+    resolve_namespace,
+)
+from caravel.serialization.task_state.references import (
+    ReferenceCollector,
+    Root,
+    is_plain_class,
+    reduce_proxy,
+    unwrap_function,
+)
+from caravel.serialization.task_state.resource_search import ResourceSearch, require_portable_type
+from caravel.serialization.task_state.resources import UnavailableValue, resolve_optional_import
+from caravel.serialization.task_state.state_reducers import (
+    STATE_REDUCERS,
+    Call,
+    create_filled_cache,
+    fill_cache,
+    list_cache_entries,
+    reduce_function,
+)
+
+# The import system, `warnings`, pytest and IPython bind these.
+_SYSTEM_NAME = re.compile(
+    r"__(\w*annotat\w+|builtins?|cached|loader|name|package|path|spec|warningregistry)__"
+    r"|@.*|_+|_i*\d*|_[iod]h|In|Out|exit|quit|get_ipython"
+)
+_IDENTIFIER = re.compile(r"[^\W\d]\w*")
+
+
+class _Remainder:
+    """Pickles as the roots that are pending by then."""
+
+
+def _is_user_root(root: Root) -> bool:
+    name = root.module_name if isinstance(root, GlobalPath) else root
+    return isinstance(name, type) or root == ANY_MODULE or get_module_kind(name) in USER_KINDS
+
+
+class StateCollector(ReferenceCollector):
+    def __init__(self, other_roots: Iterable[Root], search: ResourceSearch | None) -> None:
+        """With `search`, the objects that cannot be pickled are replaced."""
+        super().__init__()
+        self.values: list[object] = []  # With `lookups` and `namespaces`, all that was read.
+        self.namespaces: list[dict[str, Any]] = []
+        self.output_roots: dict[Root, None] = {}  # The code that the function may return.
+        self.sources: dict[str, ModuleSource] = {}
+        self.module_names: dict[str, None] = {}  # The modules that it uses, of any kind.
+        self.code_paths: dict[CodePaths, None] = {}
+        self._search = search
+        self._pending_roots = collections.deque[Root]()
+        self._pending_items: list[object] = []
+        self._optional_roots = list(other_roots)
+        self.output_roots |= dict.fromkeys(filter(_is_user_root, self._optional_roots))
+        self._assigned_names: set[tuple[int, str]] = set()
+        self._namespace_references: dict[int, Call] = {}
+        self._called_ids: set[int] = set()
+
+    def build_payload(self, function: object) -> object:
+        """Return the object to pickle. `instances` and `generators` are complete when it ends."""
+        self.values.append(function)
+        self._called_ids.add(id(function))
+        self._add_configuring_imports()
+        if self._search is not None:
+            self._search.search_value(function, None)
+        return [function, _Remainder(), self.instances.values(), self.generators]
+
+    def _add_root(self, root: Root) -> None:
+        if root not in self.roots:
+            self.roots[root] = None
+            self._pending_roots.append(root)
+
+    def _reduce_remainder(self) -> Any:
+        if not (self._pending_roots or self._pending_items):
+            if self._search is not None:
+                self._search.is_optional = True
+                self._optional_roots += self._search.module_names
+            for root in (*self._optional_roots, *self._list_subclasses()):
+                self._add_root(root)
+            self._optional_roots.clear()
+        items, self._pending_items = self._pending_items, []
+        while self._pending_roots:
+            root = self._pending_roots.popleft()
+            if isinstance(root, GlobalPath):
+                items += self._read_path(root)
+            elif isinstance(root, str):
+                self._add_module(root)
+            else:
+                items.append(root)
+        is_complete = not (items or self._pending_items or self._optional_roots)
+        return (tuple, ()) if is_complete else (len, ([*items, _Remainder()],))
+
+    def _list_subclasses(self) -> list[type]:
+        if not any("__subclasses__" in item.names for item in self.code_paths):
+            return []
+        classes = [root for root in self.output_roots if isinstance(root, type)]
+        return list(itertools.chain.from_iterable(map(type.__subclasses__, classes)))
+
+    def _add_configuring_imports(self) -> None:
+        """Add the script's local imports that act on installed packages, such as plugins."""
+        names = []
+        for script_name in sorted(SCRIPT_NAMES):
+            for value in list(get_namespace(sys.modules.get(script_name)).values()):
+                if issubclass(type(value), type | types.FunctionType):
+                    names.append(value.__module__)
+                else:
+                    names.append(get_namespace(value).get("__name__"))
+        package_names = {name for name in names if get_module_kind(name) is ModuleKind.LOCAL}
+        names = [
+            name
+            for name in (list_local_modules() if package_names else ())
+            if not package_names.isdisjoint((name, name.partition(".")[0]))
+        ]
+        for name, source in collect_sources(names).items():
+            if source.registered_names and name in sys.modules:
+                self._add_root(name)
+
+    def _add_module(self, name: str) -> None:
+        if name in self.module_names:
+            return
+        self.module_names[name] = None
+        for source in collect_sources([name], self.sources).values():
+            self.sources[source.name] = source
+            self.lookups.append((sys.modules, source.name))
+            self.lookups.append((get_namespace(sys.modules.get(source.name)), "__spec__"))
+            if source.name in sys.modules:
+                self._optional_roots += [
+                    GlobalPath(source.name, (item,)) for item in source.registered_names
+                ]
+        if name in self.sources and name not in sys.modules:
+            self._add_root(name.rpartition(".")[0])
+            self._read_code(self.sources[name].code_paths, {})  # The task runs its top level.
+
+    def _read_code(self, code_paths: CodePaths, namespace: dict[str, Any]) -> list[object]:
+        """Return the assignments that code with the globals `namespace` needs."""
+        self.code_paths[code_paths] = None
+        items: list[object] = []
+        for name in code_paths.imported_names:
+            self._add_root(name)
+        for path, is_value in code_paths.paths.items():
+            if not path.module_name:
+                items += self._read_names(namespace, path.names, is_value)
+            elif path.names:
+                items += self._read_path(path, is_value)
+            else:
+                self._optional_roots.append(path)
+        self.output_roots |= dict.fromkeys(filter(_is_user_root, code_paths.closure_paths))
+        return items
+
+    def _read_path(self, path: GlobalPath, is_value: bool = True) -> list[object]:
+        if path == ANY_MODULE:
+            self._optional_roots += map(GlobalPath, list_local_modules())
+        self._add_root(path.module_name)
+        if get_module_kind(path.module_name) not in USER_KINDS:
+            return []
+        return self._read_names(resolve_namespace(path.module_name), path.names, is_value)
+
+    def _read_names(
+        self, namespace: dict[str, Any], names: tuple[str, ...], is_value: bool
+    ) -> list[object]:
+        if not names:
+            return self._read_namespace(namespace)
+        items = self._read_global(namespace, names[0])
+        value = namespace.get(names[0], ABSENT)
+        if module_name := get_registered_name(get_namespace(value)):
+            if get_module_kind(module_name) not in USER_KINDS:
+                return items + self._import_submodule(module_name, names[1:])
+            if len(names) > 1 and names[1] != "__dict__":
+                return items + self._read_path(GlobalPath(module_name, names[1:]), is_value)
+            self._reduce_module(value)
+        elif value is ABSENT and "__getattr__" in namespace:
+            items += self._read_global(namespace, "__getattr__")
+        elif not is_value:
+            self._called_ids.add(id(value))
+        elif (
+            callable(value) and get_module_kind(get_registered_name(namespace)) is ModuleKind.LOCAL
+        ):
+            self.output_roots[GlobalPath(namespace["__name__"], names[:1])] = None
+        return items
+
+    def _import_submodule(self, module_name: str, names: tuple[str, ...]) -> list[object]:
+        """`import scipy.ndimage` binds only `scipy`."""
+        full_name = module_name
+        for name in names:
+            if f"{full_name}.{name}" not in sys.modules:
+                break
+            full_name += f".{name}"
+        self._add_root(full_name)
+        return [] if full_name == module_name else [Call(importlib.import_module, full_name)]
+
+    def _read_namespace(self, namespace: dict[str, Any]) -> list[object]:
+        self.namespaces.append(namespace)
+        names = sorted(filter(_SYSTEM_NAME.fullmatch, namespace))
+        items: list[object] = []
+        for name in [name for name in namespace if name not in names]:
+            names.append(name)
+            items += self._read_global(namespace, name, is_optional=True)
+            items += self._read_names(namespace, (name,), True)
+        return [*items, Call(remove_other_names, self._get_reference(namespace), names)]
+
+    def _read_global(
+        self, namespace: dict[str, Any], name: str, is_optional: bool = False
+    ) -> list[object]:
+        if (id(namespace), name) in self._assigned_names:
+            return []
+        self._assigned_names.add((id(namespace), name))
+        self.lookups.append((namespace, name))
+        value = namespace.get(name, ABSENT)
+        module_name = get_registered_name(namespace)
+        is_local = get_module_kind(module_name) is ModuleKind.LOCAL
+        if name == "__builtins__" or (is_local and name in ("__file__", "__path__", "__spec__")):
+            return []
+        reference = self._get_reference(namespace)
+        imported_name = get_registered_name(get_namespace(value))
+        if is_optional and get_module_kind(imported_name) is ModuleKind.INSTALLED:
+            value = Call(resolve_optional_import, imported_name)
+        elif is_optional and callable(value) and is_installed(value):
+            value = Call(resolve_optional_import, f"{value.__module__}:{value.__qualname__}")
+        elif imported_name:
+            self._add_root(imported_name)
+            value = Call(importlib.import_module, imported_name)
+        else:
+            self._add_value(reference, module_name, name, value)
+            value = self._search.replacements.get(id(value), value) if self._search else value
+        return [Call(assign_global, reference, name, value)]
+
+    def _add_value(self, owner: Any, module_name: str | None, name: str, value: object) -> None:
+        self.values.append(value)
+        if self._search is not None:
+            self._search.search_value(value, (owner, module_name, name))
+        else:
+            require_portable_type(value)  # The pickler would copy a `numpy.memmap` by itself.
+
+    def _get_reference(self, namespace: dict[str, Any]) -> Call:
+        if id(namespace) not in self._namespace_references:
+            module_name = get_registered_name(namespace)
+            names = {name: namespace.get(name) for name in ("__name__", "__package__")}
+            reference = Call(resolve_namespace, module_name) if module_name else Call(dict, names)
+            self._namespace_references[id(namespace)] = reference
+            self._add_root(module_name or "")
+        return self._namespace_references[id(namespace)]
+
+    def _reduce_module(self, module: types.ModuleType) -> Any:
+        namespace = get_namespace(module)
+        if (name := get_registered_name(namespace)) is not None:
+            self._optional_roots.append(GlobalPath(name))
+            if get_module_kind(name) is ModuleKind.LOCAL:
+                self.output_roots[GlobalPath(name)] = None
+            return importlib.import_module, (name,)
+        self._namespace_references.setdefault(id(namespace), Call(vars, module))
+        state = {name: item for name, item in namespace.items() if not _SYSTEM_NAME.fullmatch(name)}
+        return types.ModuleType, (module.__name__,), state
+
+    def _reduce_user_function(self, function: types.FunctionType) -> Any:
+        namespace = function.__globals__
+        module_name = get_registered_name(namespace)
+        kind = get_module_kind(module_name)
+        items = self._read_own_name(function)
+        if function.__code__ is SINGLE_DISPATCH_CODE:
+            self._pending_items += items
+            return reduce_single_dispatch(function)
+        if kind is not ModuleKind.INSTALLED:
+            items += self._read_code(scan_function(function, module_name or ""), namespace)
+        if kind is ModuleKind.LOCAL:
+            # Its import has bound its globals, so they can wait, which bounds the recursion.
+            self._pending_items += items
+            items = []
+        return reduce_function(function, self._get_reference(namespace), items)
+
+    def _read_own_name(self, value: object) -> list[object]:
+        """A function must be the one of its name, or a task could not pickle it."""
+        name = get_global_name(value)
+        if name is None or "." in name[1] or get_module_kind(name[0]) not in USER_KINDS:
+            return []
+        return self._read_path(GlobalPath(name[0], name[1:]), id(value) not in self._called_ids)
+
+    def _reduce_class(self, cls: type) -> Any:
+        is_copied = is_class_pickled_by_value(cls)
+        if not is_copied and get_module_kind(cls.__module__) is not ModuleKind.LOCAL:
+            return super()._reduce_class(cls)
+        self.roots[cls] = self.output_roots[cls] = None
+        self.namespaces.append(get_class_namespace(cls))
+        attributes = class_state.select_attributes(cls)
+        for name, value in attributes.items():
+            self._add_value(cls, None if is_copied else cls.__module__, name, value)
+        names = sorted(name for name in vars(cls) if not name.startswith("__"))
+        if is_copied:
+            self._add_annotation_names(cls)
+            constructor, arguments, definition, _, _, set_definition = reduce_class_definition(cls)
+            state: object = attributes, names, set_definition, definition
+            arguments = register_class(cls), constructor, arguments
+            self._pending_items += self._read_own_name(cls)
+            return copy_class, arguments, state, None, None, class_state.set_copied_class_state
+        self._add_root(cls.__module__)
+        for base in (*cls.__bases__, type(cls)):
+            self._add_root(base)
+        if (
+            (
+                get_module_kind(type(cls).__module__) not in USER_KINDS
+                and len(attributes) < len(names)
+            )
+            or "__attrs_attrs__" in vars(cls)
+            or "__pydantic_fields__" in vars(cls)
+        ):
+            self._read_class_body(cls)
+        defaults = class_state.collect_defaults(cls, attributes)
+        arguments = cls.__module__, cls.__qualname__, describe_class_layout(cls)
+        state, setter = (attributes, names, defaults), class_state.set_module_class_state
+        return class_state.resolve_module_class, arguments, state, None, None, setter
+
+    def _add_annotation_names(self, cls: type) -> None:
+        """`typing.get_type_hints` evaluates text in the script's namespace."""
+        for annotation in get_annotations(cls).values():
+            for name in _IDENTIFIER.findall(annotation) if type(annotation) is str else ():
+                self._optional_roots.append(GlobalPath(cls.__module__, (name,)))
+
+    def _read_class_body(self, cls: type) -> None:
+        """A framework's attributes may hold the user's functions, such as default factories."""
+        source = get_source(cls.__module__)
+        if source and (code_paths := source.code_paths.nested_paths.get(cls.__name__)):
+            self._pending_items += self._read_code(code_paths, {})
+
+    def _reduce_generator(self, generator: object) -> Any:
+        self.generators.append((len(self.generators), generator))
+        return NotImplemented
+
+    def _should_bypass_hooks(self, cls: type) -> bool:
+        return is_plain_class(cls)
+
+    def reduce_value(self, value: Any) -> Any:
+        if type(value) is _Remainder:
+            return self._reduce_remainder()
+        if type(value) is Call:
+            return value.reduction
+        if type(value) is UnavailableValue:  # A task binds further tasks.
+            return UnavailableValue, (object.__getattribute__(value, "message"),)
+        if value is sys.stdout or value is sys.stderr:
+            return pkgutil.resolve_name, ("sys:stdout" if value is sys.stdout else "sys:stderr",)
+        if self._search is None:
+            require_portable_type(value)
+        elif (replacement := self._search.replacements.get(id(value))) is not None:
+            return replacement.reduction
+        return super().reduce_value(value)
+
+    def _reduce_library_object(self, value: Any) -> Any:
+        cls: Any = type(value)
+        if (reducer := STATE_REDUCERS.get(cls)) is not None:
+            return reducer(value)
+        if cls is typing.TypeVar and get_module_kind(value.__module__) is not ModuleKind.INSTALLED:
+            # cloudpickle would add a random ID.
+            constructor = functools.partial(typing.TypeVar, bound=value.__bound__)
+            return constructor, (value.__name__, *value.__constraints__)
+        name = get_global_name(value) if callable(value) else None
+        if name is not None and get_module_kind(name[0]) not in USER_KINDS:
+            return NotImplemented
+        if name is not None:
+            self._pending_items += self._read_own_name(value)
+        if cls is CACHED_FUNCTION_TYPE:
+            return self._reduce_cached_function(value)
+        if hasattr(cls, "reduce_by_value"):
+            return value.reduce_by_value()
+        if name is not None and (function := unwrap_function(value)):
+            # The wrapper may pickle as its name. The function under it still reads globals.
+            self._pending_items += self._read_code(scan_function(function, name[0]), {})
+        return reduce_proxy(value)
+
+    def _reduce_cached_function(self, function: Any) -> Any:
+        replacements = self._search.replacements if self._search else {}
+        entries = [item for item in list_cache_entries(function) if id(item[2]) not in replacements]
+        self.values += [result for _, _, result in entries]
+        arguments = function.__wrapped__, function.cache_parameters()
+        if not entries:
+            return reduce_empty_cache(function)
+        return create_filled_cache, arguments, entries, None, None, fill_cache

@@ -1,0 +1,145 @@
+"""Applies a client's globals and class attributes to this process, and undoes that.
+
+Stored pickles call the functions of this module by name.
+"""
+
+import contextlib
+import copyreg
+import gc
+import importlib
+import threading
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from caravel.serialization.classes import is_copied_class
+from caravel.serialization.modules.locations import get_namespace
+
+
+class ABSENT:
+    """The value of a name that is not bound."""
+
+
+Owner = dict[str, Any] | type
+"""A module's namespace or a class."""
+
+
+class LiveState:
+    """The assignments of one load of a function."""
+
+    def __init__(self) -> None:
+        self.assignments: list[tuple[Owner, str, object]] = []
+        self.namespaces: list[dict[str, Any]] = []  # Those that have exactly the client's names.
+        self.cached_results: list[object] = []
+        self.instances: list[object] = []  # Arguments refer to these by index.
+        self.resources: list[tuple[Any, object]] = []  # Each `Resource` and its value here.
+        self.errors: list[Exception] = []  # Of the unavailable resources that a task has used.
+        self._originals: dict[tuple[int, str], tuple[Owner, object]] = {}
+
+    def assign_value(self, owner: Owner, name: str, value: object) -> None:
+        self.assignments.append((owner, name, value))
+        self._write_value(owner, name, value)
+
+    def get_original(self, owner: Owner, name: str) -> object:
+        entry = self._originals.get((id(owner), name))
+        return read_value(owner, name) if entry is None else entry[1]
+
+    def activate(self) -> None:
+        if active.state is not self:
+            deactivate_state()
+            active.state = self
+            for assignment in self.assignments:
+                self._write_value(*assignment)
+
+    def undo_assignments(self) -> None:
+        for (_, name), (owner, value) in self._originals.items():
+            _write_value(owner, name, value)
+        self._originals.clear()
+
+    def _write_value(self, owner: Owner, name: str, value: object) -> None:
+        if isinstance(owner, dict) or not is_copied_class(owner):
+            self._originals.setdefault((id(owner), name), (owner, read_value(owner, name)))
+        _write_value(owner, name, value)
+
+
+class _ActiveState(threading.local):
+    state: LiveState | None = None
+
+
+active = _ActiveState()
+_isolation_lock = threading.RLock()  # All threads share the modules.
+
+
+def get_active_state() -> LiveState:
+    assert active.state is not None
+    return active.state
+
+
+def deactivate_state() -> None:
+    if active.state is not None:
+        active.state.undo_assignments()
+        active.state = None
+
+
+@contextlib.contextmanager
+def isolate_state() -> Iterator[None]:
+    """Undo the state that the block activates. The block may be inside a task."""
+    with _isolation_lock:
+        outer_state, active.state = active.state, None
+        try:
+            yield
+        finally:
+            deactivate_state()
+            active.state = outer_state
+
+
+def read_value(owner: Owner, name: str) -> Any:
+    return (owner if isinstance(owner, dict) else vars(owner)).get(name, ABSENT)
+
+
+def _write_value(owner: Owner, name: str, value: object) -> None:
+    if isinstance(owner, dict):
+        if value is ABSENT:
+            owner.pop(name, None)
+        else:
+            owner[name] = value
+    elif vars(owner).get(name, ABSENT) is not value:
+        # The hooks of a metaclass have already run in the client.
+        if value is ABSENT:
+            type.__delattr__(owner, name)
+        else:
+            type.__setattr__(owner, name, value)
+
+
+def get_class_namespace(cls: type) -> dict[str, Any]:
+    """Return the dict behind `vars(cls)`, to be read only."""
+    # Pickling the first instance would otherwise add `__slotnames__` to it.
+    copyreg._slotnames(cls)  # type: ignore[attr-defined]
+    namespace: dict[str, Any] = gc.get_referents(vars(cls))[0]
+    return namespace
+
+
+def resolve_namespace(module_name: str) -> dict[str, Any]:
+    return get_namespace(importlib.import_module(module_name))
+
+
+def resolve_global(module_name: str, name: str) -> object:
+    return resolve_namespace(module_name)[name]
+
+
+def resolve_instance(index: int) -> object:
+    """Return an object that an argument shares with its function, or outside a task `index`."""
+    return index if active.state is None else active.state.instances[index]
+
+
+def assign_global(namespace: dict[str, Any], name: str, value: object) -> None:
+    get_active_state().assign_value(namespace, name, value)
+
+
+def remove_other_names(owner: Owner, names: Iterable[str]) -> None:
+    """Remove what this process's import or an earlier task has bound, and the client has not."""
+    state = get_active_state()
+    namespace = owner if isinstance(owner, dict) else get_class_namespace(owner)
+    state.namespaces.append(namespace)
+    for name in namespace.keys() - names:
+        if not name.startswith(("__", "_sa_")):
+            state.assign_value(owner, name, ABSENT)

@@ -1,0 +1,180 @@
+"""Records which of the user's code a client's pickle refers to."""
+
+import abc
+import contextlib
+import functools
+import inspect
+import sys
+import types
+import typing
+from typing import Any
+
+from caravel.serialization.classes import is_native_class, register_class, resolve_class
+from caravel.serialization.generators import compute_generator_key, is_generator, reduce_generator
+from caravel.serialization.modules.code_paths import GlobalPath, scan_function
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    ModuleKind,
+    get_module_kind,
+    get_namespace,
+    get_registered_name,
+)
+from caravel.serialization.pickler import is_class_pickled_by_value
+from caravel.serialization.reducers import get_global_name, is_installed, is_process_singleton
+from caravel.serialization.task_state.live_state import (
+    resolve_global,
+    resolve_instance,
+    resolve_namespace,
+)
+from caravel.serialization.task_state.sentinels import find_sentinel_name, resolve_sentinel
+from caravel.serialization.task_state.state_reducers import (
+    Call,
+    has_default_pickling,
+    reduce_cell,
+    reduce_function,
+    reduce_instance,
+)
+
+Root = GlobalPath | type | str
+"""A global, a class, or the name of a module that a task may import."""
+
+_HOOK_NAMES = frozenset({"__new__", "__getattr__", "__getattribute__", "__setitem__"})
+_PLAIN_BASE_CLASSES = frozenset({object, dict, abc.ABC, typing.Generic})
+
+
+class ReferenceCollector:
+    """Pickles the user's code as references. Their state travels with the task's function."""
+
+    def __init__(self, instance_indices: dict[int, int] | None = None) -> None:
+        """`instance_indices` has, by `id`, the objects that the task's function holds too."""
+        self.roots: dict[Root, None] = {}
+        self.lookups: list[tuple[dict[str, Any], str]] = []  # The bindings that the pickle assumes.
+        self.instances: dict[int, object] = {}  # By `id`, the objects that compare by identity.
+        self.generators: list[tuple[int, object]] = []  # Since `take_generators`, with keys.
+        self.argument_type_name = ""
+        self.has_code = False  # Whether the pickle has the bytecode of a function.
+        self._instance_indices = instance_indices or {}
+
+    def is_empty(self) -> bool:
+        return not (self.roots or self.instances or self.generators or self.has_code)
+
+    def take_generators(self) -> dict[int, int]:
+        """Return the key of each generator by its `id`."""
+        generators = {id(generator): key for key, generator in self.generators}
+        self.generators.clear()
+        return generators
+
+    def reduce_value(self, value: Any) -> Any:
+        """Return a reduction, or `NotImplemented` to leave `value` to the pickler."""
+        cls = type(value)
+        if issubclass(cls, type):
+            return self._reduce_class(value)
+        if cls is types.FunctionType:
+            return self._reduce_function(value)
+        if cls is types.CellType:
+            return reduce_cell(value)
+        if issubclass(cls, types.ModuleType):
+            return self._reduce_module(value)
+        if is_generator(value) and not is_process_singleton(value):
+            return self._reduce_generator(value)
+        if cls is object or get_module_kind(cls.__module__) in USER_KINDS:
+            return self._reduce_instance(value)
+        return self._reduce_library_object(value)
+
+    def _add_root(self, root: Root) -> None:
+        self.roots[root] = None
+
+    def _reduce_class(self, cls: type) -> Any:
+        if is_class_pickled_by_value(cls):
+            self._add_root(cls)
+            return resolve_class, (register_class(cls),)
+        is_local = get_module_kind(cls.__module__) is ModuleKind.LOCAL
+        if is_local or cls.__module__.partition(".")[0] not in sys.stdlib_module_names:
+            self._add_root(cls if is_local else cls.__module__)
+        return NotImplemented
+
+    def _reduce_module(self, module: types.ModuleType) -> Any:
+        if name := get_registered_name(get_namespace(module)):
+            self._add_root(GlobalPath(name))
+        return NotImplemented
+
+    def _reduce_generator(self, generator: object) -> Any:
+        key = compute_generator_key(generator, self.argument_type_name)
+        self.generators.append((key, generator))
+        return reduce_generator(generator, key)
+
+    def _reduce_function(self, function: types.FunctionType) -> Any:
+        if is_installed(function):
+            if not function.__module__.startswith("caravel."):
+                self._add_root(function.__module__)
+            return NotImplemented
+        return self._reduce_user_function(function)
+
+    def _reduce_user_function(self, function: types.FunctionType) -> Any:
+        if (reduction := self._reduce_global(function)) is not NotImplemented:
+            return reduction
+        module_name = get_registered_name(function.__globals__)
+        self.has_code = True
+        code_paths = scan_function(function, module_name or "")
+        for root in (module_name or "", *code_paths.paths, *code_paths.imported_names):
+            self._add_root(root)  # type: ignore[arg-type]
+        if module_name is None:
+            return NotImplemented  # cloudpickle copies the globals that it uses.
+        return reduce_function(function, Call(resolve_namespace, module_name), None)
+
+    def _reduce_global(self, value: object) -> Any:
+        name = get_global_name(value)
+        if name is None or get_module_kind(name[0]) not in USER_KINDS or "." in name[1]:
+            return NotImplemented
+        self._add_root(GlobalPath(name[0], (name[1],)))
+        self.lookups.append((resolve_namespace(name[0]), name[1]))
+        return resolve_global, name
+
+    def _reduce_library_object(self, value: object) -> Any:
+        reduction = self._reduce_global(value) if callable(value) else NotImplemented
+        return reduce_proxy(value) if reduction is NotImplemented else reduction
+
+    def _reduce_instance(self, value: object) -> Any:
+        cls = type(value)
+        if cls.__eq__ is object.__eq__ and has_default_pickling(cls):
+            if (name := find_sentinel_name(value)) is not None:
+                self._add_root(name[0])
+                return resolve_sentinel, (*name, cls)
+            if (index := self._instance_indices.get(id(value))) is not None:
+                return resolve_instance, (index,)
+            self.instances[id(value)] = value
+        return reduce_instance(value) if self._should_bypass_hooks(cls) else NotImplemented
+
+    def _should_bypass_hooks(self, cls: type) -> bool:
+        bases = set(cls.__mro__) - _PLAIN_BASE_CLASSES
+        return is_plain_class(cls) and not all(map(_HOOK_NAMES.isdisjoint, map(vars, bases)))
+
+
+@functools.lru_cache
+def is_plain_class(cls: type) -> bool:
+    """Return whether an instance's state is its `__dict__`, and its items if it is a dict."""
+    return (
+        bool(cls.__dictoffset__)
+        and has_default_pickling(cls)
+        and cls not in sys.modules["copyreg"].dispatch_table
+        and all(
+            not is_native_class(base) and not vars(base).get("__slots__")
+            for base in set(cls.__mro__) - _PLAIN_BASE_CLASSES
+        )
+    )
+
+
+def reduce_proxy(value: object) -> Any:
+    """Pickle would call the `__getattr__` of an empty instance, which often recurses endlessly."""
+    cls: type = type(value)
+    return (
+        reduce_instance(value)
+        if hasattr(cls, "__getattr__") and is_plain_class(cls)
+        else NotImplemented
+    )
+
+
+def unwrap_function(value: Any) -> types.FunctionType | None:
+    with contextlib.suppress(Exception):  # A proxy's attribute access may raise anything.
+        value = inspect.unwrap(value)
+    return value if type(value) is types.FunctionType else None

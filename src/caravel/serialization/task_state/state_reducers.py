@@ -1,0 +1,184 @@
+"""Reducers for functions and for the objects that modules hold and pickle refuses or changes.
+
+Stored pickles call the functions of this module by name.
+"""
+
+import contextvars
+import functools
+import gc
+import sys
+import threading
+import types
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+from caravel.serialization.annotations import get_annotations
+from caravel.serialization.task_state.live_state import get_active_state
+
+_PICKLING_METHOD_NAMES = (
+    *("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"),
+    *("__getnewargs__", "__getnewargs_ex__"),
+)
+_FUNCTION_ATTRIBUTE_NAMES = (
+    *("__name__", "__qualname__", "__module__", "__doc__"),
+    *("__defaults__", "__kwdefaults__", "__dict__"),
+)
+
+CacheEntry = tuple[tuple[Any, ...], dict[str, Any], Any]
+"""The arguments, the keyword arguments and the result of a call."""
+
+
+class Call:
+    """Loads as `function(*arguments)`."""
+
+    __slots__ = ("reduction",)
+
+    def __init__(self, function: object, *arguments: object) -> None:
+        self.reduction = function, arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self.reduction
+
+
+def reduce_function(function: types.FunctionType, namespace: Call, prelude: object) -> Any:
+    """Reduce `function` to its code, with `namespace` as its globals. `prelude` loads with it."""
+    attributes = [getattr(function, name) for name in _FUNCTION_ATTRIBUTE_NAMES]
+    state = attributes, get_annotations(function), prelude
+    arguments = function.__code__, namespace, function.__closure__
+    return create_function, arguments, state, None, None, set_function_state
+
+
+def create_function(code: types.CodeType, namespace: dict[str, Any], closure: Any) -> Any:
+    namespace.setdefault("__builtins__", vars(sys.modules["builtins"]))
+    return types.FunctionType(code, namespace, None, None, closure)
+
+
+def set_function_state(function: types.FunctionType, state: tuple[Any, ...]) -> None:
+    attributes, function.__annotations__, _ = state
+    for name, value in zip(_FUNCTION_ATTRIBUTE_NAMES, attributes, strict=True):
+        setattr(function, name, value)
+
+
+def reduce_cell(cell: types.CellType) -> Any:
+    """Unlike cloudpickle's, this reduction lets closures share a variable."""
+    try:
+        return types.CellType, (), (None, {"cell_contents": cell.cell_contents})
+    except ValueError:
+        return types.CellType, ()
+
+
+def has_default_pickling(cls: type) -> bool:
+    return all(
+        getattr(cls, name, None) is getattr(object, name, None) for name in _PICKLING_METHOD_NAMES
+    )
+
+
+def reduce_instance(value: Any) -> Any:
+    """Bypass `__new__`, `__getattr__` and `__setitem__`, which settings classes often define."""
+    items = dict(dict.items(value)) if issubclass(type(value), dict) else None
+    state = object.__getattribute__(value, "__dict__"), items
+    return create_instance, (type(value),), state, None, None, set_instance_state
+
+
+def create_instance(cls: Any) -> object:
+    return (dict if issubclass(cls, dict) else object).__new__(cls)
+
+
+def set_instance_state(value: Any, state: tuple[Any, Any]) -> None:
+    attributes, items = state
+    object.__setattr__(value, "__dict__", attributes)
+    if items:
+        dict.update(value, items)
+
+
+def list_cache_entries(function: Any) -> list[CacheEntry]:
+    """Return the content of a `functools.lru_cache`, which only the garbage collector exposes."""
+    if not (entry_count := function.cache_info().currsize):
+        return []
+    referents = gc.get_referents(function)
+    parameters = function.cache_parameters()
+    # The order is: the type, then (key, result, type) for each link, the cache, the function.
+    index = max(
+        index
+        for index, item in enumerate(referents)
+        if item is function.__wrapped__ or type(item) is _CacheTarget
+    )
+    cache, keyword_marker = referents[index - 1], referents[index + 1]
+    items = list(cache.items())
+    if parameters["maxsize"] is not None:
+        stride = (index - 2) // entry_count
+        items = [tuple(referents[start : start + 2]) for start in range(1, index - 1, stride)]
+    return [
+        (*_parse_cache_key(key, keyword_marker, parameters["typed"]), item) for key, item in items
+    ]
+
+
+def _parse_cache_key(key: Any, marker: object, is_typed: bool) -> tuple[Any, dict[str, Any]]:
+    """A key is a lone argument, or `(*args, marker, name, value, ..., *argument_types)`."""
+    if type(key) is not tuple:
+        return (key,), {}
+    count = next((index for index, item in enumerate(key) if item is marker), None)
+    if count is None:
+        return key[: len(key) // 2] if is_typed else key, {}
+    pairs = key[count + 1 :]
+    if is_typed:
+        pairs = pairs[: (len(pairs) - count) // 3 * 2]
+    return key[:count], dict(zip(pairs[::2], pairs[1::2], strict=True))
+
+
+class _CacheTarget:
+    """The function under a cache. While the cache is filled, it returns the client's results."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self.function = function
+        self.results: list[object] = []
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
+        return self.results.pop() if self.results else self.function(*args, **kwargs)
+
+
+def create_filled_cache(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
+    cached_function = functools.lru_cache(**parameters)(_CacheTarget(function))
+    return functools.update_wrapper(cached_function, function)
+
+
+def fill_cache(function: Any, entries: list[CacheEntry]) -> None:
+    (target,) = (item for item in gc.get_referents(function) if type(item) is _CacheTarget)
+    for args, kwargs, result in entries:
+        target.results = [result]
+        get_active_state().cached_results.append(result)
+        function(*args, **kwargs)
+    target.results = []
+
+
+def create_context_variable(name: str, *values: object) -> object:
+    """The client's value becomes the default, which holds in every context."""
+    return (
+        contextvars.ContextVar(name, default=values[0]) if values else contextvars.ContextVar(name)
+    )
+
+
+def _reduce_context_variable(variable: contextvars.ContextVar[Any]) -> Any:
+    try:
+        return create_context_variable, (variable.name, variable.get())
+    except LookupError:
+        return create_context_variable, (variable.name,)
+
+
+def create_lock() -> object:
+    return threading.Lock()
+
+
+def _reduce_weak_mapping(mapping: Any) -> Any:
+    return type(mapping), (), None, None, iter(list(mapping.items()))
+
+
+STATE_REDUCERS: dict[type, Callable[[Any], Any]] = {
+    type(threading.Lock()): lambda _: (create_lock, ()),
+    type(threading.RLock()): lambda _: (threading.RLock, ()),
+    threading.local: lambda value: (threading.local, (), vars(value)),
+    contextvars.ContextVar: _reduce_context_variable,
+    weakref.WeakKeyDictionary: _reduce_weak_mapping,
+    weakref.WeakValueDictionary: _reduce_weak_mapping,
+}

@@ -1,0 +1,109 @@
+"""Asks Linux whether a range of memory was written. See journal/change-detection.md.
+
+This is the asynchronous write protection of userfaultfd, read with `PAGEMAP_SCAN` (Linux 6.7). The
+kernel resolves each fault by itself, so a write to a protected page only costs one minor fault.
+"""
+
+import contextlib
+import ctypes
+import functools
+import os
+import struct
+import sys
+import threading
+import weakref
+
+if sys.platform == "linux":
+    with contextlib.suppress(ImportError):
+        import fcntl
+        import resource
+
+_SYSCALL_NUMBERS = {"x86_64": 323, "aarch64": 282}
+_UFFD_USER_MODE_ONLY = 1  # With it, the call needs no privilege.
+_UFFD_API = 0xAA
+_UFFD_FEATURES = 1 << 13 | 1 << 15  # WP_UNPOPULATED and WP_ASYNC.
+_UFFDIO_API = 0xC018AA3F
+_UFFDIO_REGISTER = 0xC020AA00
+_UFFDIO_REGISTER_MODE_WP = 2
+_UFFDIO_WRITEPROTECT = 0xC018AA06
+_UFFDIO_WRITEPROTECT_MODE_WP = 1
+_PAGEMAP_SCAN = 0xC0606610
+_PM_SCAN_CHECK_WPASYNC = 2
+_PAGE_IS_WRITTEN = 2
+_SCAN_ARGUMENT = struct.Struct("12Q")
+
+
+class _Tracker:
+    def __init__(self) -> None:
+        self.pid = os.getpid()
+        self.ranges = weakref.WeakSet["ProtectedRange"]()
+        self.lock = threading.Lock()
+        self.region = (ctypes.c_uint64 * 3)()
+        self.ioctl, self.get_usage = fcntl.ioctl, resource.getrusage
+        number = _SYSCALL_NUMBERS[os.uname().machine]
+        descriptor = ctypes.CDLL(None).syscall(number, os.O_CLOEXEC | _UFFD_USER_MODE_ONLY)
+        with open(descriptor, "rb", buffering=0) as file:
+            self.ioctl(file, _UFFDIO_API, struct.pack("3Q", _UFFD_API, _UFFD_FEATURES, 0))
+            self.pagemap_descriptor = os.open("/proc/self/pagemap", os.O_RDONLY)
+            self.descriptor = os.dup(descriptor)
+
+
+class ProtectedRange:
+    """Whole pages of private memory. The caller keeps them allocated."""
+
+    def __init__(self, tracker: _Tracker, start: int, stop: int) -> None:
+        self.start, self.stop = start, stop
+        self._tracker = tracker
+        self._is_written = False
+        self._fault_count = -1
+        self._scan_argument = bytearray(
+            _SCAN_ARGUMENT.pack(
+                *(_SCAN_ARGUMENT.size, _PM_SCAN_CHECK_WPASYNC, start, stop, 0),
+                *(ctypes.addressof(tracker.region), 1, 0, 0, _PAGE_IS_WRITTEN, 0, _PAGE_IS_WRITTEN),
+            )
+        )
+
+    def may_be_written(self) -> bool:
+        tracker = self._tracker
+        if self._is_written or tracker.pid != os.getpid():  # A fork drops the protection.
+            return True
+        usage = tracker.get_usage(resource.RUSAGE_SELF)
+        if (fault_count := usage.ru_minflt + usage.ru_majflt) != self._fault_count:
+            try:
+                if tracker.ioctl(tracker.pagemap_descriptor, _PAGEMAP_SCAN, self._scan_argument):
+                    self._is_written = True
+            except OSError:
+                self._is_written = True
+            self._fault_count = fault_count
+        return self._is_written
+
+
+@functools.cache
+def _get_tracker(pid: int) -> _Tracker | None:
+    try:
+        return _Tracker()
+    except Exception:  # Another system, an older kernel or a seccomp filter.
+        return None
+
+
+def protect_range(start: int, stop: int) -> ProtectedRange | None:
+    """Track the writes between two page-aligned addresses. None means that this is unsupported."""
+    if (tracker := _get_tracker(os.getpid())) is None:
+        return None
+    with tracker.lock:
+        for other in tracker.ranges:
+            if other.start < stop and start < other.stop:
+                other.may_be_written()  # The protection erases the record of earlier writes.
+        try:
+            for request, mode in (
+                (_UFFDIO_REGISTER, _UFFDIO_REGISTER_MODE_WP),
+                (_UFFDIO_WRITEPROTECT, _UFFDIO_WRITEPROTECT_MODE_WP),
+            ):
+                tracker.ioctl(
+                    tracker.descriptor, request, struct.pack("3Q", start, stop - start, mode)
+                )
+        except OSError:
+            return None
+        protected_range = ProtectedRange(tracker, start, stop)
+        tracker.ranges.add(protected_range)
+    return protected_range
