@@ -2,6 +2,8 @@
 
 import math
 
+from caravel.worker.scheduling.stealing import NOMINAL_BYTES_PER_S, WorkStealer
+
 from caravel.protocol.worker_messages import Delegate
 from caravel.store.runs import deadlines, large_joins, table
 from caravel.store.runs.run import ActiveRun
@@ -9,7 +11,6 @@ from caravel.worker.scheduling import dispatcher as dispatcher_module
 from caravel.worker.scheduling import placement, stealing
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from caravel.worker.scheduling.placement import Placer
-from caravel.worker.scheduling.stealing import NOMINAL_BYTES_PER_S, WorkStealer
 from caravel.worker.scheduling.tasks import TaskState
 
 start_tasks = Dispatcher.start_tasks

@@ -13,6 +13,7 @@ MIN_RECOMPUTATION_S = 0.5
 
 def install_background_copies():
     from caravel.protocol.peer_messages import HandOver
+
     from caravel.protocol.tasks import OutputReference
     from caravel.worker.scheduling.placement import Placer
 
