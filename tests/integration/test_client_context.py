@@ -1,0 +1,175 @@
+"""Tasks see the context of their client, which here shares nothing with the cluster's."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+import caravel
+
+SECRET = "hunter2-hunter2"
+SCRIPT_PREFIX = """
+import glob, os, pathlib, sys, caravel
+client = caravel.connect(sys.argv[1])
+def run_node(node, **options):
+    try:
+        return client.submit(node, **options).result()
+    except caravel.CaravelError as error:
+        return " ".join(str(error).split())
+def run_task(function, **options):
+    return run_node(caravel.task(function, retries=0).bind(), **options)
+"""
+
+
+@pytest.fixture(scope="module")
+def single_slot_cluster():
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("WORKER_ONLY", "worker")
+        cluster = caravel.LocalCluster(workers=1, slots=1)
+    with cluster:
+        yield cluster
+
+
+@pytest.fixture
+def run_script(single_slot_cluster, tmp_path):
+    def run(source):
+        (tmp_path / "main.py").write_text(SCRIPT_PREFIX + textwrap.dedent(source))
+        return run_client(single_slot_cluster, tmp_path, API_TOKEN=SECRET).splitlines()
+
+    return run
+
+
+def run_client(cluster, directory, **variables):
+    command = [sys.executable, "main.py", cluster.cluster_file]
+    variables |= {"PATH": os.defpath, "HOME": "/home/analyst", "LOGNAME": "analyst"}
+    return subprocess.check_output(command, cwd=directory, env=variables, text=True)
+
+
+def test_programs_compute_what_their_direct_calls_compute(tmp_path, monkeypatch):
+    package_directory = tmp_path / "site-packages" / "tile_accessors"
+    package_directory.mkdir(parents=True)
+    (package_directory / "__init__.py").touch()
+    (package_directory / "reflectance.py").write_text(
+        "import xarray\n"
+        "xarray.register_dataarray_accessor('reflectance')(lambda array: array.item() / 4)"
+    )
+    shutil.copy(Path(__file__).with_name("context_programs.py"), tmp_path / "main.py")
+    monkeypatch.setenv("PYTHONPATH", search_path := str(package_directory.parent))
+    monkeypatch.setenv("WORKER_ONLY", "worker")
+    variables = {"SCENE_ROOT": "/scenes", "SEASON": "wet", "BAND_RED": "4", "BAND_NIR": "8"}
+    variables["GDAL_PAM_ENABLED"] = "NO"
+    with caravel.LocalCluster(workers=1, slots=2) as cluster:
+        results = json.loads(run_client(cluster, tmp_path, PYTHONPATH=search_path, **variables))
+    assert len(results) > 20
+    assert {name: pair for name, pair in results.items() if pair[0] != pair[1]} == {}
+
+
+def test_unused_variable_does_not_travel(run_script):
+    lines = run_script("""
+        import subprocess
+        from os import environ
+        subprocess.run("true", env={**os.environ, **os.environ.copy()})
+        print(run_task(lambda: dict(environ)))
+    """)
+    assert "WORKER_ONLY" in lines[0]
+    assert SECRET not in lines[0]
+
+
+def test_read_of_private_variable_names_the_remedy(run_script):
+    error, after_remedy, after_read = run_script("""
+        def read_token():
+            return os.getenv("api_token".upper(), "default")
+        print(run_task(read_token))
+        print(run_task(read_token, environment_variables={"api_token".upper(): "passed"}))
+        read_token()
+        print(run_task(read_token))
+    """)
+    assert "'API_TOKEN' is private" in error and "environment_variables=" in error
+    assert (after_remedy, after_read) == ("passed", SECRET)
+
+
+def test_variable_of_worker_is_readable_without_a_default(run_script):
+    assert run_script("print(run_task(lambda: os.environ['WORKER_ONLY']))") == ["worker"]
+
+
+def test_changes_of_a_task_do_not_reach_the_next(run_script):
+    lines = run_script("""
+        import decimal, warnings, numpy as np
+        os.environ["MODE"] = "client"
+        decimal.getcontext().prec = 5
+        np.seterr(divide="raise")
+        def change_context():
+            state = os.getenv("MODE"), decimal.getcontext().prec, np.geterr()["divide"]
+            state += (os.path.exists("main.py"), warnings.filters[0][0] == "error")
+            os.environ["MODE"], decimal.getcontext().prec = "task", 9
+            np.seterr(divide="ignore"), os.chdir("/"), warnings.simplefilter("error")
+            return state
+        print(*run_node([caravel.task(change_context).bind() for _ in range(3)]), sep="\\n")
+    """)
+    assert lines == ["('client', 5, 'raise', True, False)"] * 3
+
+
+def test_options_apply_to_library_that_only_the_task_imports(run_script):
+    lines = run_script("""
+        import csv
+        csv.field_size_limit(6)
+        print(run_task(lambda: __import__("CSV".lower()).field_size_limit()))
+    """)
+    assert lines == ["6"]
+
+
+def test_client_overrides_the_top_level_of_a_module(run_script, tmp_path):
+    (tmp_path / "tasks.py").write_text(
+        "import decimal, os\n"
+        "os.environ['MODE'], decimal.getcontext().prec = 'module', 4\n"
+        "def read_context(): return os.environ['MODE'], decimal.getcontext().prec"
+    )
+    lines = run_script("""
+        import decimal, tasks
+        os.environ["MODE"], decimal.getcontext().prec = "script", 28
+        print(run_task(tasks.read_context))
+    """)
+    assert lines == ["('script', 28)"]
+
+
+def test_repeated_runs_share_an_executor(run_script):
+    lines = run_script("print(len({run_task(os.getpid) for _ in range(4)}))")
+    assert lines == ["1"]
+
+
+def test_missing_working_directory_refuses_only_relative_paths(run_script):
+    absolute_result, *errors = run_script("""
+        import numpy as np
+        os.mkdir("laptop"), os.chdir("laptop")
+        functions = (
+            lambda: os.path.exists("/tmp"),
+            lambda: glob.glob("*.tif"),
+            lambda: pathlib.Path("settings.yaml").exists(),
+            lambda: open("map.tif", "w").close(),
+            lambda: os.path.abspath("maps"),
+            lambda: np.save("map.npy", 1),
+        )
+        nodes = [caravel.task(function, retries=0).bind() for function in functions]
+        os.chdir(".."), os.rmdir("laptop")
+        print(*map(run_node, nodes), sep="\\n")
+    """)
+    assert (absolute_result, len(errors)) == ("True", 5)
+    for error in errors:
+        assert "cannot enter the client's working_directory" in error
+
+
+def test_unpicklable_option_is_named(run_script):
+    (error,) = run_script("""
+        import dask, socket
+        dask.config.set({"site.connection": socket.socket()})
+        try:
+            print(run_task(os.getpid))
+        except caravel.SerializationError as error:
+            print(error)
+    """)
+    assert "library option dask.site.connection" in error
