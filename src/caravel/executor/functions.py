@@ -11,6 +11,7 @@ from caravel.executor.mappings import create_memfd
 from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import DataSource, FunctionCode, FunctionKey
 from caravel.protocol.identifiers import BlobId, RunId
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.activation import ActiveContext
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
 from caravel.serialization.task_state.buffers import private_mappings
@@ -34,6 +35,7 @@ class _BufferFile:
 class FunctionCache:
     def __init__(self, copy_data: Callable[[DataSource], bytes]) -> None:
         self.context: ActiveContext | None = None
+        self.environment_spec = EnvironmentSpec()
         self._copy_data = copy_data
         self._environment_data: bytes | None = None
         self._environment: Environment | None = None
@@ -71,6 +73,7 @@ class FunctionCache:
         data = self._environment_data
         spec = EnvironmentSpec() if data is None else decode_environment(data)
         self.context = self.context or ActiveContext(spec.context)
+        self.environment_spec, running_task.capture_context = spec, self.context.capture_context
         environment = Environment(spec)
         environment.load_version_1_state()
         if environment.import_count:

@@ -5,7 +5,7 @@ import dataclasses
 import functools
 import gc
 import itertools
-from collections.abc import Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from typing import Any
 
 import msgspec
@@ -77,34 +77,20 @@ def compile_outputs(
     shape = map_leaves(graph.task_indices.__getitem__, outputs)
     result_shape = serialize_to_bytes(shape, references, "a dict key in outputs")
 
-    blobs = _BlobTable()
+    blobs = BlobTable()
     functions = FunctionTable(graph, references)
-    templates, template_indices = _build_templates(functions, variables, blobs)
-    literal_blob_ids = [blobs.add_blob(bytes(blob)) for blob in graph.literal_blobs]
-    _add_function_literals(graph, functions, literal_blob_ids, blobs)
+    spec = build_environment(functions.data)
+
+    @functools.cache
+    def add_environment(context: ClientContext) -> BlobId:
+        spec.context = override_variables(context, variables)
+        return blobs.add_blob(serialize_environment(spec))
 
     class_tokens, class_definitions = _serialize_result_classes(functions, references)
     metadata = RunMetadata(result_shape, class_tokens, class_definitions, _encode_keys(graph))
-    successor_indices = _list_successors(graph.input_indices)
-    plan = Plan(
-        task_count=len(graph.nodes),
-        templates=templates,
-        template_indices=pack_indices(list(map(template_indices.__getitem__, functions.bindings))),
-        input_offsets=_pack_offsets(graph.input_indices),
-        input_indices=_pack_rows(graph.input_indices),
-        successor_offsets=_pack_offsets(successor_indices),
-        successor_indices=_pack_rows(successor_indices),
-        argument_offsets=_pack_offsets(graph.arguments),
-        arguments=b"".join(graph.arguments),
-        literal_offsets=_pack_offsets(graph.literal_indices),
-        literal_indices=_pack_rows(graph.literal_indices),
-        literal_blob_ids=literal_blob_ids,
-        output_indices=pack_indices(sorted({graph.task_indices[node] for node in output_nodes})),
-        inline_blobs=blobs.inline_blobs,
-        stored_blob_ids=list(blobs.stored_blobs),
-        metadata=encode_metadata(metadata),
+    plan = build_plan(
+        graph, functions, output_nodes, blobs, add_environment, encode_metadata(metadata)
     )
-    check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
     return CompiledGraph(
         plan, blobs.stored_blobs, module_names=_list_module_names(graph, functions)
     )
@@ -134,7 +120,7 @@ def list_output_nodes(outputs: Any) -> list[Node[Any]]:
     return nodes
 
 
-class _BlobTable:
+class BlobTable:
     """Small blobs travel in the plan, which saves the round trip of an upload."""
 
     def __init__(self) -> None:
@@ -162,8 +148,42 @@ def _list_module_names(graph: OrderedGraph, functions: FunctionTable) -> frozens
     return frozenset(names)
 
 
+def build_plan(
+    graph: OrderedGraph,
+    functions: FunctionTable,
+    output_nodes: list[Node[Any]],
+    blobs: BlobTable,
+    add_environment: Callable[[ClientContext], BlobId | None],
+    metadata: bytes = b"",
+) -> Plan:
+    templates, template_indices = _build_templates(functions, add_environment, blobs)
+    literal_blob_ids = [blobs.add_blob(bytes(blob)) for blob in graph.literal_blobs]
+    _add_function_literals(graph, functions, literal_blob_ids, blobs)
+    successor_indices = _list_successors(graph.input_indices)
+    plan = Plan(
+        task_count=len(graph.nodes),
+        templates=templates,
+        template_indices=pack_indices(list(map(template_indices.__getitem__, functions.bindings))),
+        input_offsets=_pack_offsets(graph.input_indices),
+        input_indices=_pack_rows(graph.input_indices),
+        successor_offsets=_pack_offsets(successor_indices),
+        successor_indices=_pack_rows(successor_indices),
+        argument_offsets=_pack_offsets(graph.arguments),
+        arguments=b"".join(graph.arguments),
+        literal_offsets=_pack_offsets(graph.literal_indices),
+        literal_indices=_pack_rows(graph.literal_indices),
+        literal_blob_ids=literal_blob_ids,
+        output_indices=pack_indices(sorted({graph.task_indices[node] for node in output_nodes})),
+        inline_blobs=blobs.inline_blobs,
+        stored_blob_ids=list(blobs.stored_blobs),
+        metadata=metadata,
+    )
+    check_limit("plan_size", len(msgspec.msgpack.encode(plan)), limits.MAX_PLAN_SIZE)
+    return plan
+
+
 def _add_function_literals(
-    graph: OrderedGraph, functions: FunctionTable, literal_blob_ids: list[BlobId], blobs: _BlobTable
+    graph: OrderedGraph, functions: FunctionTable, literal_blob_ids: list[BlobId], blobs: BlobTable
 ) -> None:
     """Append the large arrays of each function to the literals of its tasks."""
     literals = {item: None for capture in functions.data for item in capture.literals}
@@ -192,16 +212,11 @@ def _serialize_result_classes(
 
 
 def _build_templates(
-    functions: FunctionTable, variables: dict[str, str], blobs: _BlobTable
+    functions: FunctionTable,
+    add_environment: Callable[[ClientContext], BlobId | None],
+    blobs: BlobTable,
 ) -> tuple[list[TaskTemplate], dict[Binding, int]]:
     """Return the distinct templates, and the index of each binding's template."""
-    spec = build_environment(functions.data)
-
-    @functools.cache
-    def add_environment(context: ClientContext) -> BlobId:
-        spec.context = override_variables(context, variables)
-        return blobs.add_blob(serialize_environment(spec))
-
     templates: dict[TaskTemplate, int] = {}
     template_indices = {}
     for binding in functions.distinct_bindings:

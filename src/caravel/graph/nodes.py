@@ -13,6 +13,7 @@ from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOpti
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.structs import convert_to_exact_str
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import (
     DEFERRED_TYPES,
     ArgumentSnapshot,
@@ -67,6 +68,12 @@ class Node(Dependency, Generic[R_co]):
     def __repr__(self) -> str:
         key_text = "" if self.key is None else f" key={self.key!r:.{MAX_NAME_LENGTH}}"
         return f"<Node {self.task.name}{key_text}>"
+
+    def __getitem__(self, key: Any) -> "Node[Any]":
+        """Return a node for that item of this call's output. `key` may be a node."""
+        return _get_item.bind(self, key)
+
+    __iter__ = None  # Iteration through `__getitem__` would never end.
 
     def __deepcopy__(self, memo: object) -> Self:
         return self
@@ -143,7 +150,7 @@ class Task(Generic[P, R_co]):
         else:
             # Only its decorator is importable from an installed package.
             capture = capture_function(self if is_installed(self) else self.function, root_sets)
-        context = capture_context()
+        context = (running_task.capture_context or capture_context)()
         if binding is None or binding.capture is not capture or binding.context is not context:
             binding = self._cache.binding = Binding(self, capture, context)
         return binding
@@ -238,3 +245,6 @@ def _get_function_name(function: Any) -> str:
     while isinstance(function, functools.partial):
         function = function.func
     return str(getattr(function, "__name__", type(function).__name__))[:MAX_NAME_LENGTH]
+
+
+_get_item: Task[..., Any] = task(operator.getitem, retries=0)

@@ -1,6 +1,7 @@
 """Runs a graph in this process: the reference for the results of a cluster."""
 
 import collections
+import contextlib
 import functools
 import itertools
 from collections.abc import Callable
@@ -10,7 +11,9 @@ from caravel.graph.compiler import list_output_nodes
 from caravel.graph.functions import FunctionTable
 from caravel.graph.metadata import map_leaves
 from caravel.graph.nodes import Node
+from caravel.graph.returned_graphs import bind_result
 from caravel.graph.traversal import OrderedGraph, serialize_to_bytes
+from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.task_state.capture import FunctionCapture
@@ -32,32 +35,61 @@ def run_sequential(outputs: Any) -> Any:
     As on a cluster, each task receives private copies of its arguments and globals as they were at
     `bind`. Task options do not apply: the first exception propagates with its frames.
     """
-    references = ReferenceCollector()
-    output_nodes = list_output_nodes(outputs)
-    graph = OrderedGraph(output_nodes, references)
-    functions = FunctionTable(graph, references)
+    root = _SequentialGraph(list_output_nodes(outputs))
     create_function = functools.lru_cache(MIN_CACHED_FUNCTION_COUNT)(_create_function)
-    literals = [memoryview(blob).toreadonly() for blob in graph.literal_blobs]
-    output_indices = [graph.task_indices[node] for node in output_nodes]
-    reader_counts = collections.Counter(itertools.chain(output_indices, *graph.input_indices))
-    stored_outputs: dict[int, bytes] = {}
-    for task_index, node in enumerate(graph.nodes):
+    # Each entry is a graph, and the graph and the task that wait for its result.
+    stack = [(root, root, -1)]
+    while stack:
+        graph, parent, parent_index = stack.pop()
+        returned_graph = None
+        while graph.next_index < len(graph.nodes) and returned_graph is None:
+            returned_graph = graph.run_next_task(create_function)
+        last_index = graph.next_index - 1
+        if returned_graph is None:
+            if graph is not root:
+                parent.outputs[parent_index] = graph.outputs[last_index]
+        elif graph is root or graph.next_index < len(graph.nodes):
+            stack += (graph, parent, parent_index), (returned_graph, graph, last_index)
+        else:  # The next round of a loop frees this one.
+            stack.append((returned_graph, parent, parent_index))
+    values = {index: deserialize_value(data) for index, data in root.outputs.items()}
+    return map_leaves(lambda node: values[root.task_indices[node]], outputs)
+
+
+class _SequentialGraph(OrderedGraph):
+    def __init__(self, output_nodes: list[Node[Any]]) -> None:
+        super().__init__(output_nodes, ReferenceCollector())
+        self.next_index = 0
+        self.outputs: dict[int, bytes] = {}
+        self._functions = FunctionTable(self, self._references)
+        self._literals = [memoryview(blob).toreadonly() for blob in self.literal_blobs]
+        output_indices = [self.task_indices[node] for node in output_nodes]
+        self._reader_counts = collections.Counter(
+            itertools.chain(output_indices, *self.input_indices)
+        )
+
+    def run_next_task(
+        self, create_function: Callable[[bytes, FunctionCapture], PrivateFunction]
+    ) -> "_SequentialGraph | None":
+        """Store the task's output, or return the graph that computes it."""
+        task_index, node = self.next_index, self.nodes[self.next_index]
+        self.next_index += 1
         inputs = []
-        for input_index in graph.input_indices[task_index]:
-            inputs.append(deserialize_value(stored_outputs[input_index]))
-            reader_counts[input_index] -= 1
-            if not reader_counts[input_index]:
-                del stored_outputs[input_index]
-        task_literals = [literals[index] for index in graph.literal_indices[task_index]]
-        capture = functions.bindings[task_index].capture
+        for input_index in self.input_indices[task_index]:
+            inputs.append(deserialize_value(self.outputs[input_index]))
+            self._reader_counts[input_index] -= 1
+            if not self._reader_counts[input_index]:
+                del self.outputs[input_index]
+        literals = [self._literals[index] for index in self.literal_indices[task_index]]
+        capture = self._functions.bindings[task_index].capture
         with isolate_state():
-            function = create_function(functions.data[capture], capture).prepare_call()
-            value = _call_task(node, function, graph.arguments[task_index], inputs, task_literals)
-            stored_outputs[task_index] = serialize_to_bytes(
-                value, references, f"the output of {node}"
-            )
-    values = {index: deserialize_value(data) for index, data in stored_outputs.items()}
-    return map_leaves(lambda node: values[graph.task_indices[node]], outputs)
+            function = create_function(self._functions.data[capture], capture).prepare_call()
+            value = _call_task(node, function, self.arguments[task_index], inputs, literals)
+            with contextlib.suppress(GraphError):  # A node refuses to be pickled.
+                subject = f"the output of {node}"
+                self.outputs[task_index] = serialize_to_bytes(value, self._references, subject)
+                return None
+            return _SequentialGraph([bind_result(value)])
 
 
 def _create_function(data: bytes, capture: FunctionCapture) -> PrivateFunction:

@@ -6,7 +6,7 @@ from typing import Any
 from caravel.graph.nodes import Node
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
-from caravel.serialization.arguments.encoder import ArgumentEncoder
+from caravel.serialization.arguments.encoder import ArgumentEncoder, InputBinder
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
 
@@ -19,8 +19,13 @@ _EncodedCall = tuple[bytes, Collection[Node[Any]], Collection[int]]
 class OrderedGraph:
     """The ancestors of `output_nodes`. Each list but `literal_blobs` has one item for each task."""
 
-    def __init__(self, output_nodes: Iterable[Node[Any]], references: ReferenceCollector) -> None:
-        self._encoder = ArgumentEncoder(references)
+    def __init__(
+        self,
+        output_nodes: Iterable[Node[Any]],
+        references: ReferenceCollector,
+        bind_input: InputBinder | None = None,
+    ) -> None:
+        self._encoder = ArgumentEncoder(references, bind_input)
         self._references = references
         self.generators: dict[Node[Any], dict[int, int]] = {}  # In arguments: keys by `id`.
         self.task_indices: dict[Node[Any], int] = {}

@@ -81,16 +81,16 @@ def _pickle_value(pickler: CanonicalPickler, value: Any) -> list[bytes | memoryv
 def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | memoryview]:
     """Like `serialize_value`, but a recomputed output keeps the format of its commit."""
     segments = serialize_value(value)
-    if expected_digest is None or _compute_segments_digest(segments) == expected_digest:
+    if expected_digest is None or compute_segments_digest(segments) == expected_digest:
         return segments
     if type(value) is bytes:  # As in Caravel 0.1.
         old_segments: list[bytes | memoryview] = [_BYTES_FORMAT, value]
     else:  # As in Caravel 0.2.
         old_segments = _pickle_value(CanonicalPickler(None), value)
-    return old_segments if _compute_segments_digest(old_segments) == expected_digest else segments
+    return old_segments if compute_segments_digest(old_segments) == expected_digest else segments
 
 
-def _compute_segments_digest(segments: list[bytes | memoryview]) -> bytes:
+def compute_segments_digest(segments: list[bytes | memoryview]) -> bytes:
     hasher = xxhash.xxh3_128()
     for segment in segments:
         hasher.update(segment)

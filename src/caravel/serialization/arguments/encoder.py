@@ -1,13 +1,14 @@
 """Encodes the arguments of a run's tasks in the format that `decoder` describes."""
 
 import pickle
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE, MAX_TOTAL_INLINE_ARGUMENT_SIZE
 from caravel.serialization.arguments.decoder import DIRECT_FORMAT, INDIRECT_FORMAT, Location
 from caravel.serialization.arguments.literals import BlobRange, LiteralTable
 from caravel.serialization.arguments.pickler import ArgumentPickler
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
@@ -19,12 +20,17 @@ _MAX_INDIRECT_ARGUMENTS_SIZE = 40
 _Reference = Dependency | bytes | BlobRange
 # Serialized data and its references, or a lone reference and None.
 _EncodedArgument = tuple[_Reference, list[_Reference] | None]
+InputBinder = Callable[[int], Dependency]
+"""Returns a dependency for the running task's input at a position."""
 
 
 class ArgumentEncoder:
     """Serializes each argument object once, and finds the dependencies inside it."""
 
-    def __init__(self, references: ReferenceCollector) -> None:
+    def __init__(
+        self, references: ReferenceCollector, bind_input: InputBinder | None = None
+    ) -> None:
+        self._bind_input = bind_input
         self.literal_table = LiteralTable()
         self._references = references
         self._pickler = ArgumentPickler(references)
@@ -78,6 +84,9 @@ class ArgumentEncoder:
         if (entry := self._entries.get(key)) is not None:
             generators += entry[1]
             return entry[0]
+        if (dependency := self._find_passed_input(value)) is not None:
+            self._entries[key] = (dependency, None), [], value
+            return dependency, None
         generator_count = len(generators)
         data, parts = self._serialize_object(value, is_part)
         encoded = (
@@ -87,6 +96,17 @@ class ArgumentEncoder:
         self._entries[key] = encoded, generators[generator_count:], value
         return encoded
 
+    def _find_passed_input(self, value: object) -> Dependency | None:
+        if self._bind_input is None:
+            return None
+        if type(value) is ArgumentSnapshot and value.is_unchanged_input:
+            value.verify_content()
+            value = value.value
+        elif type(value) not in (bytes, str):
+            return None
+        position = running_task.find_input_position(value)
+        return None if position is None else self._bind_input(position)
+
     def _encode_part(self, part: object) -> _Reference:
         return part if isinstance(part, Dependency) else self._encode_object(part, is_part=True)[0]
 
@@ -95,7 +115,7 @@ class ArgumentEncoder:
             value.verify_content()
             if value.references is not None:
                 self._references.generators += value.references.generators
-            return value.data, value.parts
+            return value.get_data(), value.parts
         if is_part or self._pickler.is_shareable(value):
             return b"".join(serialize_value(value, self._references)), None
         return self._pickler.pickle_argument(value)

@@ -1,20 +1,28 @@
 """What `bind` and `submit` need to know when a task calls them."""
 
-import dataclasses
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from caravel.protocol.identifiers import RunId
+from caravel.serialization.context.record import ClientContext
 
 
-@dataclasses.dataclass(slots=True)
 class RunningTask:
-    run_id: RunId | None = None  # None outside an executor.
-    inputs: Sequence[object] = ()
-    input_positions: dict[int, int] | None = None  # By `id`. Built on first use.
+    """Outside an executor, every field keeps its initial value."""
+
+    def __init__(self) -> None:
+        self.run_id: RunId | None = None
+        self.capture_context: Callable[[], ClientContext] | None = None
+        self.inputs: Sequence[object] = ()
+        self.input_digests: Sequence[bytes] = ()  # Empty for an inline input.
+        self.input_positions: dict[int, int] | None = None  # By `id`. Built on first use.
 
     def find_input_position(self, value: object) -> int | None:
         if self.input_positions is None:
-            self.input_positions = {id(item): index for index, item in enumerate(self.inputs)}
+            self.input_positions = {
+                id(item): index
+                for index, item in enumerate(self.inputs)
+                if self.input_digests[index]
+            }
         return self.input_positions.get(id(value))
 
 

@@ -3,8 +3,11 @@
 import weakref
 from typing import Any
 
+from caravel.protocol.errors import GraphError
+from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.arguments.pickler import ArgumentPickler
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
@@ -12,7 +15,7 @@ from caravel.serialization.task_state.capture import RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
-from caravel.serialization.values import serialize_value
+from caravel.serialization.values import compute_segments_digest, serialize_value
 
 # These are immutable, so they are serialized at submission.
 DEFERRED_TYPES = SCALAR_TYPES | {range}
@@ -25,6 +28,7 @@ class ArgumentSnapshot:
         "__weakref__",
         "data",
         "error",
+        "is_unchanged_input",
         "monitor",
         "parts",
         "references",
@@ -39,9 +43,20 @@ class ArgumentSnapshot:
         self.references: ReferenceCollector | None = None
         self.root_sets: tuple[RootSet, ...] = ()  # The code that it and its parts may refer to.
         self.error: Exception | None = None
+        # A returned graph reads its task's input in place, so `data` is only its digest.
+        self.is_unchanged_input = False
         # From the second bind on. Holding the object keeps its `id` in use.
         self.monitor: ChangeMonitor | None = None
         self.value: object = None
+
+    def get_data(self) -> bytes:
+        if not self.is_unchanged_input:
+            return self.data
+        if compute_digest(data := b"".join(serialize_value(self.value))) != self.data:
+            raise GraphError(
+                "the task changed its input between bind and submit; bind a copy of it"
+            )
+        return data
 
     def verify_content(self) -> None:
         """Raise an error unless `data` is the value that each bind received."""
@@ -55,6 +70,12 @@ class _SnapshotPickler(ArgumentPickler):
     references: ReferenceCollector
     argument_id = 0
 
+    def is_shareable(self, value: Any) -> bool:
+        """An input of the running task is serialized as an output is, so that they compare."""
+        if running_task.inputs and running_task.find_input_position(value) is not None:
+            return _has_no_dependency(value)
+        return super().is_shareable(value)
+
     def is_plain_data(self, collection: Any) -> bool:
         """Avoid a scan, at every bind, of a large part that was plain before."""
         snapshot = _snapshots_by_id.get(id(collection))
@@ -62,6 +83,17 @@ class _SnapshotPickler(ArgumentPickler):
         return (is_known and id(collection) != self.argument_id) or super().is_plain_data(
             collection
         )
+
+
+def _has_no_dependency(value: object) -> bool:
+    snapshot = _snapshots_by_id.get(id(value))
+    if snapshot and snapshot.monitor and snapshot.monitor.is_current():
+        return snapshot.parts is None
+    try:
+        serialize_value(value)
+    except GraphError:
+        return False
+    return True
 
 
 _snapshots_by_id = weakref.WeakValueDictionary[int, ArgumentSnapshot]()
@@ -96,6 +128,19 @@ def _take_snapshot(value: object) -> ArgumentSnapshot:
     return snapshot
 
 
+def _serialize_whole_value(value: object, references: ReferenceCollector) -> ArgumentSnapshot:
+    segments = serialize_value(value, references)
+    position = running_task.find_input_position(value)
+    if (
+        position is None
+        or compute_segments_digest(segments) != running_task.input_digests[position]
+    ):
+        return ArgumentSnapshot(b"".join(segments), None)
+    snapshot = ArgumentSnapshot(running_task.input_digests[position], None)
+    snapshot.value, snapshot.is_unchanged_input = value, True
+    return snapshot
+
+
 def _serialize_argument(value: object, picklers: list[_SnapshotPickler]) -> ArgumentSnapshot:
     try:
         pickler = picklers.pop()
@@ -105,7 +150,7 @@ def _serialize_argument(value: object, picklers: list[_SnapshotPickler]) -> Argu
     references = pickler.references
     references.argument_type_name = type(value).__name__
     if pickler.is_shareable(value):
-        snapshot = ArgumentSnapshot(b"".join(serialize_value(value, references)), None)
+        snapshot = _serialize_whole_value(value, references)
     else:
         snapshot = ArgumentSnapshot(*pickler.pickle_argument(value))
     root_sets: list[RootSet | None] = []

@@ -6,6 +6,8 @@ import logging
 import os
 import sys
 
+import msgspec
+
 from caravel.serialization.context.library_options import OptionSnapshot, TaskOptions
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.context.task_variables import TaskVariables
@@ -18,6 +20,7 @@ class ActiveContext:
 
     def __init__(self, context: ClientContext) -> None:
         self._is_captured = context.working_directory is not None  # Not in runs of Caravel 0.2.
+        self._context = context
         self._variables = TaskVariables(context)
         if "tempfile" in sys.modules:  # It has cached the template's `TMPDIR`.
             vars(sys.modules["tempfile"])["tempdir"] = None
@@ -42,6 +45,25 @@ class ActiveContext:
         os.umask(self._umask)
         self._variables.restore_variables()
         self._options.snapshot.restore_options()
+
+    def capture_context(self) -> ClientContext:
+        """Return the client's context, with the changes that the running task has made."""
+        context = self._context
+        changes: dict[str, object] = {}
+        if assignments := self._variables.list_task_assignments():
+            changes["variables"] = tuple(sorted((dict(context.variables) | assignments).items()))
+            changes["time_zone"] = None if b"TZ" in assignments else context.time_zone
+        if (directory := self.working_directory.get_changed_path()) is not None:
+            changes["working_directory"] = directory
+        if (umask := os.umask(self._umask)) != self._umask:
+            os.umask(umask)
+            changes["umask"] = umask
+        if self._options.snapshot.list_changed_libraries():
+            options = OptionSnapshot().serialize_options(context.private_variable_checksums or ())
+            changes["library_options"] = tuple(
+                (dict(context.library_options) | dict(options)).items()
+            )
+        return msgspec.structs.replace(context, **changes) if changes else context
 
     def keep_changes(self) -> None:
         """Keep those effects of a shipped top level that the context does not record.

@@ -58,6 +58,9 @@ class TaskVariables:
         else:
             self._values_before_task.setdefault(name, previous_value)
 
+    def list_task_assignments(self) -> dict[bytes, bytes | None]:
+        return {name: os.environb.get(name) for name in map(os.fsencode, self._values_before_task)}
+
     def restore_variables(self) -> None:
         if self._values_before_task:
             assign_variables(dict(self._values_before_task))

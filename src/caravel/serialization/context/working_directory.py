@@ -38,6 +38,12 @@ class WorkingDirectory:
                 self._substitute_path = self._read_current_directory()
                 self._refuse_relative_paths()
 
+    def get_changed_path(self) -> bytes | None:
+        """Return the current directory if the running task has changed it."""
+        path = os.fsencode(self._read_current_directory())
+        initial_path = os.fsencode(self._substitute_path or self._path)
+        return None if path == initial_path or path == os.path.realpath(self._path) else path
+
     def describe_problem(self) -> str | None:
         if self._error_text is None:
             return None

@@ -1,0 +1,49 @@
+"""Compiles a return value that contains nodes, so that its graph can join the task's run."""
+
+import functools
+from typing import Any
+
+import msgspec
+
+from caravel.graph.compiler import BlobTable, build_plan, pause_garbage_collection
+from caravel.graph.functions import FunctionTable
+from caravel.graph.keyed import return_value
+from caravel.graph.nodes import Node, task
+from caravel.graph.traversal import OrderedGraph
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.plan import ReturnedGraph
+from caravel.serialization.context.record import ClientContext
+from caravel.serialization.modules.stored_environment import EnvironmentSpec, serialize_environment
+from caravel.serialization.task_state.references import ReferenceCollector
+
+_collect_results = task(return_value, name="collect_results")
+
+
+def bind_result(value: object) -> Node[Any]:
+    """Return the node that computes `value` with each node in it replaced by its output."""
+    return value if isinstance(value, Node) else _collect_results.bind(value)
+
+
+@pause_garbage_collection()
+def serialize_returned_graph(value: object, environment: EnvironmentSpec) -> bytes:
+    """Return what `worker.execution.returned_graphs` reads. `environment` is the task's own."""
+    result_node, blobs, references = bind_result(value), BlobTable(), ReferenceCollector()
+    input_nodes: dict[int, Node[Any]] = {}  # By position. The store replaces them with edges.
+
+    def bind_input(position: int) -> Node[Any]:
+        node = Node(result_node.task, (), binding=result_node.binding)
+        return input_nodes.setdefault(position, node)
+
+    @functools.cache
+    def add_environment(context: ClientContext) -> BlobId | None:
+        if context == environment.context:
+            return None  # The new task inherits the environment, and so reuses the executors.
+        spec = msgspec.structs.replace(environment, context=context)
+        return blobs.add_blob(serialize_environment(spec))
+
+    graph = OrderedGraph([result_node], references, bind_input)
+    plan = build_plan(
+        graph, FunctionTable(graph, references), [result_node], blobs, add_environment
+    )
+    positions = {graph.task_indices[node]: position for position, node in input_nodes.items()}
+    return msgspec.msgpack.encode((ReturnedGraph(plan, positions), blobs.stored_blobs))
