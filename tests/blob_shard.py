@@ -66,7 +66,8 @@ class BlobReplica:
         self.service.start(self.listener)
         if has_new_nonce:
             self.nonce = random.getrandbits(60)
-            self.shard.log.append((BlobReplica.apply_nonce, self.index, self.nonce))
+            self.shard.nonces[self.index] = self.nonce
+            self.shard.log.append((BlobReplica.apply_nonces, dict(self.shard.nonces)))
 
     def stop(self):
         self.listener.close()
@@ -77,8 +78,8 @@ class BlobReplica:
             self.applied_count += 1
             apply_entry(self, *arguments)
 
-    def apply_nonce(self, replica_index, nonce):
-        self.ledger.apply_nonce(replica_index, nonce)
+    def apply_nonces(self, nonces):
+        self.ledger.apply_membership(nonces, len(self.shard.addresses))
 
     def apply_reference(self, blob_ids):
         self.referenced_ids.update(blob_ids)
@@ -135,6 +136,7 @@ class BlobShard:
         self.log = []
         self.inline_blobs = {}
         self.addresses = [""] * 3
+        self.nonces = {}
         credentials = create_node_credentials()
         self.config = ClusterConfig(
             cluster_id=os.urandom(8).hex(),

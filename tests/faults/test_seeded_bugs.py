@@ -1,5 +1,6 @@
 """Each scenario keeps the promises, and violates one when its bug is patched into the nodes."""
 
+import asyncio
 import contextlib
 import shutil
 import signal
@@ -11,13 +12,19 @@ from unittest.mock import patch
 import pytest
 
 from caravel.cluster.inspection import find_leaders, probe_replicas
+from caravel.raft.core import RaftCore
 from caravel.raft.directory import WalFile
+from caravel.raft.log import RaftLog
 from caravel.raft.quorum import Voter
+from caravel.store.blobs.repair import BlobRepairer
+from caravel.store.blobs.service import BlobService
 from caravel.store.runs.run import ActiveRun
 from tests.faults.harness import patches
+from tests.faults.harness.faults import keep_paused
 from tests.faults.harness.graphs import Graph, Task, build_fork_join, build_uniform_graph
 from tests.faults.harness.network import CLIENT_HOST
 from tests.faults.harness.recording_client import RecordingClient
+from tests.faults.harness.replacements import retire_replica
 from tests.simulation import seeded_bugs
 from tests.support import wait_until
 
@@ -45,6 +52,65 @@ def fire_joins_early():
 
 def count_unverified_votes():
     return patch.object(Voter, "counts_as_verified", lambda voter, latest_nonces: True)
+
+
+def start_with_the_members_of_the_cluster_file():
+    """As in 0.2.1, nothing on a disk tells a retired machine from its successor."""
+    initialize_log = RaftLog.__init__
+
+    def forget_membership(log, recovered, founding_membership):
+        initialize_log(log, recovered, founding_membership)
+        log.membership, log._memberships = founding_membership, {0: None}
+
+    def accept_voter(core, reply):
+        return Voter(reply.sender_id, reply.sender_nonce, reply.trust)
+
+    patch.object(RaftCore, "assess_voter", accept_voter).start()
+    return patch.object(RaftLog, "__init__", forget_membership)
+
+
+def report_health_without_blobs():
+    return patch.object(BlobService, "wait_until_intact", lambda service: asyncio.sleep(0))
+
+
+def delay_blob_repairs():
+    """Each copy takes as long as that of a large output."""
+    copy_blob = BlobRepairer._copy_blob
+
+    async def copy_later(*arguments):
+        await asyncio.sleep(2)
+        await copy_blob(*arguments)
+
+    return patch.object(BlobRepairer, "_copy_blob", copy_later)
+
+
+def boot_every_retired_machine(scenario):
+    cluster, graph, machines = scenario.cluster, Graph([Task([])]), []
+    for name in cluster.list_replicas():
+        scenario.wait_for_run(scenario.submit_graph(Graph([Task([])])))
+        machines.append(retire_replica(cluster, name))
+        cluster.start_nodes([name])
+        cluster.wait_until_recovered()
+    with contextlib.ExitStack() as resources:
+        resources.enter_context(keep_paused(cluster, cluster.list_replicas()))
+        for machine in machines:
+            resources.enter_context(machine.keep_running())
+        client = RecordingClient(machines[0].cluster_file, cluster.directory)
+        resources.callback(client.close)
+        if run_id := client.submit_graph(graph, timeout=OBSERVATION_TIMEOUT_S).get("run_id"):
+            scenario.runs.append((graph.key, run_id))
+
+
+def delete_the_blobs_of_each_healthy_replica(scenario):
+    cluster = scenario.cluster
+    scenario.wait_for_run(scenario.submit_graph(Graph([Task([], 1_000_000)])))
+    for name in cluster.list_replicas():
+        cluster.wait_until_recovered()
+        cluster.stop_nodes([name])
+        shutil.rmtree(cluster.get_directory(name) / "blobs")
+        cluster.start_nodes([name])
+    cluster.wait_until_recovered()
+    scenario.client.read_final_state(*scenario.runs.pop(), OBSERVATION_TIMEOUT_S)
 
 
 def commit_a_join_input_twice(scenario):
@@ -146,8 +212,23 @@ def restart_an_empty_and_an_outdated_replica(scenario):
             "P4",
         ),
         (restart_an_empty_and_an_outdated_replica, [], count_unverified_votes, "P1"),
+        (boot_every_retired_machine, [], start_with_the_members_of_the_cluster_file, "P1"),
+        (
+            delete_the_blobs_of_each_healthy_replica,
+            [delay_blob_repairs],
+            report_health_without_blobs,
+            "P4",
+        ),
     ],
-    ids=["double_decrement", "early_acknowledgement", "restore_digest", "stale_read", "vote"],
+    ids=[
+        "double_decrement",
+        "early_acknowledgement",
+        "restore_digest",
+        "stale_read",
+        "vote",
+        "retired_quorum",
+        "blob_health",
+    ],
 )
 def test_checker_reports_only_the_seeded_bug(
     start_scenario, run_scenario, scenario_patches, bug, promise, has_bug

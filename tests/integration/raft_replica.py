@@ -14,6 +14,7 @@ from pathlib import Path
 import uvloop
 
 from caravel.protocol.errors import CorruptStateError, NotLeaderError
+from caravel.protocol.membership import MemberChange
 from caravel.raft.node import RaftNode
 from caravel.transport.listener import Listener
 
@@ -34,8 +35,11 @@ class DigestStateMachine:
         self.digest = hashlib.sha256(self.digest.encode() + payload).hexdigest()
         self.changed.set()
 
-    def apply_nonce(self, index, replica_index, nonce):
+    def apply_membership(self, nonces, replica_count):
         pass
+
+    def find_published_addresses(self, payloads):
+        return None
 
     async def wait_until_complete(self):
         pass
@@ -65,10 +69,10 @@ class Commands:
     async def get_status(self):
         return {
             "is_leader": self.node.is_leader,
-            "is_verified": self.node.is_verified,
+            "is_verified": self.node.is_verified and not self.node.describe_pending_change(),
             "nonce": self.node.nonce,
             "term": self.node.term,
-            "addresses": self.node.addresses,
+            "addresses": [member.address for member in self.node.membership.members],
             "stall": self.node.describe_stall() or "",
             "payload_count": self.state.payload_count,
             "digest": self.state.digest,
@@ -97,6 +101,11 @@ class Commands:
 
     async def transfer_leadership(self, replica_index):
         return self.node.transfer_leadership(replica_index)
+
+    async def add_member(self, member_id, address):
+        change = MemberChange(member_id, address)
+        self.node.request_change(change)
+        return change.is_applied_in(self.node.membership)
 
     async def block_event_loop(self, duration_s):
         deadline = time.monotonic() + duration_s

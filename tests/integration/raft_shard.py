@@ -83,6 +83,10 @@ class RaftShard:
             latencies += self.run_command(leader, "commit_payloads", count - len(latencies), size)
         return latencies
 
+    def add_member(self, member_id, address):
+        command = "add_member", member_id, address
+        wait_until(lambda: self.run_command(self.wait_for_convergence(0), *command))
+
     def close(self):
         for index in list(self.processes):
             self.kill_replica(index)

@@ -9,9 +9,11 @@ import pytest
 import caravel
 from caravel.cluster import local
 from caravel.cluster.directory_lock import DirectoryLock, stop_lock_owner
+from caravel.cluster.inspection import probe_replicas
 from caravel.cluster.provisioning import create_cluster, remove_cluster_directory
 from caravel.cluster.users import issue_user_file
 from caravel.configuration.cluster_file import load_cluster_config
+from caravel.raft.directory import MARKER_DIRECTORY
 from tests.support import submit_sum
 
 
@@ -35,6 +37,28 @@ def test_original_reopens_after_a_copy_has_run(tmp_path):
         assert list(map(count_runs_after_submission, ["copy", "original", "copy"])) == [2, 2, 3]
     finally:
         remove_cluster_directory(tmp_path / "original")
+
+
+def test_user_file_reaches_the_moved_original_and_never_a_copy(tmp_path):
+    with caravel.LocalCluster(workers=0, directory=tmp_path / "original") as cluster:
+        issue_user_file(load_cluster_config(cluster.cluster_file), "ada", "user", tmp_path / "ada")
+    config = load_cluster_config(tmp_path / "ada")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    with caravel.LocalCluster(workers=0, directory=tmp_path / "copy") as cluster:
+        copied_config = load_cluster_config(cluster.cluster_file)
+        copied_config.credentials = config.credentials
+        reports = probe_replicas(config) + probe_replicas(copied_config)
+        assert not any(report.status for report in reports)
+    moved_directory = (tmp_path / "original").rename(tmp_path / "moved")
+    with caravel.LocalCluster(workers=0, directory=moved_directory):
+        assert all(report.status for report in probe_replicas(config))
+
+
+def test_closed_cluster_leaves_no_marker(tmp_path):
+    with caravel.LocalCluster(workers=0, directory=tmp_path) as cluster:
+        pattern = f"*{load_cluster_config(cluster.cluster_file).cluster_id}*"
+        assert len(list(MARKER_DIRECTORY.glob(pattern))) == 3
+    assert not list(MARKER_DIRECTORY.glob(pattern))
 
 
 @pytest.mark.parametrize("expected", ["role='user'", "no replica data", "running replica"])

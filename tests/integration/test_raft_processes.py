@@ -9,6 +9,7 @@ import pytest
 
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MIB
+from caravel.protocol.membership import MEMBER_ID_STRIDE
 from caravel.raft.directory import force_verify_replica, remove_continuity_marker
 from tests.integration.raft_shard import RaftShard
 from tests.support import wait_until
@@ -61,11 +62,12 @@ def test_empty_replicas_at_new_addresses_receive_a_snapshot(shard):
     for index, address in enumerate(addresses):
         shard.kill_replica(index)
         shutil.rmtree(shard.directories[index])
+        shard.add_member(MEMBER_ID_STRIDE + index, address)
         shard.start_replica(index, address)
         shard.wait_for_convergence(11)
         assert shard.get_status(index)["has_exported_file"]
     wait_until(
-        lambda: all(shard.get_status(index)["addresses"][:2] == addresses for index in (0, 1))
+        lambda: all(shard.get_status(index)["addresses"][1:] == addresses for index in (0, 1))
     )
     shard.kill_replica(2)
     shard.commit_payloads(1)

@@ -3,25 +3,32 @@
 from contextlib import suppress
 
 from caravel.raft.core import RaftCore
-from caravel.raft.messages import NO_NONCE, SnapshotRequest, Trust
+from caravel.raft.membership import create_founding_membership, select_receipt_issuers
+from caravel.raft.messages import NO_NONCE, Reply, SnapshotRequest, Trust
 from caravel.raft.storage import RaftStorage, initialize_wal
 from caravel.raft.wal import WriteAheadLog
 from tests.simulation.environment import CrashError, CrashPoint, FakeDisk, FakeMarker, Process
 
 
 class Replica:
-    """One machine. `core` is None while its process is down."""
+    """The machine `shard.machines[index]`. `core` is None while its process is down."""
 
-    def __init__(self, shard, index):
+    def __init__(self, shard, index, replica_index, configured_addresses, is_founder):
         self.shard, self.index, self.clock = shard, index, shard.clock
+        self.replica_index, self.address = replica_index, str(index)
+        self.configured_membership = create_founding_membership(configured_addresses)
         self.crash_point = CrashPoint()
         self.disk = FakeDisk(self.crash_point)
         self.marker = FakeMarker(self.crash_point)
-        self.has_lost_state = False
+        self.has_lost_state = self.is_destroyed = False
+        # After a loss of files, until the audit ends: the newest GC epoch of its receipts.
+        self.unrevoked_epoch = None
+        self.received_blob_ids = set()  # Including those that a fault has deleted since.
         self.core = self.application = None
         self.process = Process(self.clock)
         self.process.is_alive = False
-        initialize_wal(self._open_wal())
+        if is_founder:
+            initialize_wal(self._open_wal())
 
     def _open_wal(self):
         return WriteAheadLog(self.disk.wal_files, preallocation_size=256)
@@ -42,19 +49,23 @@ class Replica:
         return self.applied_index == snapshot.index
 
     def start(self):
-        if self.core is not None:
+        if self.core is not None or self.is_destroyed:
             return
         self.core = RaftCore(
-            self.index,
-            len(self.shard.replicas),
+            self.replica_index,
+            self.address,
+            self.configured_membership,
             self._recover(),
             self.clock.random,
             self.clock.now,
             limits=self.shard.flow_limits,
         )
-        self.is_leader = self._is_saving = self._is_verifying = False
+        self.is_leader = self._is_saving = self._is_checking_blobs = False
         self._batch_in_flight = self._timer_deadline = None
         self._reads = []
+        self._requesters = {}  # By member ID.
+        self._apply_membership()
+        self.process.call_later(0.1, self._audit_blobs)
         self.process.run_step(self.core.handle_peer_connected, self.clock.now)
 
     def _run_until_crash(self, operation, *arguments):
@@ -83,13 +94,29 @@ class Replica:
         """Call `on_confirmed` once a read is linearizable, unless leadership ends first."""
         self._reads.append((self.core.replication.start_read(), on_confirmed))
 
-    def receive_message(self, message, snapshot_data):
-        self.process.run_step(self._handle_message, message, snapshot_data)
+    def fetch_blobs(self, blob_ids):
+        """Copy `blob_ids` from the reachable members, and return whether the disk has them all."""
+        missing_ids = set(blob_ids) - self.disk.blob_ids
+        for peer in map(self.shard.get_machine, self.core.list_peers()):
+            if peer.core and (peer.index, self.index) not in self.shard.network.blocked_links:
+                self.disk.blob_ids |= missing_ids & peer.disk.blob_ids
+        return missing_ids <= self.disk.blob_ids
 
-    def receive_disconnect(self, index):
-        self.process.run_step(lambda: self.core.handle_peer_disconnected(index, self.clock.now))
+    def receive_message(self, *arguments):
+        self.process.run_step(self._handle_message, *arguments)
 
-    def _handle_message(self, message, snapshot_data):
+    def receive_disconnect(self, member_id):
+        self.process.run_step(lambda: self.core.handle_peer_disconnected(member_id, self.clock.now))
+
+    def _handle_message(self, sender, recipient_id, message, snapshot_data):
+        if not isinstance(message, Reply):
+            address_version = sender.configured_membership.address_version
+            if self.core.is_peer_retired(message.sender_id, sender.address, address_version):
+                self.shard.counters["refused requests of retired machines"] += 1
+                return
+            if not self.core.accept_recipient_id(recipient_id):
+                return
+            self._requesters[message.sender_id] = sender
         if snapshot_data is not None and message.snapshot.index > self.core.log.commit_index:
             self.disk.snapshots[message.snapshot.index] = snapshot_data
         self.core.handle_message(message, self.clock.now)
@@ -120,31 +147,58 @@ class Replica:
         if core.replication is not None and core.log.commit_index > core.log.applied_index:
             shard.on_commit(self)
         self._apply_entries()
-        for index, message in core.take_messages():
-            is_snapshot = isinstance(message, SnapshotRequest)
-            data = self.disk.snapshots[message.snapshot.index] if is_snapshot else None
-            shard.network.send(
-                self.index, index, shard.replicas[index].receive_message, message, data
-            )
+        for member_id, message in core.take_messages():
+            self._send_message(member_id, message)
         self._update_leadership()
         deadline = core.get_timer_deadline()
         if self._timer_deadline is None or deadline < self._timer_deadline:
             self._timer_deadline = deadline
             self.clock.call_at(deadline, self.process.run_step, self._handle_timer, deadline)
-        if not self._is_verifying and core.is_awaiting_verification:
-            self._is_verifying = True
-            self.process.call_later(shard.draw_disk_latency(), self._verify_nonce, core.state.nonce)
+        if not self._is_checking_blobs and (check := core.get_due_blob_check()):
+            self._is_checking_blobs = True
+            self.process.call_later(shard.draw_disk_latency(), self._check_blobs, check)
         if (batch := core.take_write()) is not None:
             self._batch_in_flight = batch
             self.process.call_later(shard.draw_disk_latency(), self._complete_write)
             shard.on_write_start(self)
 
-    def _verify_nonce(self, nonce):
-        if self.application.is_complete():
-            self._is_verifying = False
-            self.core.mark_verified(nonce)
+    def _send_message(self, member_id, message):
+        if isinstance(message, Reply):
+            recipient = self._requesters[member_id]
+        elif member := self.core.log.membership.find_member(member_id):
+            recipient = self.shard.get_machine(member)
         else:
-            self.process.call_later(0.1, self._verify_nonce, nonce)
+            return
+        is_snapshot = isinstance(message, SnapshotRequest)
+        data = self.disk.snapshots[message.snapshot.index] if is_snapshot else None
+        self.shard.network.send(
+            self.index, recipient.index, recipient.receive_message, self, member_id, message, data
+        )
+
+    def _check_blobs(self, check):
+        if self.application.is_complete():
+            self._is_checking_blobs = False
+            self.core.handle_blob_check(check)
+        else:
+            self.process.call_later(0.1, self._check_blobs, check)
+
+    def _audit_blobs(self):
+        """Model the blob service's audit, which ends before the replica reports health."""
+        if self.unrevoked_epoch is None:
+            return
+        self.process.call_later(0.1, self._audit_blobs)
+        if self.application.ledger.min_gc_epoch <= self.unrevoked_epoch:
+            is_member = self in self.shard.list_member_machines()
+            for leader in self.shard.get_leaders() if is_member else []:
+                leader.process.call_later(0, leader.application.revoke_receipts)
+        elif self.core.voter.trust is Trust.VERIFIED and self.application.is_complete():
+            self.unrevoked_epoch = None
+
+    def _apply_membership(self):
+        log = self.core.log
+        membership = log.get_membership(self.applied_index)
+        nonces = log.get_nonces(self.applied_index)
+        self.application.apply_membership(*select_receipt_issuers(membership, nonces))
 
     def _update_leadership(self):
         if self.is_leader != self.core.is_serving:
@@ -156,13 +210,14 @@ class Replica:
         self._update_leadership()
         if log.snapshot.index > self.applied_index:
             assert self._load_snapshot(log.snapshot)
+            self._apply_membership()
             self.shard.counters["installed snapshots"] += 1
         while (entry := log.take_committed_entry()) is not None:
             self.applied_index = log.applied_index
             if entry.payload is not None:
                 application.apply_entry(log.applied_index, entry.payload)
-            elif entry.nonce != NO_NONCE:
-                application.apply_nonce(log.applied_index, entry.replica_index, entry.nonce)
+            elif entry.nonce != NO_NONCE or entry.membership is not None:
+                self._apply_membership()
         self._update_leadership()
         while self._reads and self.core.replication.can_read(self._reads[0][0]):
             self._reads.pop(0)[1]()

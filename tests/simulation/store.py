@@ -61,8 +61,8 @@ class StoreApplication:
     def __init__(self, replica, system):
         self._replica, self._system, self._clock = replica, system, replica.clock
         self._history = FakeHistory()
-        self._ledger = BlobLedger(len(replica.shard.replicas))
-        self.state = ShardState(self._history, self._ledger)
+        self.ledger = BlobLedger(len(replica.shard.replicas))
+        self.state = ShardState(self._history, self.ledger)
         self.gateway = None
         self._connections = []
 
@@ -97,8 +97,12 @@ class StoreApplication:
         for request_id, outcome in effects.outcomes:
             self._outcome_callbacks[request_id](outcome)
 
-    def apply_nonce(self, index, replica_index, nonce):
-        self._ledger.apply_nonce(replica_index, nonce)
+    def apply_membership(self, nonces, replica_count):
+        self.ledger.apply_membership(nonces, replica_count)
+
+    def revoke_receipts(self):
+        if self.gateway is not None:
+            self._batcher.add_command(CollectBlobs([], revocation_id=1))
 
     def save_snapshot(self):
         state = msgpack.encode(_run_coroutine(self.state.capture_snapshot()))
@@ -111,36 +115,26 @@ class StoreApplication:
 
     def is_complete(self):
         """Repair blobs from reachable peers. No other repair runs, which is the worst case."""
-        replica, shard = self._replica, self._replica.shard
         self._sweep_blobs()
-        sources = [
-            peer.disk.blob_ids
-            for peer in shard.replicas
-            if peer.core and (peer.index, replica.index) not in shard.network.blocked_links
-        ]
-        for blob_id in self.list_referenced_blobs():
-            if not any(blob_id in blobs for blobs in sources):
-                return False
-            replica.disk.blob_ids.add(blob_id)
-        return True
+        return self._replica.fetch_blobs(self.list_referenced_blobs())
 
     def store_blob(self, blob_id):
         """Return a receipt, or None while the replica's nonce is not applied."""
         replica, nonce = self._replica, self._replica.core.state.nonce
-        if nonce != self._ledger.get_nonce(replica.index):
+        if nonce != self.ledger.get_nonce(replica.replica_index):
             return None
         replica.disk.blob_ids.add(blob_id)
-        return BlobReceipt(replica.index, nonce, replica.disk.swept_epoch)
+        return BlobReceipt(replica.replica_index, nonce, replica.disk.swept_epoch)
 
     def _schedule_sweep(self):
         self._replica.process.call_later(self._clock.random.expovariate(10), self._sweep_blobs)
 
     def _sweep_blobs(self):
         disk = self._replica.disk
-        collected_ids = disk.blob_ids.intersection(self._ledger.list_tombstones(disk.swept_epoch))
+        collected_ids = disk.blob_ids.intersection(self.ledger.list_tombstones(disk.swept_epoch))
         collected_ids -= self.state.find_referenced_blobs(collected_ids)
         disk.blob_ids -= collected_ids
-        disk.swept_epoch = max(disk.swept_epoch, self._ledger.gc_epoch)
+        disk.swept_epoch = max(disk.swept_epoch, self.ledger.gc_epoch)
         self._system.counters["deleted blob copies"] += len(collected_ids)
 
     def handle_leadership(self, is_leader):

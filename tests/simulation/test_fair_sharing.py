@@ -11,7 +11,6 @@ from caravel.store.commands import AddRun
 from caravel.worker.scheduling import policy
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from tests.faults.harness.graphs import build_chain, build_fan_in, build_fork_join, build_layers
-from tests.simulation.replica import Replica
 from tests.simulation.system_scenario import System, patch_global_state
 from tests.simulation.workload import Behavior, Task, Workload
 
@@ -76,7 +75,7 @@ def measure_small_run(shape, task_duration_s, seed):
 def start_fault_free_system(seed):
     system = System(seed)
     shard = system.shard
-    shard.replicas = [Replica(shard, index) for index in range(3)]
+    shard.create_replicas(3)
     shard.disk_latency_s, shard.slow_sync_rate = 0.005, 0
     shard.snapshot_interval, shard.flow_limits = 10_000, FlowLimits()
     for network in (system.network, shard.network):

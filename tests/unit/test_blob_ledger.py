@@ -11,8 +11,7 @@ from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, Collect
 @pytest.fixture
 def ledger():
     ledger = BlobLedger(replica_count=3)
-    for index in range(3):
-        ledger.apply_nonce(index, 100 + index)
+    ledger.apply_membership({0: 100, 1: 101, 2: 102}, 3)
     return ledger
 
 
@@ -28,7 +27,7 @@ def test_receipts_need_a_majority_of_distinct_replicas(ledger):
 
 
 def test_new_nonce_invalidates_the_receipt_of_that_replica(ledger):
-    ledger.apply_nonce(1, 999)
+    ledger.apply_membership({0: 100, 1: 999, 2: 102}, 3)
     assert not ledger.are_receipts_current(build_receipts(0, 0), [b"a"])
     assert ledger.are_receipts_current(build_receipts(0, 0, 0), [b"a"])
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from caravel.raft.core import RaftCore
 from caravel.raft.election import ELECTION_TIMEOUT_S, RECENT_TERM_AGE_S, ElectionTimer
+from caravel.raft.membership import create_founding_membership
 from caravel.raft.messages import (
     AppendReply,
     AppendRequest,
@@ -26,9 +27,11 @@ NONCES = [100, 101, 102, 103, 104]
 
 def create_follower(replica_count=3):
     """Return replica 0 in term 1, with a snapshot at index 5 in which every replica is verified."""
-    snapshot = SnapshotMetadata(5, 1, dict(enumerate(NONCES[:replica_count])))
+    founders = create_founding_membership(map(str, range(replica_count)))
+    nonces = dict(enumerate(NONCES[:replica_count]))
+    snapshot = SnapshotMetadata(5, 1, nonces, replace(founders, version=1))
     recovered = WriteBatch(HardState(1, None, NONCES[0], Trust.VERIFIED), 5, 6, [], snapshot)
-    return RaftCore(0, replica_count, recovered, Random(0), now=0)
+    return RaftCore(0, "0", founders, recovered, Random(0), now=0)
 
 
 def deliver_messages(core, *messages):
@@ -51,12 +54,12 @@ def advance_time(core, duration_s):
 
 
 def win_election(core):
-    core.handle_peer_disconnected(core.leader_index, now=0)
+    core.handle_peer_disconnected(core.leader_id, now=0)
     campaign_id = advance_time(core, 0.01)[0].campaign_id
-    for reply_type, fields in [(PreVoteReply, (campaign_id, True)), (VoteReply, (True,))]:
+    for reply_type, fields in [(PreVoteReply, (campaign_id, True, 0)), (VoteReply, (True,))]:
         replies = [
             reply_type(core.state.term, index, NONCES[index], NONCES[0], Trust.VERIFIED, *fields)
-            for index in range(1, core.replica_count)
+            for index in range(1, core.log.membership.count_replicas())
         ]
         deliver_messages(core, *replies)
 
@@ -194,9 +197,9 @@ def test_keep_alive_overtakes_a_large_entry_and_confirms_the_leader():
     deliver_messages(leader)
     barrier = leader.replication.start_read()
     keep_alive = deliver_messages(leader)[0]
-    reply = deliver_messages(follower, replace(keep_alive, sender_index=1))[0]
+    reply = deliver_messages(follower, replace(keep_alive, sender_id=1))[0]
     assert (reply.is_accepted, reply.index) == (True, 0)
-    assert deliver_messages(leader, replace(reply, sender_index=1, sender_nonce=NONCES[1])) == []
+    assert deliver_messages(leader, replace(reply, sender_id=1, sender_nonce=NONCES[1])) == []
     assert leader.replication.can_read(barrier)
 
 

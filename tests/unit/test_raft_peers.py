@@ -13,7 +13,8 @@ PRE_VOTE_REQUEST = PreVoteRequest(1, 0, 1, 1, 1, 1, is_transfer=False)
 )
 def test_only_a_missing_reply_closes_the_connection(monkeypatch, first_request, is_closed):
     monkeypatch.setattr(peers, "time", clock := Mock())
-    network = peers.PeerNetwork("shard", 0, ["first:1", "second:1"], Mock(), Mock())
+    network = peers.PeerNetwork("shard", Mock(), Mock())
+    network._peers[1] = peers._Peer("second:1")
     connection = network._peers[1].outbound = Mock()
     for now, request in [(0, first_request), (2 * peers.REPLY_TIMEOUT_S, PRE_VOTE_REQUEST)]:
         clock.monotonic.return_value = now

@@ -36,7 +36,7 @@ PLAN = build_plan()
 @contextlib.contextmanager
 def open_state(path):
     ledger = BlobLedger(replica_count=1)
-    ledger.apply_nonce(0, 7)
+    ledger.apply_membership({0: 7}, 1)
     with contextlib.closing(RunHistory(path)) as history:
         history.open(min_index=0)
         yield ShardState(history, ledger)

@@ -34,6 +34,7 @@ from caravel.configuration.cluster_file import (
     resolve_cluster_file,
 )
 from caravel.heap_trimming import limit_heap_fragmentation
+from caravel.protocol.errors import NodeStartError
 from caravel.protocol.resources import parse_pool_name
 from caravel.transport.addresses import are_loopback_shards
 
@@ -174,6 +175,11 @@ def _run_nodes(
             _print_started_nodes(nodes, as_json)
             supervisor.supervise_nodes()
             supervisor.terminate_nodes()
+    except NodeStartError as error:
+        if all(node.exit_code != os.EX_CONFIG for node in launcher.list_nodes()):
+            raise
+        print_text(f"IncompatibleVersionError: {error}", is_error=True)
+        raise typer.Exit(os.EX_CONFIG) from None  # The systemd unit does not restart after this.
     finally:
         launcher.stop()
 

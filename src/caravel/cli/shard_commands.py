@@ -1,5 +1,6 @@
 """`caravel shard`: health, growth and repair of the store."""
 
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -17,10 +18,11 @@ from caravel.cli.output import (
     set_default_report,
 )
 from caravel.cli.service_commands import print_replica_instructions
-from caravel.cluster import leader_balance, shard_map
+from caravel.cluster import leader_balance, shard_map, shard_members
 from caravel.cluster.inspection import ReplicaReport, probe_cluster
 from caravel.cluster.layout import get_replica_name
 from caravel.configuration.cluster_file import load_cluster_config, resolve_cluster_file
+from caravel.protocol.client_messages import ReplicaStatus
 from caravel.protocol.errors import ConfigurationError
 
 _STATUS_COLUMNS = {
@@ -42,6 +44,7 @@ def register_commands(app: typer.Typer) -> None:
     shard_app.command("init")(initialize_shard)
     shard_app.command("add")(add_shard)
     shard_app.command("replace")(replace_replica)
+    shard_app.command("grow")(grow_shard)
     shard_app.command("balance")(balance_leaders)
     shard_app.command("force-verify")(force_verification)
     app.add_typer(shard_app, name="shard")
@@ -89,17 +92,42 @@ def replace_replica(
     address: Annotated[str, typer.Argument(parser=parse_address, metavar="HOST:PORT")],
     shard_index: ShardOption,
     replica_index: ReplicaOption,
+    is_lost: Annotated[
+        bool, typer.Option("--lost", help="Do not wait for blobs that only the old replica has.")
+    ] = False,
     cluster: ClusterOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Move a lost or stopped replica to a new address, where it starts empty and catches up."""
+    """Retire a lost or stopped replica for good. Its successor starts empty and catches up."""
     cluster_file = resolve_cluster_file(cluster)
-    shard_map.replace_replica(cluster_file, shard_index, replica_index, address)
+    shard_members.replace_replica(cluster_file, shard_index, replica_index, address, is_lost)
     print_report(
         {"name": get_replica_name(shard_index, replica_index), "address": address},
-        f"Copy {cluster_file} to {address}, and run: "
-        f"caravel store --shard {shard_index} --replica {replica_index}",
+        _describe_start(cluster_file, shard_index, replica_index, address),
         as_json,
+    )
+
+
+def grow_shard(
+    addresses: Annotated[str, typer.Argument(help="The two new replicas as HOST:PORT,HOST:PORT")],
+    shard_index: ShardOption,
+    cluster: ClusterOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Grow a shard from 3 to 5 replicas. The new ones start empty and catch up."""
+    cluster_file, new_addresses = resolve_cluster_file(cluster), split_addresses(addresses)
+    replica_indices = shard_members.grow_shard(cluster_file, shard_index, new_addresses)
+    if as_json:
+        print_json({"shard_index": shard_index, "addresses": new_addresses})
+        return
+    for replica_index, address in zip(replica_indices, new_addresses, strict=True):
+        print_text(_describe_start(cluster_file, shard_index, replica_index, address))
+
+
+def _describe_start(cluster_file: Path, shard_index: int, replica_index: int, address: str) -> str:
+    return (
+        f"Copy {cluster_file} to {address}, and run: "
+        f"caravel store --shard {shard_index} --replica {replica_index}"
     )
 
 
@@ -145,5 +173,13 @@ def _describe_replica(report: ReplicaReport) -> dict[str, object]:
         "problem": report.describe_problem(),
         "shard_index": report.shard_index,
         "replica_index": report.replica_index,
-        **(msgspec.structs.asdict(report.status) if report.status else {}),
+        **(_describe_status(report.status) if report.status else {}),
     }
+
+
+def _describe_status(status: ReplicaStatus) -> dict[str, object]:
+    members = [
+        {**msgspec.structs.asdict(member), "role": member.role.name.lower()}
+        for member in status.membership.members
+    ]
+    return {**msgspec.structs.asdict(status), "membership": members}

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import math
 import os
 import random
@@ -24,7 +25,6 @@ from caravel.store.blobs.client import BlobClient
 from caravel.store.connection import ShardConnection
 
 REQUEST_TIMEOUT_S = 30.0
-SHARD_MAP_MAX_AGE_S = 5.0
 SHARD_MAP_TIMEOUT_S = 2.0
 # With a single random shard, large runs collide and saturate its leader (journal/scale-out.md).
 SHARD_SAMPLE_SIZE = 2
@@ -50,13 +50,11 @@ class ShardRouter:
         self.blob_client = BlobClient(self.shards, self.credentials)
         self.abandoned_runs = AbandonedRuns(self.call)
         self.is_closed = False
-        self._connections = [ShardConnection(shard, self.credentials) for shard in self.shards]
+        self._connections = list(map(self._create_connection, range(len(self.shards))))
         self._answered_at: dict[int, float] = collections.defaultdict(lambda: -math.inf)
         # Per shard: the outstanding tasks at its last ping, plus those routed to it since.
         self._task_counts: dict[int, int] = {}
         self._suspected_until: dict[int, float] = collections.defaultdict(lambda: -math.inf)
-        self._refreshed_at = -math.inf
-        self._refresh_task: asyncio.Task[None] | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
 
     def bind_event_loop(self) -> None:
@@ -107,7 +105,6 @@ class ShardRouter:
             )
 
     async def refresh_shard_map(self, timeout_s: float, *, allow_partial: bool) -> None:
-        self._refreshed_at = time.monotonic()
         statuses: list[ReplicaStatus] = await self.call_all_shards(
             GetReplicaStatus(), ReplicaStatus, timeout_s, allow_partial=allow_partial
         )
@@ -115,23 +112,27 @@ class ShardRouter:
             self.update_shard_map(status)
 
     def update_shard_map(self, status: ReplicaStatus) -> None:
-        """Take new shards from any replica, and a shard's addresses from its own leader."""
-        if self.is_closed:
-            return
-        for addresses in status.shards[len(self.shards) :]:
-            self.shards.append(addresses)
-            self._connections.append(ShardConnection(addresses, self.credentials))
-        if status.is_leader:
-            addresses = status.shards[status.shard_index]
-            self.shards[status.shard_index] = addresses
-            self._connections[status.shard_index].addresses = addresses
+        self._adopt_shard_map(status.shard_index if status.is_leader else None, status.shards)
+
+    def _create_connection(self, shard_index: int) -> ShardConnection:
+        connection = ShardConnection(self.shards[shard_index], self.credentials)
+        connection.on_shard_map = functools.partial(self._adopt_shard_map, shard_index)
+        return connection
+
+    def _adopt_shard_map(self, leader_shard_index: int | None, shards: list[list[str]]) -> None:
+        """Take new shards from any replica, and addresses from a leader, preferably their own."""
+        for index, addresses in enumerate([] if self.is_closed else shards):
+            if index == len(self.shards):
+                self.shards.append(addresses)
+                self._connections.append(self._create_connection(index))
+            elif leader_shard_index is not None and (
+                index == leader_shard_index or not self.has_leader(index)
+            ):
+                self.shards[index] = self._connections[index].addresses = addresses
 
     async def choose_healthy_shard(self, task_count: int, deadline: Deadline) -> int:
         """Route `task_count` tasks to the least loaded of a few random shards that answer."""
         now = time.monotonic()
-        if now - self._refreshed_at > SHARD_MAP_MAX_AGE_S:
-            self._refreshed_at = now
-            self._refresh_task = asyncio.create_task(self._refresh_in_background())
         candidates = random.sample(range(len(self.shards)), len(self.shards))
         candidates.sort(key=lambda index: self._suspected_until[index] > now)
         sample = candidates[:SHARD_SAMPLE_SIZE]
@@ -153,15 +154,9 @@ class ShardRouter:
 
     def close(self) -> None:
         self.is_closed = True
-        if self._refresh_task is not None:
-            self._refresh_task.cancel()
         for connection in self._connections:
             connection.close()
         self.blob_client.close()
-
-    async def _refresh_in_background(self) -> None:
-        with contextlib.suppress(CaravelError):
-            await self.refresh_shard_map(SHARD_MAP_TIMEOUT_S, allow_partial=True)
 
     async def _ping_leader(self, shard_index: int, timeout_s: float) -> int:
         """Record the shard's load, and return `shard_index`."""

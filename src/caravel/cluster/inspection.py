@@ -12,6 +12,7 @@ from caravel.cluster.layout import get_replica_name
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import ReplicaStatus
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError
+from caravel.protocol.membership import Membership
 from caravel.store.probe import probe_replica
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import CONNECT_ERRORS
@@ -123,6 +124,16 @@ def merge_shard_map(config: ClusterConfig, published: list[list[str]]) -> Cluste
     return msgspec.structs.replace(config, shards=published + config.shards[len(published) :])
 
 
+def find_membership(reports: list[ReplicaReport], shard_index: int) -> Membership | None:
+    """Return the newest membership that a replica of `shard_index` has applied."""
+    memberships = [
+        report.status.membership
+        for report in reports
+        if report.status is not None and report.status.shard_index == shard_index
+    ]
+    return max(memberships, key=lambda membership: membership.version, default=None)
+
+
 def probe_cluster(config: ClusterConfig) -> tuple[ClusterConfig, list[ReplicaReport]]:
     """Return the current shard map and its replicas' reports. Raise if no replica answers."""
     reports = probe_replicas(config)
@@ -136,4 +147,13 @@ def probe_cluster(config: ClusterConfig) -> tuple[ClusterConfig, list[ReplicaRep
             "start them with `caravel up` or `caravel store`"
         )
     current = merge_shard_map(config, max(statuses, key=lambda status: status.is_leader).shards)
-    return current, reports if current.shards == config.shards else probe_replicas(current)
+    all_reports = list(reports)
+    # An old cluster file can name retired machines, which know only their own successors.
+    while True:
+        for shard_index in range(len(current.shards)):
+            if membership := find_membership(all_reports, shard_index):
+                current.shards[shard_index] = membership.list_addresses()
+        if current.shards == config.shards:
+            return current, reports
+        config = merge_shard_map(current, [])
+        all_reports += (reports := probe_replicas(config))

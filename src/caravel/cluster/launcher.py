@@ -16,6 +16,7 @@ import msgspec
 
 from caravel.cluster import launcher_messages as messages
 from caravel.cluster.layout import get_log_file
+from caravel.cluster.node_logging import read_last_message
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.errors import ConfigurationError, NodeStartError
 
@@ -75,7 +76,11 @@ class Launcher:
                 env=os.environ | (environment or {}),
                 start_new_session=True,
             )
-        self._send_message(messages.LauncherSettings(os.getpid(), str(directory), is_temporary))
+        self._send_message(
+            messages.LauncherSettings(
+                os.getpid(), str(directory), is_temporary, bool(held_descriptors)
+            )
+        )
         self._event_thread = threading.Thread(
             target=self._receive_events, name="caravel-launcher", daemon=True
         )
@@ -124,6 +129,8 @@ class Launcher:
             return f"node {name} did not start: {node.failure_reason}"
         if self.is_running:
             log_file = get_log_file(self._directory, name)
+            if node.exit_code == os.EX_CONFIG:
+                return f"node {name} cannot read its data: {read_last_message(log_file)}"
             return f"node {name} exited with exit_code={node.exit_code}; see {log_file}"
         log_file = get_log_file(self._directory, "launcher")
         log_text = log_file.read_text(errors="replace") if log_file.exists() else ""

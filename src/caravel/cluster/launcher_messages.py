@@ -37,6 +37,7 @@ class LauncherSettings(_Message):
     parent_pid: int
     directory: str
     is_temporary: bool  # Whether the launcher removes `directory` when it exits.
+    holds_directory_lock: bool  # If so, the launcher runs every replica of the cluster.
 
 
 class StartNode(_Message):

@@ -25,7 +25,7 @@ from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.node_process import initialize_shared_state, run_node
 from caravel.cluster.polling import poll_until
 from caravel.cluster.process_control import set_parent_death_signal
-from caravel.cluster.provisioning import remove_cluster_directory
+from caravel.cluster.provisioning import remove_cluster_directory, remove_continuity_markers
 from caravel.cluster.resources import raise_open_file_limit
 from caravel.executor.fork_server import ForkServer
 from caravel.executor.prctl import become_subreaper
@@ -178,6 +178,8 @@ def main() -> None:
         forker.stop_descendants()
         if settings.is_temporary:
             remove_cluster_directory(directory)
+        elif settings.holds_directory_lock:
+            remove_continuity_markers(directory)
 
 
 if __name__ == "__main__":

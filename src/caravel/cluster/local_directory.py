@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import logging
 import os
 import secrets
 import socket
@@ -14,6 +15,7 @@ from caravel.cluster.layout import list_replica_directories
 from caravel.cluster.provisioning import (
     DEFAULT_REPLICA_COUNT,
     create_cluster,
+    generate_cluster_id,
     require_stopped_replicas,
     validate_replica_count,
 )
@@ -27,13 +29,17 @@ from caravel.configuration.cluster_file import (
 )
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MAX_SHARD_COUNT
+from caravel.raft.directory import remove_identity
+from caravel.raft.directory_origin import ORIGIN_FILE_NAME, find_original_directory
 from caravel.transport.addresses import (
     are_loopback_shards,
     bind_socket,
     join_address,
     split_address,
 )
-from caravel.transport.credentials import require_node_role
+from caravel.transport.credentials import create_node_credentials, require_node_role
+
+logger = logging.getLogger(__name__)
 
 LOOPBACK_HOST = "127.0.0.1"
 # With 0.4 s tasks, this many slots keep a leader two-thirds busy (journal/store-group-commit.md).
@@ -72,10 +78,40 @@ def prepare_local_cluster(
     _validate_reopening(config, directory, shard_count, replica_count)
     if object_storage is not None:
         _validate_object_storage(object_storage, config.object_storage, directory)
+    if all(map(find_original_directory, list_replica_directories(directory))):
+        return _separate_copy(config, directory, reservations)
     shards = _reserve_addresses(config.shards, reservations)
     if shards != config.shards:
-        config.shards = shards
+        config = replace(config, shards=shards, address_version=config.address_version + 1)
         save_cluster_config(config, cluster_file)
+    return config
+
+
+def _separate_copy(
+    config: ClusterConfig, directory: Path, reservations: contextlib.ExitStack
+) -> ClusterConfig:
+    """Give a copied directory its own ID, secret and ports, so that no older file reaches it."""
+    if config.object_storage is not None:
+        raise ConfigurationError(
+            f"directory={directory} is a copy, and would delete the original cluster's blobs in "
+            f"bucket={config.object_storage.bucket}; to move the cluster, rename the original"
+        )
+    with contextlib.ExitStack() as original_reservations:
+        _reserve_addresses(config.shards, original_reservations)
+        config.shards = _reserve_addresses(config.shards, reservations)
+    config.address_version += 1
+    config.cluster_id = generate_cluster_id()
+    config.credentials = replace(config.credentials, secret=create_node_credentials().secret)
+    # The origins go last, so that an interrupted separation is repeated.
+    for replica_directory in list_replica_directories(directory):
+        remove_identity(replica_directory)
+    save_cluster_config(config, directory / CLUSTER_FILE_NAME)
+    for replica_directory in list_replica_directories(directory):
+        (replica_directory / ORIGIN_FILE_NAME).unlink()
+    logger.warning(
+        "directory=%s is a copy, and is now a separate cluster; issue new files to its users",
+        directory,
+    )
     return config
 
 

@@ -50,3 +50,10 @@ def configure_logging(node_name: str, log_file: Path) -> None:
     level = os.environ.get("CARAVEL_LOG_LEVEL", "info").upper()
     logging.basicConfig(level=level, handlers=[handler], force=True)
     faulthandler.enable()
+
+
+def read_last_message(log_file: Path) -> str:
+    try:
+        return str(msgspec.json.decode(log_file.read_bytes().splitlines()[-1])["message"])
+    except (OSError, LookupError, msgspec.DecodeError):
+        return f"see {log_file}"

@@ -17,7 +17,7 @@ from caravel.cluster.resources import validate_directory_path, validate_open_fil
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.cpu_priority import WORKER_NICENESS, lower_cpu_priority
 from caravel.protocol.blob_messages import BlobServerToClient
-from caravel.protocol.errors import CaravelError
+from caravel.protocol.errors import CaravelError, IncompatibleVersionError
 from caravel.protocol.executor_messages import ExecutorReply
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.worker_messages import StoreToWorker
@@ -84,6 +84,10 @@ def run_node(
         logger.exception("failed")
         reason = str(error) if isinstance(error, CaravelError | OSError) else repr(error)
         report_outcome(NodeFailed(spec.name, reason[:MAX_ERROR_SIZE]))
-        return 1
+        return (
+            os.EX_CONFIG
+            if isinstance(error, IncompatibleVersionError) and isinstance(spec, StoreSpec)
+            else 1
+        )
     logger.info("stopped")
     return 0

@@ -17,7 +17,12 @@ from caravel.configuration.cluster_file import (
     validate_shards,
 )
 from caravel.protocol.errors import ConfigurationError
-from caravel.raft.directory import RaftDirectory, force_verify_replica, remove_continuity_marker
+from caravel.raft.directory import (
+    RaftDirectory,
+    copy_owner,
+    force_verify_replica,
+    remove_continuity_marker,
+)
 from caravel.store.node import initialize_replica
 from caravel.store.replica import build_shard_identity
 from caravel.transport.credentials import create_node_credentials, require_node_role
@@ -30,6 +35,10 @@ def validate_replica_count(replica_count: object) -> None:
         raise ConfigurationError(
             f"replicas={replica_count!r} must be 3 or 5, or 1 for a shard that tolerates no failure"
         )
+
+
+def generate_cluster_id() -> str:
+    return os.urandom(8).hex()
 
 
 def create_cluster(
@@ -61,7 +70,7 @@ def create_cluster(
         from caravel.configuration.certificates import add_certificates
 
         credentials = add_certificates(credentials, directory)
-    config = ClusterConfig(os.urandom(8).hex(), shards, credentials, object_storage)
+    config = ClusterConfig(generate_cluster_id(), shards, credentials, object_storage)
     for shard_index in range(len(shards)):
         initialize_shard(config, shard_index, directory)
     # Written last: a cluster file implies that its replicas were initialized.
@@ -74,6 +83,8 @@ def initialize_shard(config: ClusterConfig, shard_index: int, directory: Path) -
         replica_directory = directory / get_replica_name(shard_index, replica_index)
         replica_directory.mkdir(mode=0o700)
         initialize_replica(config, shard_index, replica_index, replica_directory)
+        if (cluster_file := directory / CLUSTER_FILE_NAME).exists():
+            copy_owner(cluster_file, [replica_directory, *replica_directory.iterdir()])
 
 
 def require_stopped_replicas(config: ClusterConfig, directory: Path) -> None:
@@ -84,13 +95,17 @@ def require_stopped_replicas(config: ClusterConfig, directory: Path) -> None:
                 RaftDirectory(path, build_shard_identity(config, shard_index)).close()
 
 
-def remove_cluster_directory(directory: Path) -> None:
-    """Delete a stopped cluster, including the continuity markers of its replicas on tmpfs."""
+def remove_continuity_markers(directory: Path) -> None:
+    """Free the tmpfs files of a stopped cluster. Its next start needs all of its replicas."""
     if (directory / CLUSTER_FILE_NAME).exists():
         config = load_cluster_config(directory / CLUSTER_FILE_NAME)
         for shard_index, addresses in enumerate(config.shards):
             for replica_index in range(len(addresses)):
                 remove_continuity_marker(build_shard_identity(config, shard_index), replica_index)
+
+
+def remove_cluster_directory(directory: Path) -> None:
+    remove_continuity_markers(directory)
     shutil.rmtree(directory, ignore_errors=True)
 
 

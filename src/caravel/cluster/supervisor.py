@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import queue
 import signal
 import time
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.configuration.cluster_file import load_cluster_config
-from caravel.protocol.errors import CaravelError
+from caravel.protocol.errors import CaravelError, NodeStartError
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +64,8 @@ class Supervisor:
                 return
 
     def _restart_when_due(self, node: NodeProcess) -> None:
+        if node.exit_code == os.EX_CONFIG:  # Its data has a format of another release.
+            raise NodeStartError(self._launcher.describe_exit(node))
         name, now = node.spec.name, time.monotonic()
         if name not in self._restart_times:
             delay_s = compute_restart_delay(

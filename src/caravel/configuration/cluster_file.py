@@ -37,6 +37,8 @@ class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
     shards: list[list[str]]  # shards[shard_index][replica_index] is a "host:port" address.
     credentials: Credentials
     object_storage: ObjectStorageConfig | None = None
+    # A shard's log has its addresses. `shards` overrides them once each time that this is raised.
+    address_version: Annotated[int, msgspec.Meta(ge=0)] = 0
 
     def validate_replica(self, shard_index: int, replica_index: int) -> None:
         if not 0 <= shard_index < len(self.shards):

@@ -5,6 +5,7 @@ import enum
 import msgspec
 
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.membership import MemberChange, Membership
 from caravel.protocol.plan import Plan
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.structs import Message, Record
@@ -128,6 +129,7 @@ class ReplicaStatus(Record):
     is_log_verified: bool = False  # The replica counts toward a quorum.
     health_problem: str | None = None
     lost_blob_count: int = 0  # Referenced, and on no replica.
+    membership: Membership = Membership(())  # The one that the replica has applied.
 
 
 class UserInfo(Record):
@@ -236,6 +238,13 @@ class TransferLeadership(Message):
     replica_index: int
 
 
+class ChangeMember(Message):
+    """Returns `ReplicaStatus` at once. Any replica answers, so that a stalled shard can resume."""
+
+    shard_index: int
+    change: MemberChange
+
+
 class SetShardAddresses(Message):
     """Adds a shard to the shard map or changes its addresses. Returns None."""
 
@@ -267,6 +276,7 @@ RequestBody = (
     | GetReplicaStatus
     | PingLeader
     | TransferLeadership
+    | ChangeMember
     | SetShardAddresses
     | PutUser
     | ListUsers
@@ -296,4 +306,10 @@ class Redirect(Message):
     leader_address: str | None
 
 
-StoreToClient = Reply | ErrorReply | Redirect
+class ShardMap(Message):
+    """A leader sends this before its first reply on a connection, and after each change."""
+
+    shards: list[list[str]]
+
+
+StoreToClient = Reply | ErrorReply | Redirect | ShardMap

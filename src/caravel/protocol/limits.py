@@ -39,6 +39,7 @@ MAX_TRACKED_GENERATOR_COUNT = 1024  # The random generators of one task that are
 # --- Cluster and transport ---
 
 MAX_SHARD_COUNT = 256
+MAX_REPLICA_COUNT = 5
 MAX_FRAME_SIZE = 64 * MIB
 MAX_USER_NAME_SIZE = 64  # Part of the handshake layout.
 MAX_WRITE_BUFFER_SIZE = 4 * MAX_FRAME_SIZE

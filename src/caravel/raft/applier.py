@@ -10,6 +10,7 @@ from caravel.protocol.errors import NotLeaderError
 from caravel.raft.compaction import SnapshotManager
 from caravel.raft.core import RaftCore
 from caravel.raft.log import get_entry_size
+from caravel.raft.membership import select_receipt_issuers
 from caravel.raft.messages import NO_NONCE
 from caravel.raft.replication import ReadBarrier
 from caravel.raft.state_machine import StateMachine
@@ -39,6 +40,7 @@ class Applier:
         self._snapshots = snapshots
         # Bounded in time: a leader that cannot confirm reads steps down.
         self._reads: deque[_PendingRead] = deque()
+        self._apply_membership()
 
     async def confirm_read(self) -> None:
         if self.is_leader and self._core.replication is not None:
@@ -47,8 +49,8 @@ class Applier:
             if await read.is_confirmed:
                 return
         raise NotLeaderError(
-            f"replica_index={self._core.replica_index} does not lead its shard; "
-            f"retry at leader_index={self._core.leader_index}"
+            f"member_id={self._core.member_id} does not lead its shard; "
+            f"retry at leader_id={self._core.leader_id}"
         )
 
     def has_full_backlog(self) -> bool:
@@ -66,13 +68,14 @@ class Applier:
         if log.snapshot.index > self.applied_index:
             self.applied_index = log.snapshot.index
             self._snapshots.load_installed_snapshot()
+            self._apply_membership()
         deadline = time.monotonic() + APPLY_SLICE_S
         while (entry := log.take_committed_entry()) is not None:
             self.applied_index = log.applied_index
             if entry.payload is not None:
                 self._state_machine.apply_entry(log.applied_index, entry.payload)
-            elif entry.nonce != NO_NONCE:
-                self._state_machine.apply_nonce(log.applied_index, entry.replica_index, entry.nonce)
+            elif entry.nonce != NO_NONCE or entry.membership is not None:
+                self._apply_membership()
             self._snapshots.record_applied_bytes(get_entry_size(entry))
             if time.monotonic() > deadline:
                 break
@@ -81,6 +84,12 @@ class Applier:
             self._reads and core.replication and core.replication.can_read(self._reads[0].barrier)
         ):
             self._complete_read(is_confirmed=True)
+
+    def _apply_membership(self) -> None:
+        log = self._core.log
+        self.membership = log.get_membership(self.applied_index)
+        nonces = log.get_nonces(self.applied_index)
+        self._state_machine.apply_membership(*select_receipt_issuers(self.membership, nonces))
 
     def set_leadership(self, is_leader: bool) -> None:
         if is_leader == self.is_leader:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Coroutine
 from queue import SimpleQueue
 from typing import Any, NoReturn
 
-from caravel.protocol.errors import CorruptStateError
+from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
 from caravel.raft.messages import WriteBatch
 from caravel.raft.storage import RaftStorage
 
@@ -17,6 +17,9 @@ logger = logging.getLogger(__name__)
 
 def abort_process(error: BaseException) -> NoReturn:
     """Exit at once: after a failed sync or a partly applied entry, only recovery is safe."""
+    if isinstance(error, IncompatibleVersionError):
+        logger.critical("%s", error)
+        os._exit(os.EX_CONFIG)  # A restart would fail at the same entry.
     if isinstance(error, OSError | CorruptStateError):
         logger.critical("exiting after a disk error: %s; check the disk, then restart", error)
         os._exit(os.EX_IOERR)

@@ -93,11 +93,11 @@ class SnapshotManager:
         self.durable_index = snapshot.index
         self._tasks.start(self._remove_snapshots(snapshot.index))
 
-    def start_transfer(self, replica_index: int, request: SnapshotRequest) -> None:
+    def start_transfer(self, member_id: int, request: SnapshotRequest) -> None:
         """Send a snapshot, unless one is on its way. The core repeats `request` as needed."""
-        if replica_index not in self._recipients:
-            self._recipients.add(replica_index)
-            self._tasks.start(self._send_snapshot(replica_index, request))
+        if member_id not in self._recipients:
+            self._recipients.add(member_id)
+            self._tasks.start(self._send_snapshot(member_id, request))
 
     def accept_transfer(self, connection: Connection) -> None:
         inbox = Inbox()
@@ -135,8 +135,8 @@ class SnapshotManager:
         async with self._lock:
             await asyncio.to_thread(self._store.remove_older_than, durable_index)
 
-    async def _send_snapshot(self, replica_index: int, request: SnapshotRequest) -> None:
-        async with self._open_staging_directory(f"send a snapshot to {replica_index=}") as staging:
+    async def _send_snapshot(self, member_id: int, request: SnapshotRequest) -> None:
+        async with self._open_staging_directory(f"send a snapshot to {member_id=}") as staging:
             self._store.link_files(request.snapshot.index, staging)
             try:
                 await asyncio.to_thread(verify_manifest, staging)
@@ -146,10 +146,10 @@ class SnapshotManager:
                 self._core.propose(None)
                 raise
             await self._state_machine.export_files(staging)
-            await send_directory(self._network, replica_index, staging, request)
+            await send_directory(self._network, member_id, staging, request)
         # Rejections that predate the installation must not start a second transfer.
         await asyncio.sleep(RETRY_INTERVAL_S)
-        self._recipients.remove(replica_index)
+        self._recipients.remove(member_id)
 
     async def _receive_snapshot(self, connection: Connection, inbox: Inbox) -> None:
         try:

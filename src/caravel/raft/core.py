@@ -4,10 +4,14 @@ The driver feeds it events (`handle_*`), then collects effects: `take_write`, `t
 `log.take_committed_entry`. Time and randomness are passed in.
 """
 
+from contextlib import suppress
 from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from caravel.protocol.errors import ConfigurationError
+from caravel.protocol.membership import Member, MemberChange, Membership, Role, get_replica_index
 from caravel.raft.election import (
     ELECTION_TIMEOUT_S,
     STALL_THRESHOLD_S,
@@ -16,7 +20,9 @@ from caravel.raft.election import (
     ElectionTimer,
 )
 from caravel.raft.log import RaftLog
+from caravel.raft.membership import apply_change, is_retired, plan_voter_change
 from caravel.raft.messages import (
+    NO_NONCE,
     AppendReply,
     AppendRequest,
     CampaignRequest,
@@ -33,10 +39,15 @@ from caravel.raft.messages import (
     WriteBatch,
     draw_nonce,
 )
-from caravel.raft.quorum import Voter, compute_quorum_value
+from caravel.raft.quorum import Quorum, Voter
 from caravel.raft.replication import FlowLimits, Replication
 
 QUORUM_TIMEOUT_S = 1.5 * ELECTION_TIMEOUT_S
+
+
+class BlobCheck(NamedTuple):
+    nonce: int
+    membership_version: int
 
 
 class RaftCore:
@@ -45,27 +56,35 @@ class RaftCore:
     def __init__(
         self,
         replica_index: int,
-        replica_count: int,
+        address: str,
+        founding_membership: Membership,
         recovered: WriteBatch,
         random: Random,
         now: float,
         preferred_leader_index: int = 0,
         limits: FlowLimits | None = None,
     ) -> None:
-        self.replica_index = replica_index
-        self.replica_count = replica_count
         self.state = recovered.hard_state
-        self.log = RaftLog(recovered)
-        self.leader_index: int | None = None
+        self.member_id = self.state.member_id or replica_index
+        if get_replica_index(self.member_id) != replica_index:  # A copy of a peer's directory.
+            self.member_id = replica_index
+        self.address = address
+        self.log = RaftLog(recovered, founding_membership)
+        # This process has found the blobs referenced at this membership version on its disk.
+        self.complete_version = 0
+        self.leader_id: int | None = None
         self.replication: Replication | None = None
         # How this replica counts in its own quorums. It follows the durable state.
-        self.voter = Voter(replica_index, self.state.nonce, self.state.trust)
+        self.voter = Voter(self.member_id, self.state.nonce, self.state.trust)
         self._random = random
         self._limits = limits or FlowLimits()
         self._durable_state = self.state
         self._state_in_flight: HardState | None = None
         self._outbox: list[tuple[int, Message]] = []
         self._campaign: Campaign | None = None
+        # Changes that declare a member lost. They count in campaigns, and the winner logs them.
+        self._declarations: dict[int, MemberChange] = {}
+        replica_count = self.log.membership.count_replicas()
         rank = (replica_index - preferred_leader_index) % replica_count
         self._timer = ElectionTimer(rank, random, now)
         self._now = self._tick_time = self._leader_contact_time = now
@@ -75,7 +94,7 @@ class RaftCore:
         # As a leader.
         self._quorum_deadline = self._transfer_deadline = now
         self._quorum_sequence = 0
-        self._transfer_index: int | None = None
+        self._transfer_id: int | None = None
         if replica_count == 1:
             self._timer.expedite(now)
 
@@ -93,14 +112,106 @@ class RaftCore:
         """Whether the replica's nonce is applied, so that only `mark_verified` is missing."""
         return (
             self.state.trust is not Trust.VERIFIED
-            and self.log.get_nonces(self.log.applied_index).get(self.replica_index)
-            == self.state.nonce
+            and self.log.get_nonces(self.log.applied_index).get(self.member_id) == self.state.nonce
         )
 
-    def mark_verified(self, nonce: int) -> None:
-        """Report that the replica holds the blobs referenced up to the entry with `nonce`."""
-        if nonce == self.state.nonce and self.is_awaiting_verification:
-            self.state = replace(self.state, trust=Trust.VERIFIED)
+    def get_due_blob_check(self) -> BlobCheck | None:
+        """Return the check that verification or a change of voters is waiting for, if any."""
+        log = self.log
+        if self.state.trust is not Trust.VERIFIED:
+            if not self.is_awaiting_verification:
+                return None
+        elif self.complete_version == log.membership.version or all(
+            member.role is Role.VOTER for member in log.membership.members
+        ):
+            return None
+        version = log.get_membership(log.applied_index).version
+        if self.state.trust is Trust.VERIFIED and version != log.membership.version:
+            return None
+        return BlobCheck(self.state.nonce, version)
+
+    def handle_blob_check(self, check: BlobCheck) -> None:
+        """Report that the replica holds the blobs that were referenced when `check` was due."""
+        if check.nonce == self.state.nonce:
+            self.complete_version = check.membership_version
+            if self.is_awaiting_verification:
+                self.state = replace(self.state, trust=Trust.VERIFIED)
+
+    @property
+    def is_member(self) -> bool:
+        """Whether the latest membership has this replica's ID at its address."""
+        member = self.log.membership.find_member(self.member_id)
+        return member is not None and member.address == self.address
+
+    def list_peers(self) -> list[Member]:
+        """Return the members to which this replica sends requests."""
+        members = self.log.list_recipients() if self.is_member else []
+        return [member for member in members if member.member_id != self.member_id]
+
+    def is_peer_retired(self, member_id: int, address: str, address_version: int) -> bool:
+        """Whether to refuse the requests of the process with `member_id` at `address`."""
+        committed = self.log.get_membership(self.log.commit_index)
+        if address_version > committed.address_version and (
+            member := committed.find_member(member_id)
+        ):
+            address = member.address  # The peer's cluster file has moved it.
+        return is_retired(committed, member_id, address)
+
+    def accept_recipient_id(self, member_id: int) -> bool:
+        """Return whether requests for `member_id` are for this replica, which adopts a newer ID."""
+        is_same_index = get_replica_index(member_id) == get_replica_index(self.member_id)
+        if is_same_index and member_id > self.member_id:
+            self._become_follower()
+            self._accepted_request, self._match_index = None, 0
+            self.member_id = self.voter.member_id = member_id
+            self._renounce_nonce()
+        return member_id == self.member_id
+
+    def _renounce_nonce(self) -> None:
+        """Start over as damaged: another disk may hold promises made under this member ID."""
+        nonce, self.complete_version = draw_nonce(self._random), 0
+        self.state = replace(self.state, nonce=nonce, trust=Trust.DAMAGED, member_id=self.member_id)
+
+    def request_change(self, change: MemberChange, now: float) -> None:
+        """Log `change` if possible. The caller repeats it until the change is committed."""
+        if self.replication is None:
+            if change.is_predecessor_lost and self.leader_id is None:
+                self._declarations[get_replica_index(change.member_id)] = change
+            return
+        membership = apply_change(self.log.membership, change)
+        own_member = membership.find_member(self.member_id)
+        if own_member is None or own_member.role is Role.LOST:
+            self.transfer_leadership(None, now)
+        elif membership != self.log.membership:
+            self.replication.append_membership(membership)
+
+    def build_electorate(self) -> Membership:
+        """Return the latest membership, with the losses that an operator has declared since."""
+        membership = self.log.membership
+        for change in self._declarations.values():
+            with suppress(ConfigurationError):  # It exceeds the tolerated losses.
+                membership = apply_change(membership, change)
+        return membership
+
+    def _advance_membership(self, replication: Replication) -> None:
+        log = self.log
+        # One voter changes at a time, and only after a commit in this term has excluded the
+        # uncommitted changes of earlier leaders.
+        if (
+            log.commit_index < replication.first_index
+            or log.get_membership(log.commit_index).version != log.membership.version
+        ):
+            return
+        replication.update_followers()
+        complete_ids = replication.list_complete_followers()
+        if self.complete_version == log.membership.version:
+            complete_ids.append(self.member_id)
+        if (membership := plan_voter_change(log.membership, complete_ids)) is None:
+            return
+        if membership.find_member(self.member_id) is None:
+            self.transfer_leadership(None, self._now)
+        else:
+            replication.append_membership(membership)
 
     def propose(self, payload: bytes | None) -> bool:
         if not self.is_serving:
@@ -108,15 +219,15 @@ class RaftCore:
         self.log.append(Entry(self.state.term, payload))
         return True
 
-    def transfer_leadership(self, replica_index: int | None, now: float) -> bool:
+    def transfer_leadership(self, member_id: int | None, now: float) -> bool:
         """Start a transfer, by default to the best follower. Return whether one started."""
         if self.replication is None:
             return False
-        if replica_index is None:
-            replica_index = self.replication.find_successor()
-        if replica_index not in self.replication.followers:
+        if member_id is None:
+            member_id = self.replication.find_successor()
+        if member_id not in self.replication.followers:
             return False
-        self._transfer_index, self._transfer_deadline = replica_index, now + ELECTION_TIMEOUT_S
+        self._transfer_id, self._transfer_deadline = member_id, now + ELECTION_TIMEOUT_S
         return True
 
     def take_write(self) -> WriteBatch | None:
@@ -134,7 +245,7 @@ class RaftCore:
             return []
         if self.replication is not None:
             self.replication.add_requests(self._outbox)
-            successor = self._transfer_index
+            successor = self._transfer_id
             if successor is not None and self.replication.can_transfer_to(successor):
                 self._outbox.append((successor, CampaignRequest(*self._get_header())))
                 self._become_follower()
@@ -179,7 +290,8 @@ class RaftCore:
     def _handle_leader_timer(self, replication: Replication) -> None:
         next_sequence = replication.request_heartbeats()
         if self._now >= self._transfer_deadline:
-            self._transfer_index = None
+            self._transfer_id = None
+        self._advance_membership(replication)
         if self._now < self._quorum_deadline:
             return
         if replication.get_confirmed_sequence() < self._quorum_sequence:
@@ -195,12 +307,12 @@ class RaftCore:
         self._quorum_deadline = now + QUORUM_TIMEOUT_S * self._timer.compute_timeout_factor(now)
 
     def handle_peer_connected(self, now: float) -> None:
-        if self.leader_index is None and (self._campaign is None or self._campaign.is_pre_vote):
+        if self.leader_id is None and (self._campaign is None or self._campaign.is_pre_vote):
             self._timer.expedite(now)
 
-    def handle_peer_disconnected(self, replica_index: int, now: float) -> None:
-        if replica_index == self.leader_index:
-            self.leader_index = None
+    def handle_peer_disconnected(self, member_id: int, now: float) -> None:
+        if member_id == self.leader_id:
+            self.leader_id = None
             self._timer.expedite(now)
 
     def handle_message(self, message: Message, now: float) -> None:
@@ -210,6 +322,7 @@ class RaftCore:
             and message.recipient_nonce != self.state.nonce
         ):
             return
+        self._declarations.pop(get_replica_index(message.sender_id), None)  # It has returned.
         if message.term > self.state.term:
             self._enter_term(message.term, voted_for=None)
             self._become_follower()
@@ -230,7 +343,7 @@ class RaftCore:
                     self._start_campaign(is_transfer=True)
 
     def _get_header(self) -> tuple[int, int, int]:
-        return self.state.term, self.replica_index, self.state.nonce
+        return self.state.term, self.member_id, self.state.nonce
 
     def _get_reply_header(self, request: Message) -> tuple[int, int, int, int, Trust]:
         return *self._get_header(), request.sender_nonce, self.state.trust
@@ -243,15 +356,16 @@ class RaftCore:
     def _become_follower(self) -> None:
         if self.replication is not None:
             self._timer.restart(self._now)
-        self.replication = self.leader_index = self._campaign = self._transfer_index = None
+        self.replication = self.leader_id = self._campaign = self._transfer_id = None
 
     def _handle_leader_request(self, request: AppendRequest | SnapshotRequest) -> None:
         if request.term < self.state.term:
             # Sequence 0 confirms nothing, should the sender lead this newer term as well.
             self._send_append_reply(request, 0, False, 0)
             return
-        self.leader_index, self._leader_contact_time = request.sender_index, self._now
+        self.leader_id, self._leader_contact_time = request.sender_id, self._now
         self._campaign = None
+        self._declarations.clear()
         self._timer.failed_election_count = 0
         self._timer.restart(self._now)
         log = self.log
@@ -278,10 +392,9 @@ class RaftCore:
         self._accepted_request = request
         self._match_index = max(self._match_index, last_index)
         log.commit_index = max(log.commit_index, min(commit_index, self._match_index))
-        is_superseded = log.latest_nonces.get(self.replica_index) != self.state.nonce
+        is_superseded = log.latest_nonces.get(self.member_id) != self.state.nonce
         if is_superseded and self.state.trust is Trust.VERIFIED:
-            # A replacement ran under this replica index, and its promises are not on this disk.
-            self.state = replace(self.state, nonce=draw_nonce(self._random), trust=Trust.DAMAGED)
+            self._renounce_nonce()
 
     def _acknowledge_entries(self) -> None:
         if (request := self._accepted_request) is not None:
@@ -291,8 +404,10 @@ class RaftCore:
     def _send_append_reply(
         self, request: Message, sequence: int, is_accepted: bool, index: int
     ) -> None:
-        reply = AppendReply(*self._get_reply_header(request), sequence, is_accepted, index)
-        self._outbox.append((request.sender_index, reply))
+        reply = AppendReply(
+            *self._get_reply_header(request), sequence, is_accepted, index, self.complete_version
+        )
+        self._outbox.append((request.sender_id, reply))
 
     def _is_eligible(self, request: PreVoteRequest | VoteRequest) -> bool:
         position = request.last_term, request.last_index
@@ -300,33 +415,35 @@ class RaftCore:
 
     def _handle_pre_vote_request(self, request: PreVoteRequest) -> None:
         has_live_leader = self.replication is not None or (
-            self.leader_index not in (None, request.sender_index)
+            self.leader_id not in (None, request.sender_id)
             and self._now - self._leader_contact_time < ELECTION_TIMEOUT_S
         )
         is_granted = self._is_eligible(request) and (request.is_transfer or not has_live_leader)
         if is_granted:
             self._timer.postpone(self._now)
-        reply = PreVoteReply(*self._get_reply_header(request), request.campaign_id, is_granted)
-        self._outbox.append((request.sender_index, reply))
+        logged_nonce = self.log.latest_nonces.get(self.member_id, NO_NONCE)
+        header = self._get_reply_header(request)
+        reply = PreVoteReply(*header, request.campaign_id, is_granted, logged_nonce)
+        self._outbox.append((request.sender_id, reply))
 
     def _handle_vote_request(self, request: VoteRequest) -> None:
         # A vote is never repeated: the candidate may have led this term and then lost its disk.
         is_granted = self._is_eligible(request) and self.state.voted_for is None
         if is_granted:
-            self.state = replace(self.state, voted_for=request.sender_index)
+            self.state = replace(self.state, voted_for=request.sender_id)
             self._campaign = None
         reply = VoteReply(*self._get_reply_header(request), is_granted)
-        self._outbox.append((request.sender_index, reply))
+        self._outbox.append((request.sender_id, reply))
 
     def _start_campaign(self, is_transfer: bool) -> None:
-        self.leader_index = None
+        self.leader_id = None
+        if not self.is_member:
+            return
         campaign_id = draw_nonce(self._random)
         self._campaign = Campaign(campaign_id)
         position = self.log.get_last_position()
         request = PreVoteRequest(*self._get_header(), campaign_id, *position, is_transfer)
-        self._outbox += [
-            (index, request) for index in range(self.replica_count) if index != self.replica_index
-        ]
+        self._outbox += [(member.member_id, request) for member in self.list_peers()]
         self._count_votes()
 
     def _handle_vote_reply(self, reply: PreVoteReply | VoteReply) -> None:
@@ -338,16 +455,30 @@ class RaftCore:
         else:
             is_current = not campaign.is_pre_vote
         if is_current:
-            index = reply.sender_index
-            campaign.grants[index] = Voter(index, reply.sender_nonce, reply.trust)
+            campaign.grants[reply.sender_id] = self.assess_voter(reply)
             self._count_votes()
+
+    def assess_voter(self, reply: Reply) -> Voter:
+        # Before the first membership entry, only the nonces tell a directory that 0.2.1 retired
+        # from its successor. Of three retired directories, the newest has superseded the others.
+        is_superseded = (
+            isinstance(reply, PreVoteReply)
+            and reply.trust is not Trust.FORCED
+            and self.log.membership.version == 0
+            and self.log.latest_nonces.get(reply.sender_id) not in (None, reply.logged_nonce)
+        )
+        trust = Trust.DAMAGED if is_superseded else reply.trust
+        return Voter(reply.sender_id, reply.sender_nonce, trust)
 
     def _count_votes(self) -> None:
         campaign = self._campaign
         if campaign is None or self.state is not self._durable_state:
             return
+        # An empty disk may belong to a successor, which would log its address under a founder's ID.
+        if self.state.trust is Trust.DAMAGED and self.log.last_index == 0:
+            return
         votes = [(voter, 1) for voter in (self.voter, *campaign.grants.values())]
-        if not compute_quorum_value(votes, self.replica_count, self.log.latest_nonces):
+        if not Quorum(self.build_electorate()).compute_value(votes, self.log.latest_nonces):
             return
         if campaign.is_pre_vote:
             self._request_votes(campaign)
@@ -355,20 +486,21 @@ class RaftCore:
             self._become_leader()
 
     def _request_votes(self, pre_vote: Campaign) -> None:
-        self._enter_term(self.state.term + 1, voted_for=self.replica_index)
+        self._enter_term(self.state.term + 1, voted_for=self.member_id)
         self._timer.failed_election_count += 1
         self._campaign = Campaign(pre_vote.campaign_id, is_pre_vote=False)
         # Requests are sent once and name a nonce, which freezes the campaign's electorate.
-        for index, voter in pre_vote.grants.items():
+        for member_id, voter in pre_vote.grants.items():
             request = VoteRequest(*self._get_header(), voter.nonce, *self.log.get_last_position())
-            self._outbox.append((index, request))
+            self._outbox.append((member_id, request))
 
     def _become_leader(self) -> None:
         self._campaign = None
         self._timer.failed_election_count = 0
-        self.leader_index = self.replica_index
+        self.leader_id = self.member_id
         self.replication = Replication(
-            self.state.term, self.voter, self.replica_count, self.log, self._limits
+            self.state.term, self.voter, self.build_electorate(), self.log, self._limits
         )
+        self._declarations.clear()
         self._quorum_sequence = 1
         self._restart_quorum_timer(self._now)

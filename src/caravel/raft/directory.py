@@ -3,6 +3,7 @@
 import fcntl
 import hashlib
 import os
+from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
 from random import SystemRandom
@@ -111,6 +112,12 @@ def _claim_identity(path: Path, identity: str) -> None:
     expected.touch()
 
 
+def remove_identity(directory: Path) -> None:
+    """Let the next shard that opens `directory` claim it."""
+    for path in directory.glob("*.identity"):
+        path.unlink()
+
+
 def initialize_raft_directory(directory: Path, identity: str) -> None:
     """Create one replica of a new shard. `identity` is the same for all of its replicas."""
     with closing(RaftDirectory(directory, identity)) as raft_directory:
@@ -132,7 +139,17 @@ def force_verify_replica(directory: Path, identity: str, replica_index: int) -> 
         closing(RaftDirectory(directory, identity)) as raft_directory,
         closing(TmpfsMarker(identity, replica_index, directory)) as marker,
     ):
+        marker.remove()  # With fs.protected_regular, not even root can open another account's.
         RaftStorage(raft_directory.wal, marker, SystemRandom()).force_verification()
+        copy_owner(directory, [_get_marker_path(identity, replica_index), *directory.iterdir()])
+
+
+def copy_owner(source: Path, paths: Iterable[Path]) -> None:
+    """After a command under sudo, the account that owns `source` must be able to open `paths`."""
+    if os.geteuid() == 0:
+        status = source.stat()
+        for path in paths:
+            os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
 
 
 def remove_continuity_marker(identity: str, replica_index: int) -> None:

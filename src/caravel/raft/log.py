@@ -1,5 +1,7 @@
 """The in-memory log, and how much of it is durable, committed and applied."""
 
+from caravel.protocol.membership import Member, Membership, Role
+from caravel.raft.membership import override_addresses
 from caravel.raft.messages import NO_NONCE, Entry, HardState, SnapshotMetadata, WriteBatch
 
 ENTRY_OVERHEAD_BYTES = 128
@@ -11,10 +13,14 @@ def get_entry_size(entry: Entry) -> int:
 
 
 class RaftLog:
-    """Entries after `base_index`, which trails the snapshot for the sake of slow followers."""
+    """Entries after `base_index`, which trails the snapshot for the sake of slow followers.
 
-    def __init__(self, recovered: WriteBatch) -> None:
+    `membership` is the latest one: a change takes effect when it is appended.
+    """
+
+    def __init__(self, recovered: WriteBatch, founding_membership: Membership) -> None:
         assert recovered.snapshot is not None
+        self._founding_membership = founding_membership
         self._reset(recovered.snapshot)
         for entry in recovered.entries:
             self.append(entry)
@@ -31,6 +37,8 @@ class RaftLog:
         self._base_term = snapshot.term
         self._entries: list[Entry] = []
         self._nonce_indexes: list[int] = []
+        self._memberships = {0: snapshot.membership}  # By log index.
+        self.membership = self.get_membership(self.last_index)
 
     def get_entry(self, index: int) -> Entry:
         assert index > self.base_index
@@ -63,7 +71,10 @@ class RaftLog:
         self.last_index += 1
         if entry.nonce != NO_NONCE:
             self._nonce_indexes.append(self.last_index)
-            self.latest_nonces[entry.replica_index] = entry.nonce
+            self.latest_nonces[entry.member_id] = entry.nonce
+        elif entry.membership is not None:
+            self._memberships[self.last_index] = entry.membership
+            self.membership = self.get_membership(self.last_index)
 
     def merge_entries(self, first_index: int, entries: list[Entry]) -> None:
         """Add a leader's entries, dropping a suffix that conflicts with them."""
@@ -78,6 +89,8 @@ class RaftLog:
             raise AssertionError(f"truncation to index={index} < commit_index={self.commit_index}")
         self.latest_nonces = self.get_nonces(index)
         self._nonce_indexes = [kept for kept in self._nonce_indexes if kept <= index]
+        self._memberships = {key: item for key, item in self._memberships.items() if key <= index}
+        self.membership = self.get_membership(index)
         del self._entries[index - self.base_index :]
         self.last_index = index
         self._invalidate_writes_after(index)
@@ -87,9 +100,31 @@ class RaftLog:
         self._submitted_index = min(self._submitted_index, index)
 
     def get_nonces(self, index: int) -> dict[int, int]:
-        """Return each replica's nonce as of `index`, which must not precede the snapshot."""
+        """Return each member's nonce as of `index`, which must not precede the snapshot."""
         entries = (self.get_entry(logged) for logged in self._nonce_indexes if logged <= index)
-        return self.snapshot.nonces | {entry.replica_index: entry.nonce for entry in entries}
+        return self.snapshot.nonces | {entry.member_id: entry.nonce for entry in entries}
+
+    def get_logged_membership(self, index: int) -> Membership | None:
+        """Return the membership entry in effect at `index`, which must not precede the snapshot."""
+        return next(item for key, item in reversed(self._memberships.items()) if key <= index)
+
+    def get_membership(self, index: int) -> Membership:
+        """Like `get_logged_membership`, with the defaults and overrides of the cluster file."""
+        founding = self._founding_membership
+        return override_addresses(self.get_logged_membership(index) or founding, founding)
+
+    def list_recipients(self) -> list[Member]:
+        """Return the members that receive requests.
+
+        A replica adopts the ID under which it is contacted, so a learner's must be committed.
+        """
+        committed = self.get_membership(self.commit_index)
+        return [
+            member
+            for member in self.membership.members
+            if member.role is not Role.LOST
+            and (member.role is not Role.LEARNER or member in committed.members)
+        ]
 
     def take_committed_entry(self) -> Entry | None:
         """Advance `applied_index` and return the entry there, if it is committed."""
@@ -100,7 +135,9 @@ class RaftLog:
 
     def describe_applied_state(self) -> SnapshotMetadata:
         index = self.applied_index
-        return SnapshotMetadata(index, self.get_term(index), self.get_nonces(index))
+        return SnapshotMetadata(
+            index, self.get_term(index), self.get_nonces(index), self.get_logged_membership(index)
+        )
 
     def compact(self, snapshot: SnapshotMetadata, retained_bytes: int) -> None:
         """Adopt a durable local snapshot, and keep `retained_bytes` of the entries it covers."""

@@ -5,6 +5,8 @@ from random import Random
 
 from msgspec import Struct
 
+from caravel.protocol.membership import Membership
+
 NO_NONCE = 0
 
 
@@ -28,23 +30,26 @@ class HardState(Struct, frozen=True, array_like=True, gc=False):
     voted_for: int | None
     nonce: int
     trust: Trust
+    member_id: int | None = None  # None for the founding member of the replica's index.
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
-    """A payload, a nonce of `replica_index`, or neither (a no-op)."""
+    """A payload, a nonce of `member_id`, a membership, or none of them (a no-op)."""
 
     term: int
     payload: bytes | None = None
-    replica_index: int = 0
+    member_id: int = 0
     nonce: int = NO_NONCE
+    membership: Membership | None = None
 
 
 class SnapshotMetadata(Struct, frozen=True, array_like=True):
-    """The last entry that a snapshot covers, and each replica's nonce at that entry."""
+    """The last entry that a snapshot covers, and the members and their nonces at that entry."""
 
     index: int = 0
     term: int = 0
     nonces: dict[int, int] = {}
+    membership: Membership | None = None  # None until one is logged.
 
 
 class WriteBatch(Struct, frozen=True, array_like=True):
@@ -62,7 +67,7 @@ class WriteBatch(Struct, frozen=True, array_like=True):
 
 class Envelope(Struct, frozen=True, array_like=True, tag=True, gc=False):
     term: int
-    sender_index: int
+    sender_id: int
     sender_nonce: int
 
 
@@ -83,6 +88,7 @@ class PreVoteRequest(Envelope, frozen=True):
 class PreVoteReply(Reply, frozen=True):
     campaign_id: int
     is_granted: bool
+    logged_nonce: int  # The sender's latest nonce in its own log.
 
 
 class VoteRequest(Envelope, frozen=True):
@@ -122,6 +128,7 @@ class AppendReply(Reply, frozen=True):
     sequence: int
     is_accepted: bool
     index: int
+    complete_version: int = 0  # The sender holds the blobs referenced at this membership version.
 
 
 class CampaignRequest(Envelope, frozen=True):

@@ -9,15 +9,18 @@ from pathlib import Path
 from random import Random
 
 from caravel.protocol.limits import MAX_RAFT_PAYLOAD_SIZE
+from caravel.protocol.membership import MemberChange, Membership, get_replica_index
 from caravel.raft.applier import Applier
 from caravel.raft.background import BackgroundTasks, WalWriter, abort_process
 from caravel.raft.compaction import SnapshotManager, restore_state_machine
-from caravel.raft.core import RaftCore
+from caravel.raft.core import BlobCheck, RaftCore
 from caravel.raft.directory import RaftDirectory, TmpfsMarker, initialize_raft_directory
+from caravel.raft.directory_origin import claim_directory
 from caravel.raft.election import ELECTION_TIMEOUT_S
+from caravel.raft.membership import create_founding_membership, describe_pending_change
 from caravel.raft.messages import AppendRequest, Message, SnapshotRequest, Trust, WriteBatch
 from caravel.raft.peers import PeerCallbacks, PeerNetwork
-from caravel.raft.quorum import describe_missing_quorum
+from caravel.raft.quorum import Quorum
 from caravel.raft.snapshots import SnapshotStore
 from caravel.raft.state_machine import StateMachine
 from caravel.raft.storage import RaftStorage
@@ -35,9 +38,10 @@ MAX_HEARTBEAT_INTERVAL_S = 0.1
 
 
 class RaftNode:
-    """One replica of the shard `identity`. Only `addresses` may be used before `start`.
+    """One replica of the shard `identity`, at `addresses[replica_index]`.
 
-    The replica announces `addresses[replica_index]` to its peers, which adopt it.
+    `addresses` and `address_version` are those of the cluster file. The log's addresses take
+    precedence, unless `address_version` is higher than the log's.
     """
 
     def __init__(
@@ -49,13 +53,16 @@ class RaftNode:
         credentials: Credentials,
         listener: Listener,
         state_machine: StateMachine,
+        address_version: int = 0,
     ) -> None:
+        self.address = addresses[replica_index]
+        self._configured_membership = create_founding_membership(addresses, address_version)
         self._identity = identity
         self._path = directory
         self._replica_index = replica_index
         self._state_machine = state_machine
         self._tasks = BackgroundTasks()
-        self._is_running = self._is_step_pending = self._is_verifying = False
+        self._is_running = self._is_step_pending = self._is_checking_blobs = False
         self._heartbeat_deadline = 0.0
         callbacks = PeerCallbacks(
             self._handle_message,
@@ -63,28 +70,29 @@ class RaftNode:
             self._handle_disconnect,
             lambda connection: self._snapshots.accept_transfer(connection),
         )
-        self._network: PeerNetwork = PeerNetwork(
-            identity, replica_index, addresses, credentials, callbacks
-        )
+        self._network: PeerNetwork = PeerNetwork(identity, credentials, callbacks)
         listener.add_channel(CHANNEL, WireMessage, self._network.accept_connection)
 
     async def start(self) -> None:
         """Recover from the directory and join the shard. This does not wait for a leader."""
         self._loop = asyncio.get_running_loop()
         self._directory = RaftDirectory(self._path, self._identity)
+        claim_directory(self._path)
         self._marker = TmpfsMarker(self._identity, self._replica_index, self._path)
         store = SnapshotStore(self._directory.snapshot_root)
         storage = RaftStorage(self._directory.wal, self._marker, Random())
         recovered = storage.recover(partial(restore_state_machine, self._state_machine, store))
         logger.info("recovered directory=%s with %r", self._path, recovered.hard_state)
+        founding_membership = self._build_founding_membership(recovered)
         self._core = RaftCore(
             self._replica_index,
-            len(self.addresses),
+            self.address,
+            founding_membership,
             recovered,
             Random(),
             time.monotonic(),
             # Spreads the leaders of different shards over the machines.
-            preferred_leader_index=zlib.crc32(self._identity.encode()) % len(self.addresses),
+            preferred_leader_index=zlib.crc32(self._identity.encode()),
         )
         self._snapshots: SnapshotManager = SnapshotManager(
             store, self._core, self._state_machine, self._network, self._tasks, self._handle_message
@@ -93,7 +101,16 @@ class RaftNode:
         self._writer = WalWriter(storage, self._handle_write_complete)
         self._timer = self._loop.call_later(TIMER_RESOLUTION_S, self._handle_timer)
         self._is_running = True
-        self._network.start(self._tasks)
+        self._network.start(self._core, self._tasks)
+
+    def _build_founding_membership(self, recovered: WriteBatch) -> Membership:
+        """Under 0.2.1, a replica's cluster file could still name a machine that was replaced."""
+        if self._configured_membership.address_version == 0:
+            payloads = [entry.payload for entry in recovered.entries if entry.payload is not None]
+            addresses = self._state_machine.find_published_addresses(payloads)
+            if addresses and len(addresses) == len(self._configured_membership.members):
+                return create_founding_membership(addresses)
+        return self._configured_membership
 
     async def stop(self) -> None:
         """Transfer leadership if possible, then release every resource."""
@@ -103,7 +120,7 @@ class RaftNode:
         if self.transfer_leadership(None):
             # The successor may need this replica's vote.
             while (
-                self._core.leader_index in (None, self._replica_index)
+                self._core.leader_id in (None, self.member_id)
                 and self._network.get_reachable_voters()
                 and time.monotonic() < deadline
             ):
@@ -123,7 +140,20 @@ class RaftNode:
 
     @property
     def leader_index(self) -> int | None:
-        return self._core.leader_index
+        return None if self._core.leader_id is None else get_replica_index(self._core.leader_id)
+
+    @property
+    def leader_address(self) -> str | None:
+        """The address of the leader, unless it is this replica and does not serve yet."""
+        leader_id = self._core.leader_id
+        if leader_id is None or (leader_id == self.member_id and not self.is_leader):
+            return None
+        leader = self._core.log.membership.find_member(leader_id)
+        return None if leader is None else leader.address
+
+    @property
+    def member_id(self) -> int:
+        return self._core.member_id
 
     @property
     def is_verified(self) -> bool:
@@ -146,8 +176,19 @@ class RaftNode:
         return self._snapshots.durable_index
 
     @property
-    def addresses(self) -> list[str]:
-        return self._network.addresses
+    def membership(self) -> Membership:
+        """The applied membership."""
+        return self._applier.membership
+
+    @property
+    def latest_membership(self) -> Membership:
+        """The last membership in the log, which may be uncommitted."""
+        return self._core.log.membership
+
+    def request_change(self, change: MemberChange) -> None:
+        """Start `change` if this replica can. The caller repeats it until `membership` has it."""
+        self._core.request_change(change, time.monotonic())
+        self._schedule_step()
 
     def propose(self, payload: bytes) -> bool:
         """Append `payload` if this is the leader. It is applied unless leadership ends first."""
@@ -169,7 +210,13 @@ class RaftNode:
     def transfer_leadership(self, replica_index: int | None) -> bool:
         """Start a transfer, to the best follower if None. It expires if the target lags."""
         self._schedule_step()
-        return self._core.transfer_leadership(replica_index, time.monotonic())
+        if replica_index is None:
+            return self._core.transfer_leadership(None, time.monotonic())
+        return any(
+            self._core.transfer_leadership(voter.member_id, time.monotonic())
+            for voter in reversed(self.latest_membership.list_voters())
+            if voter.replica_index == replica_index
+        )
 
     def send_overdue_heartbeats(self) -> None:
         """Call this during work that can delay the loop's timers beyond the election timeout."""
@@ -181,10 +228,27 @@ class RaftNode:
 
     def describe_stall(self) -> str | None:
         """Explain why the shard has no leader, or return None if this replica knows one."""
-        if self._core.leader_index is not None:
+        core, refusal = self._core, self._network.refusal
+        if core.leader_id is not None:
             return None
-        voters = [self._core.voter, *self._network.get_reachable_voters()]
-        return describe_missing_quorum(voters, self._core.replica_count)
+        if refusal is None and core.is_member:
+            voters = [core.voter, *self._network.get_reachable_voters()]
+            return Quorum(core.build_electorate()).describe_absence(voters)
+        addresses = self.latest_membership.list_addresses()
+        if refusal is not None:
+            addresses[self._replica_index] = refusal.address
+        if self.address in addresses:
+            return "no leader has contacted this new member yet"
+        return (
+            f"address={self.address} is not a member of the shard at addresses={addresses}; if "
+            "it was replaced, stop it; otherwise run `caravel shard replace` for this address"
+        )
+
+    def describe_pending_change(self) -> str | None:
+        """Explain why this replica is not the only voter of its replica index, or return None."""
+        if self._network.refusal is not None or not self._core.is_member:
+            return self.describe_stall() or "the new member has not received the log yet"
+        return describe_pending_change(self.membership, self.member_id)
 
     def _handle_message(self, message: Message) -> None:
         try:
@@ -204,16 +268,18 @@ class RaftNode:
         self._core.handle_peer_connected(time.monotonic())
         self._schedule_timer()
 
-    def _handle_disconnect(self, replica_index: int) -> None:
-        self._core.handle_peer_disconnected(replica_index, time.monotonic())
+    def _handle_disconnect(self, member_id: int) -> None:
+        self._core.handle_peer_disconnected(member_id, time.monotonic())
         self._schedule_timer()
 
     def _handle_timer(self) -> None:
         now = time.monotonic()
         self._heartbeat_deadline = now + MAX_HEARTBEAT_INTERVAL_S
         self._core.handle_timer(now)
+        self._network.update_peers()
         self._schedule_timer()
         self._run_step()
+        self._start_blob_check()
 
     def _schedule_timer(self) -> None:
         self._timer.cancel()
@@ -250,9 +316,8 @@ class RaftNode:
         self._is_step_pending = False
         if core.log.applied_index < core.log.commit_index or core.is_serving != self.is_leader:
             self._schedule_step()
-        if not self._is_verifying and core.is_awaiting_verification:
-            self._is_verifying = True
-            self._tasks.start(self._verify_nonce(self.nonce))
+        if core.is_awaiting_verification:
+            self._start_blob_check()
 
     def _flush_effects(self) -> None:
         for replica_index, message in self._core.take_messages():
@@ -263,8 +328,17 @@ class RaftNode:
         if (batch := self._core.take_write()) is not None:
             self._writer.submit(batch)
 
-    async def _verify_nonce(self, nonce: int) -> None:
+    def _start_blob_check(self) -> None:
+        if (
+            self._is_running
+            and not self._is_checking_blobs
+            and (check := self._core.get_due_blob_check())
+        ):
+            self._is_checking_blobs = True
+            self._tasks.start(self._check_blobs(check))
+
+    async def _check_blobs(self, check: BlobCheck) -> None:
         await self._state_machine.wait_until_complete()
-        self._is_verifying = False
-        self._core.mark_verified(nonce)
+        self._is_checking_blobs = False
+        self._core.handle_blob_check(check)
         self._run_step()

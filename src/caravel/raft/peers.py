@@ -9,10 +9,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
+from caravel.protocol.membership import get_replica_index
 from caravel.raft.background import BackgroundTasks
+from caravel.raft.core import RaftCore
 from caravel.raft.messages import CampaignRequest, KeepAliveRequest, Message, Reply
 from caravel.raft.quorum import Voter
-from caravel.raft.wire import CHANNEL, Hello, Purpose, WireMessage
+from caravel.raft.wire import CHANNEL, Hello, Purpose, Retired, WireMessage
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
 
@@ -33,51 +35,71 @@ class PeerCallbacks:
 
 @dataclass(slots=True)
 class _Peer:
-    """Requests leave on `outbound` or `keep_alive`, and replies on `inbound`."""
+    """Requests leave on `outbound` or `keep_alive`."""
 
+    address: str
+    task: asyncio.Task[None] = field(init=False)
     outbound: Connection | None = None
     keep_alive: Connection | None = None
-    inbound: Connection | None = None
     unanswered_since: float | None = None
     last_reply: Reply | None = None
     reconnect: asyncio.Event = field(default_factory=asyncio.Event)
 
+    def close_connections(self) -> None:
+        for connection in filter(None, (self.outbound, self.keep_alive)):
+            connection.close()
+        self.outbound = self.keep_alive = self.last_reply = None
+
 
 class PeerNetwork:
-    """Keeps a connection to each other replica, and drops messages while there is none."""
+    """Keeps a connection to each other member, and drops messages while there is none.
 
-    def __init__(
-        self,
-        identity: str,
-        replica_index: int,
-        addresses: list[str],
-        credentials: Credentials,
-        callbacks: PeerCallbacks,
-    ) -> None:
-        self.addresses = list(addresses)
+    Only replies count in a quorum, and they arrive on connections to the members' addresses.
+    """
+
+    def __init__(self, identity: str, credentials: Credentials, callbacks: PeerCallbacks) -> None:
+        self.refusal: Retired | None = None  # Unless a peer has sent a request since.
         self._identity = identity
-        self._replica_index = replica_index
         self._credentials = credentials
         self._callbacks = callbacks
-        self._peers = {index: _Peer() for index in range(len(addresses)) if index != replica_index}
+        self._peers: dict[int, _Peer] = {}
+        # A lagging replica also answers members that its log does not have yet.
+        self._inbound: dict[tuple[int, str], Connection] = {}  # By member ID and address.
+        self._reply_connections: dict[int, Connection] = {}
         self._is_running = False
 
-    def start(self, tasks: BackgroundTasks) -> None:
-        self._is_running = True
-        for index in self._peers:
-            tasks.start(self._maintain_connection(index))
+    def start(self, core: RaftCore, tasks: BackgroundTasks) -> None:
+        self._core, self._tasks, self._is_running = core, tasks, True
+        self.update_peers()
 
     def close(self) -> None:
         self._is_running = False
-        for peer in self._peers.values():
-            for connection in filter(None, (peer.outbound, peer.keep_alive, peer.inbound)):
-                connection.close()
+        self._close_connections()
 
-    def send(self, index: int, message: Message) -> None:
-        peer = self._peers[index]
+    def _close_connections(self) -> None:
+        self._set_peers({})
+        for connection in list(self._inbound.values()):
+            connection.close()
+
+    def update_peers(self) -> None:
+        if self._is_running:
+            self._set_peers({peer.member_id: peer.address for peer in self._core.list_peers()})
+
+    def _set_peers(self, addresses: dict[int, str]) -> None:
+        for member_id, peer in list(self._peers.items()):
+            if addresses.get(member_id) != peer.address:
+                del self._peers[member_id]
+                peer.task.cancel()
+                peer.close_connections()
+        for member_id in addresses.keys() - self._peers.keys():
+            peer = self._peers[member_id] = _Peer(addresses[member_id])
+            peer.task = self._tasks.start(self._maintain_connection(member_id, peer))
+
+    def send(self, member_id: int, message: Message) -> None:
+        connection = None
         if isinstance(message, Reply):
-            connection = peer.inbound
-        else:
+            connection = self._reply_connections.get(member_id)
+        elif peer := self._peers.get(member_id):
             connection = peer.keep_alive if type(message) is KeepAliveRequest else peer.outbound
             if type(message) is not CampaignRequest:  # The only request that has no reply.
                 self._check_reply_timeout(peer)
@@ -95,17 +117,19 @@ class PeerNetwork:
 
     def get_reachable_voters(self) -> list[Voter]:
         replies = filter(None, (peer.last_reply for peer in self._peers.values()))
-        return [Voter(reply.sender_index, reply.sender_nonce, reply.trust) for reply in replies]
+        return list(map(self._core.assess_voter, replies))
 
     async def connect(
         self,
-        index: int,
+        member_id: int,
         on_message: Callable[[Any], None],
         on_close: Callable[[], None],
         purpose: Purpose = "messages",
     ) -> Connection:
+        if member_id not in self._peers:
+            raise ConnectionAbortedError(f"{member_id=} is no longer a member")
         connection = await open_connection(
-            self.addresses[index],
+            self._peers[member_id].address,
             self._credentials,
             CHANNEL,
             WireMessage,
@@ -113,55 +137,44 @@ class PeerNetwork:
             on_close,
             CONNECT_TIMEOUT_S,
         )
-        connection.send(self._create_hello(index, purpose))
+        core = self._core
+        sender = core.member_id, core.address, core.log.membership.address_version
+        connection.send(Hello(self._identity, *sender, member_id, purpose))
         return connection
 
-    def _create_hello(self, recipient_index: int, purpose: Purpose = "messages") -> Hello:
-        addresses = {
-            index: address
-            for index, address in enumerate(self.addresses)
-            if index == self._replica_index or self._peers[index].inbound is not None
-        }
-        return Hello(
-            self._identity,
-            len(self.addresses),
-            self._replica_index,
-            recipient_index,
-            addresses,
-            purpose,
-        )
-
-    async def _maintain_connection(self, index: int) -> None:
-        peer = self._peers[index]
+    async def _maintain_connection(self, member_id: int, peer: _Peer) -> None:
         last_error = ""
         while True:
             peer.reconnect.clear()
             closed = asyncio.Event()
             try:
                 peer.outbound = await self.connect(
-                    index, partial(self._handle_reply, peer), closed.set
+                    member_id, partial(self._handle_reply, peer), closed.set
                 )
                 peer.unanswered_since = None
                 peer.keep_alive = await self.connect(
-                    index, lambda _: None, closed.set, "keep_alive"
+                    member_id, lambda _: None, closed.set, "keep_alive"
                 )
             except CONNECT_ERRORS as error:
                 if repr(error) != last_error:
                     last_error = repr(error)
                     level = logging.INFO if isinstance(error, OSError) else logging.WARNING
-                    logger.log(level, "cannot connect to replica_index=%d: %r", index, error)
+                    logger.log(level, "cannot connect to address=%s: %r", peer.address, error)
             else:
                 last_error = ""
                 self._callbacks.on_connect()
                 await closed.wait()
-            for connection in filter(None, (peer.outbound, peer.keep_alive)):
-                connection.close()
-            peer.outbound = peer.keep_alive = peer.last_reply = None
+            peer.close_connections()
             with suppress(TimeoutError):
                 async with asyncio.timeout(RECONNECT_INTERVAL_S):
                     await peer.reconnect.wait()
 
     def _handle_reply(self, peer: _Peer, reply: Any) -> None:
+        if type(reply) is Retired:
+            if reply != self.refusal:
+                logger.warning("a peer has this replica index at address=%s", reply.address)
+            self.refusal = reply
+            return
         peer.unanswered_since, peer.last_reply = None, reply
         self._callbacks.on_message(reply)
 
@@ -169,59 +182,54 @@ class PeerNetwork:
         connection.on_message = partial(self._handle_first_message, connection)
 
     def _handle_first_message(self, connection: Connection, hello: WireMessage) -> None:
-        if not self._is_running or not isinstance(hello, Hello):
-            connection.close()
-            return
-        expected = self._identity, len(self.addresses), self._replica_index
-        received = hello.identity, hello.replica_count, hello.recipient_index
-        if received != expected or hello.sender_index not in self._peers:
-            logger.warning(
-                "refusing a peer that dialed (identity, replica_count, replica_index)=%r; "
-                "this is %r; check the addresses in the cluster file",
-                received,
-                expected,
-            )
+        if not (
+            self._is_running and isinstance(hello, Hello) and self._admit_peer(connection, hello)
+        ):
             connection.close()
         elif hello.purpose == "keep_alive":
             connection.on_message = self._callbacks.on_message
         elif hello.purpose == "snapshot":
             self._callbacks.on_snapshot_connection(connection)
         else:
-            peer = self._peers[hello.sender_index]
-            if peer.inbound is not None:
-                peer.inbound.close()
-            peer.inbound = connection
-            connection.on_message = self._handle_request
-            connection.on_close = partial(self._handle_close, hello.sender_index, connection)
-            peer.reconnect.set()
-            self._adopt_addresses(hello)
-            self._announce_addresses()
-
-    def _handle_request(self, message: Message | Hello) -> None:
-        if isinstance(message, Hello):
-            self._adopt_addresses(message)
-        else:
-            self._callbacks.on_message(message)
-
-    def _handle_close(self, index: int, connection: Connection) -> None:
-        if self._peers[index].inbound is connection:
-            self._peers[index].inbound = None
-            self._callbacks.on_disconnect(index)
-
-    def _adopt_addresses(self, hello: Hello) -> None:
-        for index, address in hello.addresses.items():
-            peer = self._peers.get(index)
-            if peer is None or address == self.addresses[index]:
-                continue
-            # A relayed address lets two moved replicas find each other, but a direct one wins.
-            if index == hello.sender_index or peer.inbound is None:
-                logger.info("replica_index=%d moved to address=%s", index, address)
-                self.addresses[index] = address
+            sender = hello.sender_id, hello.sender_address
+            if previous := self._inbound.get(sender):
+                previous.close()
+            self._inbound[sender] = self._reply_connections[hello.sender_id] = connection
+            connection.on_message = partial(self._handle_request, connection)
+            connection.on_close = partial(self._handle_close, sender, connection)
+            if peer := self._peers.get(hello.sender_id):
                 peer.reconnect.set()
-                if peer.outbound is not None:
-                    peer.outbound.close()
 
-    def _announce_addresses(self) -> None:
-        for index, peer in self._peers.items():
-            if peer.outbound is not None:
-                peer.outbound.send(self._create_hello(index))
+    def _admit_peer(self, connection: Connection, hello: Hello) -> bool:
+        core, member_id = self._core, self._core.member_id
+        expected = self._identity, get_replica_index(member_id)
+        received = hello.identity, get_replica_index(hello.recipient_id)
+        if received != expected:
+            logger.warning(
+                "refusing a peer that dialed (identity, replica_index)=%r; "
+                "this is %r; check the addresses in the cluster file",
+                received,
+                expected,
+            )
+            return False
+        if core.is_peer_retired(hello.sender_id, hello.sender_address, hello.address_version):
+            addresses = core.log.membership.list_addresses()
+            connection.send(Retired(addresses[get_replica_index(hello.sender_id)]))
+            return False
+        is_accepted = core.accept_recipient_id(hello.recipient_id)
+        if core.member_id != member_id:
+            logger.info("adopted member_id=%d", core.member_id)
+            self._close_connections()  # Their handshakes named the previous ID.
+        return is_accepted
+
+    def _handle_request(self, connection: Connection, message: Message) -> None:
+        self._reply_connections[message.sender_id], self.refusal = connection, None
+        self._callbacks.on_message(message)
+
+    def _handle_close(self, sender: tuple[int, str], connection: Connection) -> None:
+        member_id, _ = sender
+        if self._inbound.get(sender) is connection:
+            del self._inbound[sender]
+        if self._reply_connections.get(member_id) is connection:
+            del self._reply_connections[member_id]
+            self._callbacks.on_disconnect(member_id)

@@ -3,7 +3,10 @@
 from collections import deque
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from caravel.protocol.limits import MAX_RAFT_APPEND_BYTES, MAX_RAFT_IN_FLIGHT_BYTES
+from caravel.protocol.membership import Membership, Role
 from caravel.raft.log import RaftLog, get_entry_size
 from caravel.raft.messages import (
     NO_NONCE,
@@ -15,7 +18,7 @@ from caravel.raft.messages import (
     SnapshotRequest,
     Trust,
 )
-from caravel.raft.quorum import Voter, compute_quorum_value
+from caravel.raft.quorum import Quorum, Voter
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +46,7 @@ class Progress(Voter):
     rewound_sequence: int = 0
     acknowledged_sequence: int = 0
     match_index: int = 0
+    complete_version: int = 0
     is_probing: bool = False
     is_heartbeat_due: bool = True
     needs_snapshot: bool = False
@@ -65,29 +69,53 @@ class Replication:
     """Replicates `log` on behalf of `leader`, whose trust the core keeps current."""
 
     def __init__(
-        self, term: int, leader: Voter, replica_count: int, log: RaftLog, limits: FlowLimits
+        self, term: int, leader: Voter, membership: Membership, log: RaftLog, limits: FlowLimits
     ) -> None:
+        """`membership` elected `leader`. It has the same voters as the one in `log`."""
         self._term = term
         self._leader = leader
-        self._replica_count = replica_count
         self._log = log
         self._limits = limits
+        self._quorum = Quorum(membership)
         self._nonce_change_sequence = 0
         self.sequence = 0
         self.first_index = log.last_index + 1
-        self.followers = {
-            index: Progress(index, NO_NONCE, Trust.UNVERIFIED, self.first_index)
-            for index in range(replica_count)
-            if index != leader.replica_index
-        }
-        log.append(Entry(term))
+        self.followers: dict[int, Progress] = {}
+        if membership == log.get_logged_membership(log.last_index):
+            log.append(Entry(term))
+            self.update_followers()
+        else:
+            self.append_membership(membership)
         self._append_nonce_if_absent(leader)
+
+    def append_membership(self, membership: Membership) -> None:
+        membership = replace(membership, version=self._log.membership.version + 1)
+        self._log.append(Entry(self._term, membership=membership))
+        self._quorum = Quorum(membership)
+        self.update_followers()
+
+    def update_followers(self) -> None:
+        self.followers = {
+            member.member_id: self.followers.get(member.member_id)
+            or Progress(member.member_id, NO_NONCE, Trust.UNVERIFIED, self._log.last_index)
+            for member in self._log.list_recipients()
+            if member.member_id != self._leader.member_id
+        }
+
+    def list_complete_followers(self) -> list[int]:
+        """Return the verified followers that hold the blobs referenced at the latest membership."""
+        return [
+            member_id
+            for member_id, progress in self.followers.items()
+            if progress.complete_version == self._log.membership.version
+            and progress.counts_as_verified(self._log.latest_nonces)
+        ]
 
     def _append_nonce_if_absent(self, voter: Voter) -> None:
         # A superseded nonce is never reinstated: its replica draws a new one on seeing the log.
-        is_logged = self._log.latest_nonces.get(voter.replica_index) == voter.nonce
+        is_logged = self._log.latest_nonces.get(voter.member_id) == voter.nonce
         if not is_logged and voter.trust is not Trust.VERIFIED:
-            self._log.append(Entry(self._term, None, voter.replica_index, voter.nonce))
+            self._log.append(Entry(self._term, None, voter.member_id, voter.nonce))
 
     def request_heartbeats(self) -> int:
         """Schedule a request to each follower, and return the first sequence number they use."""
@@ -106,13 +134,16 @@ class Replication:
         )
 
     def handle_reply(self, reply: AppendReply) -> None:
-        progress = self.followers[reply.sender_index]
+        if (progress := self.followers.get(reply.sender_id)) is None:
+            return
         if reply.sender_nonce != progress.nonce:
             # A predecessor cannot answer a request sent after its successor was first seen.
             if reply.sequence <= progress.created_sequence:
                 return
             progress = self._adopt_nonce(progress, reply)
-        progress.acknowledged_sequence = max(progress.acknowledged_sequence, reply.sequence)
+        if reply.sequence >= progress.acknowledged_sequence:
+            progress.acknowledged_sequence = reply.sequence
+            progress.complete_version = reply.complete_version
         if reply.trust is Trust.VERIFIED:
             progress.trust = Trust.VERIFIED
         is_current = reply.sequence > progress.rewound_sequence
@@ -130,8 +161,8 @@ class Replication:
                 progress.is_heartbeat_due = True
 
     def _adopt_nonce(self, previous: Progress, reply: AppendReply) -> Progress:
-        progress = self.followers[reply.sender_index] = Progress(
-            reply.sender_index, reply.sender_nonce, reply.trust, previous.next_index, self.sequence
+        progress = self.followers[reply.sender_id] = Progress(
+            reply.sender_id, reply.sender_nonce, reply.trust, previous.next_index, self.sequence
         )
         self._nonce_change_sequence = self.sequence
         self._append_nonce_if_absent(progress)
@@ -141,14 +172,13 @@ class Replication:
     def _compute_quorum_value(self, acknowledgements: list[tuple[Voter, int]]) -> int:
         # Unanimity proves something only about nonces that coexisted: replicas that lose their
         # disks one after another could otherwise each acknowledge a deposed leader.
-        oldest_sequence = min(
-            [progress.acknowledged_sequence for progress in self.followers.values()], default=1
+        allow_unanimous = all(
+            progress.acknowledged_sequence > self._nonce_change_sequence
+            for progress in self.followers.values()
+            if progress.member_id in self._quorum.voter_ids
         )
-        return compute_quorum_value(
-            acknowledgements,
-            self._replica_count,
-            self._log.latest_nonces,
-            allow_unanimous=oldest_sequence > self._nonce_change_sequence,
+        return self._quorum.compute_value(
+            acknowledgements, self._log.latest_nonces, allow_unanimous
         )
 
     def advance_commit_index(self) -> None:
@@ -170,18 +200,25 @@ class Replication:
         return self._compute_quorum_value([(self._leader, self.sequence + 1), *replies])
 
     def find_successor(self) -> int | None:
-        """Return the verified follower that is most up to date."""
+        """Return the verified voter that is most up to date. A leaving one loses a tie."""
         candidates = [
-            (progress.match_index, progress.acknowledged_sequence, index)
-            for index, progress in self.followers.items()
-            if progress.counts_as_verified(self._log.latest_nonces)
+            (
+                progress.match_index,
+                member.role is Role.VOTER,
+                progress.acknowledged_sequence,
+                member.member_id,
+            )
+            for member in self._log.membership.list_voters()
+            if (progress := self.followers.get(member.member_id))
+            and progress.counts_as_verified(self._log.latest_nonces)
         ]
-        return max(candidates)[2] if candidates else None
+        return max(candidates)[-1] if candidates else None
 
-    def can_transfer_to(self, replica_index: int) -> bool:
-        progress = self.followers[replica_index]
+    def can_transfer_to(self, member_id: int) -> bool:
+        progress = self.followers.get(member_id)
         return (
-            progress.counts_as_verified(self._log.latest_nonces)
+            progress is not None
+            and progress.counts_as_verified(self._log.latest_nonces)
             and not progress.is_probing
             and progress.next_index > self._log.last_index
         )
@@ -189,21 +226,21 @@ class Replication:
     def add_requests(self, outbox: list[tuple[int, Message]]) -> None:
         """Append every request that is due and fits the followers' windows to `outbox`."""
         log = self._log
-        for index, progress in self.followers.items():
+        for member_id, progress in self.followers.items():
             if progress.next_index <= log.base_index:
                 progress.start_probe(log.base_index + 1, self.sequence)
             if progress.needs_snapshot:
                 progress.needs_snapshot = False
-                outbox.append((index, SnapshotRequest(*self._create_header(), log.snapshot)))
+                outbox.append((member_id, SnapshotRequest(*self._create_header(), log.snapshot)))
             if progress.is_heartbeat_due and progress.in_flight_bytes >= self._limits.append_bytes:
                 # On a slow link, a heartbeat behind large entries would miss the election timeout.
-                outbox.append((index, KeepAliveRequest(*self._create_header(), 0, 0, [], 0)))
+                outbox.append((member_id, KeepAliveRequest(*self._create_header(), 0, 0, [], 0)))
             while progress.is_heartbeat_due or self._can_send_entry(progress):
-                outbox.append((index, self._create_append_request(progress)))
+                outbox.append((member_id, self._create_append_request(progress)))
 
     def _create_header(self) -> tuple[int, int, int, int]:
         self.sequence += 1
-        return self._term, self._leader.replica_index, self._leader.nonce, self.sequence
+        return self._term, self._leader.member_id, self._leader.nonce, self.sequence
 
     def _can_send_entry(self, progress: Progress) -> bool:
         return (

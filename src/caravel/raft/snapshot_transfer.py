@@ -44,12 +44,12 @@ class Inbox:
 
 
 async def send_directory(
-    network: PeerNetwork, replica_index: int, directory: Path, request: SnapshotRequest
+    network: PeerNetwork, member_id: int, directory: Path, request: SnapshotRequest
 ) -> None:
     checksums = await asyncio.to_thread(compute_checksums, directory)
     inbox = Inbox()
     connection = await network.connect(
-        replica_index, inbox.handle_message, inbox.handle_close, purpose="snapshot"
+        member_id, inbox.handle_message, inbox.handle_close, purpose="snapshot"
     )
     try:
         for name in checksums:

@@ -11,8 +11,14 @@ class StateMachine(Protocol):
     def apply_entry(self, index: int, payload: bytes) -> None:
         """Apply a committed payload. Every replica gets the same calls in the same order."""
 
-    def apply_nonce(self, index: int, replica_index: int, nonce: int) -> None:
-        """Record that `nonce` supersedes all earlier nonces of `replica_index`."""
+    def apply_membership(self, nonces: dict[int, int], replica_count: int) -> None:
+        """From now on, a blob needs receipts with `nonces` from a majority of `replica_count`.
+
+        `nonces` is keyed by replica index. This call also follows each `load_snapshot`.
+        """
+
+    def find_published_addresses(self, payloads: list[bytes]) -> list[str] | None:
+        """Return the shard's addresses in the shard map, as they would be after `payloads`."""
 
     async def wait_until_complete(self) -> None:
         """Return once this replica holds the blobs that the applied entries reference."""

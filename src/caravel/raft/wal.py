@@ -13,7 +13,8 @@ from xxhash import xxh3_64
 
 from caravel.protocol.errors import IncompatibleVersionError
 
-FORMAT_VERSION = 1
+# Version 2 only adds fields, but a release that ignored them would count removed members.
+FORMAT_VERSION = 2
 PREALLOCATION_SIZE = 256 * 1024
 
 _MAGIC = b"CWAL"
@@ -58,9 +59,9 @@ def _decode_record(data: bytes, offset: int) -> Record | None:
     body = memoryview(data)[body_offset : body_offset + size]
     if _compute_checksum(data[offset:checksum_offset], body) != checksum:
         return None
-    if version != FORMAT_VERSION:
+    if not 1 <= version <= FORMAT_VERSION:
         raise IncompatibleVersionError(
-            f"WAL format_version={version} is not the supported version {FORMAT_VERSION}; "
+            f"WAL format_version={version} is not in the supported range 1 to {FORMAT_VERSION}; "
             "run the Caravel release that wrote it"
         )
     return Record(salt, sequence, previous_checksum, checksum, body, body_offset + size)

@@ -12,17 +12,20 @@ Purpose = Literal["messages", "keep_alive", "snapshot"]
 
 
 class Hello(Struct, array_like=True, tag=True):
-    """Opens a connection, and repeats when `addresses` change.
-
-    `addresses` has the sender's own address and those that its peers announced to it.
-    """
+    """Opens a connection from the member `sender_id` of the shard `identity`."""
 
     identity: str
-    replica_count: int
-    sender_index: int
-    recipient_index: int
-    addresses: dict[int, str]
+    sender_id: int
+    sender_address: str
+    address_version: int
+    recipient_id: int
     purpose: Purpose
+
+
+class Retired(Struct, array_like=True, tag=True):
+    """Refuses a `Hello`. The committed membership has the sender's replica index at `address`."""
+
+    address: str
 
 
 class SnapshotChunk(Struct, array_like=True, tag=True):
@@ -41,4 +44,4 @@ class SnapshotAcknowledgement(Struct, array_like=True, tag=True):
     """The recipient has processed one more SnapshotChunk or SnapshotEnd."""
 
 
-WireMessage = Message | Hello | SnapshotChunk | SnapshotEnd | SnapshotAcknowledgement
+WireMessage = Message | Hello | Retired | SnapshotChunk | SnapshotEnd | SnapshotAcknowledgement

@@ -18,6 +18,7 @@ from caravel.protocol.client_messages import (
     Request,
     RequestBody,
     RetryRun,
+    ShardMap,
     StoreToClient,
     SubmitRun,
     WatchRun,
@@ -49,6 +50,7 @@ class ShardConnection:
     """Resends each request to the current leader until it is answered. Connects on first use."""
 
     def __init__(self, addresses: list[str], credentials: Credentials) -> None:
+        self.on_shard_map: Callable[[list[list[str]]], None] = lambda shards: None
         self._link = LeaderLink(
             addresses,
             credentials,
@@ -127,7 +129,10 @@ class ShardConnection:
         self._is_leader_confirmed = False
         self._link.send(_PING)
 
-    def _handle_reply(self, reply: Reply | ErrorReply) -> None:
+    def _handle_reply(self, reply: Reply | ErrorReply | ShardMap) -> None:
+        if isinstance(reply, ShardMap):
+            self.on_shard_map(reply.shards)
+            return
         if not self._is_leader_confirmed:
             self._is_leader_confirmed = True
             for pending_call in self._calls.values():
@@ -138,7 +143,7 @@ class ShardConnection:
         if isinstance(reply, Reply):
             call.future.set_result(reply.value)
         else:
-            call.future.set_exception(_decode_error(reply))
+            call.future.set_exception(decode_error(reply))
 
     def _schedule_ping(self) -> None:
         if self._ping_timer is None:
@@ -165,7 +170,7 @@ def _build_unavailable_error(call: _PendingCall, reason: str) -> errors.ClusterU
     )
 
 
-def _decode_error(reply: ErrorReply) -> errors.CaravelError:
+def decode_error(reply: ErrorReply) -> errors.CaravelError:
     if reply.retry_after_s is not None:
         return errors.ClusterOverloadedError(reply.message, reply.retry_after_s)
     error_type: type[errors.CaravelError] = getattr(errors, reply.type_name, errors.CaravelError)

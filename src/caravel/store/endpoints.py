@@ -6,18 +6,22 @@ from weakref import WeakSet
 
 from caravel.protocol.client_messages import (
     CLIENT_CHANNEL,
+    ChangeMember,
     GetReplicaStatus,
     Redirect,
     ReplicaStatus,
     Request,
 )
+from caravel.protocol.errors import CaravelError
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
 from caravel.raft.background import BackgroundTasks
 from caravel.store.health import find_health_problem
 from caravel.store.leader.admission import describe_full_disk
-from caravel.store.leader.client_gateway import send_reply
+from caravel.store.leader.client_gateway import send_error, send_reply
+from caravel.store.leader.permissions import require_admin
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
+from caravel.store.shard_map_publisher import ShardMapPublisher
 from caravel.store.standby import get_standby_channel
 from caravel.transport.connection import Connection
 from caravel.transport.listener import Listener
@@ -32,7 +36,8 @@ class ReplicaEndpoints:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
         self._tasks = BackgroundTasks()
-        self._redirector = Redirector(replica.raft, replica.replica_index)
+        self._redirector = Redirector(replica.raft)
+        self._map_publisher = ShardMapPublisher(replica.get_shards)
         self._served_connections: WeakSet[Connection] = WeakSet()
         self._standbys: dict[Connection, _Acceptor] = {}
         replica.on_leadership_gain = self._promote_standbys
@@ -72,11 +77,26 @@ class ReplicaEndpoints:
             self._tasks.start(self._send_checked_status(connection, request.request_id))
         elif isinstance(request.body, GetReplicaStatus):
             send_reply(connection, request.request_id, self._build_status())
+        elif isinstance(request.body, ChangeMember):
+            self._change_member(connection, request.request_id, request.body)
         elif (leader := self._replica.leader) is None:
             self._redirector.redirect_connection(connection)
         else:
             self._served_connections.add(connection)
+            self._map_publisher.add_subscriber(connection)
             leader.clients.handle_request(connection, request)
+
+    def _change_member(self, connection: Connection, request_id: int, body: ChangeMember) -> None:
+        try:
+            require_admin(connection.principal, "change the replicas of a shard")
+            # A replica of another shard may have taken the address of a retired member.
+            if body.shard_index == self._replica.shard_index:
+                self._replica.raft.request_change(body.change)
+                send_reply(connection, request_id, self._build_status())
+            else:
+                connection.close()
+        except CaravelError as error:
+            send_error(connection, request_id, error)
 
     def _accept_standby(self, accept: _Acceptor, connection: Connection) -> None:
         def handle_close() -> None:
@@ -88,7 +108,7 @@ class ReplicaEndpoints:
             self._promote_standbys()
 
     def _promote_standbys(self) -> None:
-        promotion = Redirect(self._replica.raft.addresses[self._replica.replica_index])
+        promotion = Redirect(self._replica.raft.address)
         standbys, self._standbys = self._standbys, {}
         for connection, accept in standbys.items():
             connection.send(promotion)
@@ -131,6 +151,7 @@ class ReplicaEndpoints:
             outstanding_task_count=table.count_outstanding_tasks(),
             committed_task_count=table.committed_task_count,
             is_disk_full=describe_full_disk(replica.directory) is not None,
+            membership=raft.membership,
             is_log_verified=raft.is_verified,
             lost_blob_count=replica.blobs.count_lost_blobs(),
         )

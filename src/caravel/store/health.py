@@ -19,6 +19,8 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
     raft = replica.raft
     if (stall_reason := raft.describe_stall()) is not None:
         return stall_reason
+    if (pending_change := raft.describe_pending_change()) is not None:
+        return pending_change
     if not raft.is_verified:
         return replica.blobs.describe_problem() or "the replica has not caught up yet"
     leader_applied_index: int | None = None
@@ -39,10 +41,9 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
 
 async def _fetch_leader_applied_index(raft: RaftNode, credentials: Credentials) -> int:
     # A replica that was paused or partitioned does not know how far the log has advanced.
-    if raft.is_leader or raft.leader_index is None:
+    if raft.is_leader or (address := raft.leader_address) is None:
         await raft.confirm_read()
         return raft.applied_index
-    address = raft.addresses[raft.leader_index]
     status = await probe_replica(address, credentials, checks_health=False)
     if not status.is_leader:
         raise NotLeaderError(f"{address=} no longer leads its shard")

@@ -17,9 +17,8 @@ class Redirector:
     trying to elect one.
     """
 
-    def __init__(self, raft: RaftNode, replica_index: int) -> None:
+    def __init__(self, raft: RaftNode) -> None:
         self._raft = raft
-        self._replica_index = replica_index
         self._loop = asyncio.get_running_loop()
         self._deadlines: dict[Connection, float] = {}
 
@@ -29,14 +28,8 @@ class Redirector:
             self._loop.call_soon(self._send_redirects)
         self._deadlines.setdefault(connection, self._loop.time() + MAX_WAIT_S)
 
-    def _get_leader_address(self) -> str | None:
-        index = self._raft.leader_index
-        if index is None or (index == self._replica_index and not self._raft.is_leader):
-            return None
-        return self._raft.addresses[index]
-
     def _send_redirects(self) -> None:
-        address, now = self._get_leader_address(), self._loop.time()
+        address, now = self._raft.leader_address, self._loop.time()
         for connection, deadline in list(self._deadlines.items()):
             if address is not None or deadline <= now:
                 del self._deadlines[connection]

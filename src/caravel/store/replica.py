@@ -4,12 +4,14 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.client_messages import SetShardAddresses
 from caravel.protocol.identifiers import BlobId, RunId
+from caravel.protocol.membership import Role
 from caravel.raft.background import BackgroundTasks
 from caravel.raft.node import RaftNode
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.blobs.service import BlobService
-from caravel.store.commands import decode_batch
+from caravel.store.commands import ClientCommand, decode_batch
 from caravel.store.history.run_history import RunHistory
 from caravel.store.leader.service import LeaderService
 from caravel.store.snapshot_files import HISTORY_FILE_NAME, read_snapshot, write_snapshot
@@ -41,15 +43,21 @@ class Replica:
         self._config = config
         self._listener = listener
         self._tasks = BackgroundTasks()
-        addresses = list(config.shards[shard_index])
-        addresses[replica_index] = listener.address
+        addresses = config.shards[shard_index]
         ledger = BlobLedger(len(addresses))
         self.state = ShardState(RunHistory(directory / HISTORY_FILE_NAME), ledger)
         self._empty_snapshot = ShardSnapshot(ledger.encode_snapshot())
         self._last_snapshot_indices = (0, 0)  # Its log index and its change index.
         identity = build_shard_identity(config, shard_index)
         self.raft: RaftNode = RaftNode(
-            identity, directory, replica_index, addresses, config.credentials, listener, self
+            identity,
+            directory,
+            replica_index,
+            addresses,
+            config.credentials,
+            listener,
+            self,
+            config.address_version,
         )
         self.blobs = BlobService(
             config, shard_index, replica_index, directory / "blobs", ledger, _BlobHost(self)
@@ -66,11 +74,13 @@ class Replica:
         await self._tasks.cancel_all()
 
     def get_shards(self) -> list[list[str]]:
-        """Return the shard map. The log overrides the cluster file, and live peers the log."""
+        """Return the shard map. The log overrides the cluster file."""
+        membership = self.raft.membership
         addresses_by_shard = {
             **dict(enumerate(self._config.shards)),
             **self.state.shard_addresses,
-            self.shard_index: list(self.raft.addresses),
+            # Uploads wait for a majority of this list, so a new replica index enters as a voter.
+            self.shard_index: membership.list_addresses()[: membership.count_replicas()],
         }
         shards: list[list[str]] = []
         while len(shards) in addresses_by_shard:
@@ -92,8 +102,17 @@ class Replica:
         if effects.released_blob_ids:
             self.blobs.handle_released(effects.released_blob_ids)
 
-    def apply_nonce(self, index: int, replica_index: int, nonce: int) -> None:
-        self.state.ledger.apply_nonce(replica_index, nonce)
+    def apply_membership(self, nonces: dict[int, int], replica_count: int) -> None:
+        self.state.ledger.apply_membership(nonces, replica_count)
+
+    def find_published_addresses(self, payloads: list[bytes]) -> list[str] | None:
+        tag = SetShardAddresses.__name__.encode()
+        for batch in (decode_batch(payload) for payload in reversed(payloads) if tag in payload):
+            for command in reversed(batch.commands):
+                match command:
+                    case ClientCommand(operation=SetShardAddresses(self.shard_index, addresses)):
+                        return addresses
+        return self.state.shard_addresses.get(self.shard_index)
 
     async def wait_until_complete(self) -> None:
         await self.blobs.wait_until_complete()
@@ -155,4 +174,11 @@ class _BlobHost:
         return self._replica.raft.nonce
 
     def get_replica_addresses(self) -> list[str]:
-        return self._replica.raft.addresses
+        raft = self._replica.raft
+        addresses = [
+            member.address
+            for member in raft.latest_membership.members
+            if member.member_id != raft.member_id and member.role is not Role.LOST
+        ]
+        addresses.insert(self._replica.replica_index, raft.address)
+        return addresses

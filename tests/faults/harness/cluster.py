@@ -61,7 +61,7 @@ class FaultCluster:
         self.directory = Path(directory).absolute()
         self.data_directory = self.directory / "data"
         self.cluster_file = self.data_directory / CLUSTER_FILE_NAME
-        self.replica_count = replicas
+        self.replica_count, self.environment = replicas, environment or {}
         self.hosts, self.specs = {}, {}  # By node name.
         self._restarted_exits = []
         self._slots, self._memory_limit = slots, memory_limit
@@ -178,13 +178,16 @@ class FaultCluster:
         return names
 
     def start_shard(self, shard_index):
-        for replica_index, host in enumerate(self.store_hosts):
-            name = get_replica_name(shard_index, replica_index)
-            directory = str(self.data_directory / name)
-            self._start_node(StoreSpec(name, directory, shard_index, replica_index), host)
+        for replica_index in range(self.replica_count):
+            self.add_replica(shard_index, replica_index)
+
+    def add_replica(self, shard_index, replica_index):
+        name = get_replica_name(shard_index, replica_index)
+        spec = StoreSpec(name, str(self.data_directory / name), shard_index, replica_index)
+        self._start_node(spec, self.store_hosts[replica_index % self.replica_count])
 
     def reserve_address(self, host):
-        with self._enter_host(host):
+        with self.enter_host(host):
             reservation = self._resources.enter_context(bind_socket(f"{host}:0"))
         return f"{host}:{reservation.getsockname()[1]}"
 
@@ -199,13 +202,13 @@ class FaultCluster:
         self.hosts[spec.name] = host
         self.specs[spec.name] = spec
 
-    def _enter_host(self, host):
+    def enter_host(self, host):
         return self.network.enter_host(host) if self.network else contextlib.nullcontext()
 
     def _add_host(self):
         host = self.network.add_host() if self.network else _LOOPBACK_HOST
         if host not in self._launchers:
-            with self._enter_host(host):
+            with self.enter_host(host):
                 self._launchers[host] = Launcher(self.directory)
             self._resources.callback(self._launchers[host].stop)
         return host

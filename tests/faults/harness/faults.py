@@ -2,16 +2,22 @@
 
 import contextlib
 import math
+import os
 import random
 import shutil
 import signal
 import time
 
 from tests.faults.harness.network import CLIENT_HOST
+from tests.faults.harness.replacements import (
+    replace_machine_after_power_loss,
+    replace_returning_machine,
+)
 
 # Below and above the timeout of each failure detector.
 _DURATIONS_S = (0.05, 0.3, 0.3, 1.0, 1.0, 3.5, 6.0)
 _STALL_COUNT = 3
+_FILE_PATTERNS = ("wal.0", "wal.1", "snapshots", "history.sqlite*", "blobs")
 
 
 class FaultGenerator(random.Random):
@@ -112,6 +118,17 @@ def reboot_all_replicas(cluster, generator):
 def erase_disks(cluster, generator):
     names = _choose_minority(cluster, generator)
     _kill_nodes(cluster, generator, names, lambda name: shutil.rmtree(cluster.get_directory(name)))
+
+
+def delete_files(cluster, generator):
+    """Delete any subset of the WAL files, the snapshots, the history and the blobs."""
+
+    def delete_subset(name):
+        for pattern in generator.sample(_FILE_PATTERNS, generator.randint(1, len(_FILE_PATTERNS))):
+            for path in cluster.get_directory(name).glob(pattern):
+                (shutil.rmtree if path.is_dir() else os.unlink)(path)
+
+    _kill_nodes(cluster, generator, _choose_minority(cluster, generator), delete_subset)
 
 
 def roll_back_disks(cluster, generator):
@@ -264,6 +281,9 @@ STORE_FAULT_WEIGHTS = {
     erase_disks: 1,
     roll_back_disks: 1,
     corrupt_disks: 2,
+    delete_files: 2,
+    replace_returning_machine: 1.5,
+    replace_machine_after_power_loss: 0.5,
 }
 NETWORK_FAULT_WEIGHTS = {
     isolate_leader: 1,

@@ -8,6 +8,7 @@ import time
 import caravel
 from tests.faults.harness.recording_client import record_call
 from tests.faults.harness.records import CLUSTER_KEY
+from tests.faults.harness.replacements import retire_replica
 from tests.support import submit_sum, wait_until
 
 
@@ -47,13 +48,16 @@ def add_shard(cluster, generator):
 
 def replace_replica(cluster, generator):
     name = generator.choice(cluster.list_replicas())
-    spec = cluster.specs[name]
-    cluster.stop_nodes([name])
-    cluster.remove_marker(name)
-    shutil.rmtree(cluster.get_directory(name))
-    options = ["--shard", spec.shard_index, "--replica", spec.replica_index]
-    cluster.run_command("shard", "replace", cluster.reserve_address(cluster.hosts[name]), *options)
+    shutil.rmtree(retire_replica(cluster, name).directory)
     cluster.start_nodes([name])
+    cluster.wait_until_recovered()
+
+
+def grow_shard(cluster):
+    addresses = ",".join(map(cluster.reserve_address, cluster.store_hosts[:2]))
+    cluster.run_command("shard", "grow", addresses, "--shard", 0)
+    for replica_index in (3, 4):
+        cluster.add_replica(0, replica_index)
     cluster.wait_until_recovered()
 
 

@@ -44,8 +44,10 @@ class BlobLedger:
     def get_nonce(self, replica_index: int) -> int | None:
         return self._nonces.get(replica_index)
 
-    def apply_nonce(self, replica_index: int, nonce: int) -> None:
-        self._nonces[replica_index] = nonce
+    def apply_membership(self, nonces: dict[int, int], replica_count: int) -> None:
+        """`nonces` has the replicas whose receipts count, by replica index."""
+        self._nonces = dict(nonces)
+        self._majority_count = replica_count // 2 + 1
 
     def apply_collection(
         self,

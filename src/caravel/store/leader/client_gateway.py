@@ -137,7 +137,7 @@ class ClientGateway:
                 return self._drain_worker(worker)
             case messages.TransferLeadership(replica_index):
                 require_admin(principal, "transfer leadership")
-                if replica_index not in range(len(self._raft.addresses)):
+                if replica_index not in range(self._raft.membership.count_replicas()):
                     raise errors.InvalidArgumentError(f"the shard has no {replica_index=}")
                 self._raft.transfer_leadership(replica_index)
             case messages.SetShardAddresses():

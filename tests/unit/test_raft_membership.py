@@ -1,0 +1,81 @@
+import pytest
+
+from caravel.protocol.errors import ConfigurationError
+from caravel.protocol.membership import Member, MemberChange, Membership, Role
+from caravel.raft.membership import (
+    apply_change,
+    is_retired,
+    plan_voter_change,
+    select_receipt_issuers,
+)
+from caravel.raft.messages import Trust
+from caravel.raft.quorum import Quorum, Voter
+
+VOTERS = dict.fromkeys(range(3), Role.VOTER)
+REPLACING = VOTERS | {0: Role.LEAVING, 8: Role.LEARNER}
+REPLACED = dict.fromkeys([1, 2, 8], Role.VOTER)
+
+
+def build_membership(roles):
+    return Membership(tuple(Member(key, f"host:{key}", roles[key]) for key in sorted(roles)), 1)
+
+
+def test_successor_becomes_a_voter_before_its_predecessor_is_removed():
+    membership = apply_change(build_membership(VOTERS), MemberChange(8, "host:8"))
+    assert membership == build_membership(REPLACING)
+    assert plan_voter_change(membership, [0, 1, 2]) is None
+    for expected in (REPLACING | {8: Role.VOTER}, REPLACED):
+        assert plan_voter_change(membership, [0, 8]) is None
+        membership = plan_voter_change(membership, [1, 8])
+        assert membership == build_membership(expected)
+    assert plan_voter_change(membership, [1, 2, 8]) is None
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_delayed_request_changes_nothing(is_lost):
+    membership = build_membership(REPLACED)
+    assert apply_change(membership, MemberChange(8, "other:1", is_lost)) == membership
+
+
+@pytest.mark.parametrize(
+    ("roles", "change", "expected"),
+    [
+        (REPLACING, MemberChange(9, "host:9"), "1 at a time"),
+        (REPLACING | {0: Role.LOST}, MemberChange(9, "host:9", True), "1 at a time"),
+        (VOTERS, MemberChange(8, "host:1"), "belongs to replica=1"),
+        (VOTERS, MemberChange(4, "host:4"), "not the next ID"),
+        (VOTERS, MemberChange(-8, "host:4"), "not the next ID"),
+        (dict.fromkeys(range(5), Role.VOTER), MemberChange(5, "host:5"), "max_replica_count=5"),
+        ({0: Role.VOTER}, MemberChange(1, "host:1"), "1 replica"),
+    ],
+)
+def test_invalid_change_is_refused(roles, change, expected):
+    with pytest.raises(ConfigurationError, match=expected):
+        apply_change(build_membership(roles), change)
+
+
+@pytest.mark.parametrize(
+    ("member_id", "address", "expected"),
+    [(0, "host:0", True), (1, "old:1", True), (1, "host:1", False), (9, "new:1", False)],
+)
+def test_identity_is_an_id_at_an_address(member_id, address, expected):
+    assert is_retired(build_membership(REPLACED), member_id, address) == expected
+
+
+def test_neither_a_learner_nor_a_leaving_member_issues_receipts():
+    nonces = {member_id: 100 + member_id for member_id in REPLACING}
+    assert select_receipt_issuers(build_membership(REPLACING), nonces) == ({1: 101, 2: 102}, 3)
+
+
+@pytest.mark.parametrize(
+    ("roles", "trust", "expected"),
+    [
+        ({}, Trust.UNVERIFIED, 0),
+        ({0: Role.LOST}, Trust.UNVERIFIED, 1),
+        ({0: Role.LOST, 8: Role.LOST}, Trust.UNVERIFIED, 1),
+        ({0: Role.LOST}, Trust.DAMAGED, 0),
+    ],
+)
+def test_lost_member_counts_as_the_damaged_one(roles, trust, expected):
+    votes = [(Voter(1, 101, Trust.UNVERIFIED), 1), (Voter(2, 102, trust), 1)]
+    assert Quorum(build_membership(REPLACING | roles)).compute_value(votes, {}) == expected
