@@ -142,6 +142,15 @@ def test_repeated_runs_share_an_executor(run_script):
     assert lines == ["1"]
 
 
+def test_functions_that_name_different_variables_share_an_executor(run_script):
+    lines = run_script("""
+        functions = lambda: (os.getpid(), None), lambda: (os.getpid(), os.getenv("API_TOKEN"))
+        first, second = run_node([caravel.task(function).bind() for function in functions])
+        print(first[0] == second[0], second[1])
+    """)
+    assert lines == [f"True {SECRET}"]
+
+
 def test_missing_working_directory_refuses_only_relative_paths(run_script):
     absolute_result, *errors = run_script("""
         import numpy as np

@@ -1,5 +1,6 @@
 """Captures the client's context at each `bind`. Importing this module starts the observation."""
 
+import operator
 import os
 import sys
 import threading
@@ -9,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.context.client_variables import ClientVariables
 from caravel.serialization.context.imported_modules import ImportedModules
 from caravel.serialization.context.library_options import OptionSnapshot
@@ -18,6 +20,7 @@ from caravel.serialization.context.time_zone import capture_time_zone
 
 # Comparing this dict is fast, where iterating over `os.environ` decodes each item.
 _process_variables: dict[object, object] = vars(os.environ)["_data"]
+_get_settings = operator.attrgetter("working_directory", "umask", "time_zone", "library_options")
 
 
 class _Capture(NamedTuple):
@@ -35,6 +38,8 @@ class _ContextTracker:
         self._modules = ImportedModules()
         self._capture: _Capture | None = None
         self._context = ClientContext()
+        # By `id`, an earlier context and its extension. The entry keeps that `id` in use.
+        self._extensions: dict[int, tuple[ClientContext, ClientContext]] = {}
         self._umask = 0o077
         self._umask_lock = threading.Lock()
         observe_environ(self._variables)
@@ -62,7 +67,7 @@ class _ContextTracker:
         ):
             return capture.context
         self._capture = None
-        variables, options = _process_variables.copy(), OptionSnapshot()
+        variables, options = _process_variables.copy(), OptionSnapshot(excluded_name="logging")
         exported, machine_variables, checksums = self._variables.classify_variables()
         context = ClientContext(
             imported_modules=self._modules.list_installed_modules(),
@@ -76,10 +81,28 @@ class _ContextTracker:
         )
         if context == (previous_context := self._context):
             context = previous_context
+        elif capture is not None and capture.variables == variables:
+            self._record_extension(capture.context, context)
         self._context = context
         if options.is_complete:
             self._capture = _Capture(context, process_state, variables, options)
         return context
+
+    def get_extended_context(self, context: ClientContext) -> ClientContext:
+        """Add the variables and imports of later binds, so that their tasks share executors."""
+        while entry := self._extensions.get(id(context)):
+            context = entry[1]
+        return context
+
+    def _record_extension(self, previous_context: ClientContext, context: ClientContext) -> None:
+        """Both must come from equal process environments."""
+        has_same_settings = _get_settings(previous_context) == _get_settings(context)
+        if has_same_settings and {*previous_context.imported_modules} <= {
+            *context.imported_modules
+        }:
+            if len(self._extensions) >= MAX_CODE_CACHE_ENTRY_COUNT:
+                self._extensions.clear()
+            self._extensions[id(previous_context)] = previous_context, context
 
     def register_shipped_code(self, data: bytes, module_names: Iterable[str]) -> None:
         """Add the variables and modules that newly serialized code refers to."""
@@ -102,4 +125,5 @@ def override_variables(context: ClientContext, variables: Mapping[str, str]) -> 
 
 _tracker = _ContextTracker()
 capture_context = _tracker.capture_context
+get_extended_context = _tracker.get_extended_context
 register_shipped_code = _tracker.register_shipped_code

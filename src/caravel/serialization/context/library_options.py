@@ -21,12 +21,12 @@ from caravel.serialization.context.option_table import OPTION_TABLE
 class OptionSnapshot:
     """The options of the loaded libraries at construction."""
 
-    def __init__(self) -> None:
+    def __init__(self, excluded_name: str | None = None) -> None:
         self.is_complete = True  # False if a library was still being imported.
         self._options: dict[str, Any] = {}
         self._entries: list[tuple[str, Callable[[Any], Any], ModuleType, Any]] = []
         for name in OPTION_TABLE:
-            if (module := sys.modules.get(name)) is None:
+            if name == excluded_name or (module := sys.modules.get(name)) is None:
                 continue
             if getattr(getattr(module, "__spec__", None), "_initializing", False):
                 self.is_complete = False
@@ -123,7 +123,7 @@ def _copy_containers(value: Any) -> Any:
         return {key: _copy_containers(item) for key, item in list(value.items())}
     if type(value) is list:
         return list(map(_copy_containers, value))
-    return value
+    return value.copy() if type(value).__name__ == "SignalDict" else value  # `decimal`'s traps.
 
 
 def _prepare_value(value: Any, option_name: str, private_checksums: Collection[int]) -> Any:

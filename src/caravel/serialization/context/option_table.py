@@ -197,6 +197,7 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         lambda decimal: _read_decimal_context(decimal.getcontext()),
         lambda decimal, options: decimal.setcontext(decimal.Context(*options)),
         _export_decimal_context,
+        probe=lambda decimal: [_get_decimal_limits(context := decimal.getcontext()), context.traps],
     ),
     "locale": OptionAccess(
         lambda locale: {"LC_ALL": locale.setlocale(locale.LC_ALL)},
@@ -205,11 +206,10 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         _DEFAULT_LOCALE,
         lambda locale: locale._setlocale(locale.LC_ALL),
     ),
-    # The client's handlers write to its own streams, so this entry only undoes a task's changes.
+    # The client's handlers write to its own streams, so only executors use this entry.
     "logging": OptionAccess(
         lambda logging: [logging.root.level, logging.root.manager.disable, logging.root.handlers],
         _write_logging_options,
-        lambda logging: None,
     ),
     "tempfile": _access_attribute("tempdir")._replace(export=_export_temporary_directory),
     "numpy": OptionAccess(
