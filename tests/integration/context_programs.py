@@ -159,6 +159,16 @@ def use_accessor_of_installed_submodule():
     yield lambda: xr.DataArray(8).reflectance
 
 
+def use_accessors_of_script():
+    @pd.api.extensions.register_series_accessor("bands")
+    @xr.register_dataarray_accessor("bands")
+    class BandAccessor:
+        def __init__(self, values):
+            self.count = values.size
+
+    yield lambda: (xr.DataArray([1, 2]).bands.count, pd.Series([1]).bands.count)
+
+
 if __name__ == "__main__":
     nodes, expected_results = {}, {}
     for name in [name for name in globals() if name.startswith("use_")]:

@@ -33,7 +33,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.serialization.classes import register_class
-from caravel.serialization.context.capture import override_variables
+from caravel.serialization.context.capture import get_extended_context, override_variables
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.stored_environment import serialize_environment
 from caravel.serialization.pickler import is_class_pickled_by_value, serialize_classes
@@ -83,7 +83,7 @@ def compile_outputs(
 
     @functools.cache
     def add_environment(context: ClientContext) -> BlobId:
-        spec.context = override_variables(context, variables)
+        spec.context = override_variables(get_extended_context(context), variables)
         return blobs.add_blob(serialize_environment(spec))
 
     class_tokens, class_definitions = _serialize_result_classes(functions, references)

@@ -1,7 +1,7 @@
 """Finds the accessors that the user's code has registered on the classes of xarray and pandas."""
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Collection, Iterator
 
 _CLASS_NAMES = {
     "xarray": ("DataArray", "Dataset", "DataTree"),
@@ -9,8 +9,8 @@ _CLASS_NAMES = {
 }
 
 
-def list_accessors(is_selected_module: Callable[[str], bool]) -> Iterator[tuple[type, str, object]]:
-    """Yield the arguments of `setattr` for each accessor whose class is in a selected module."""
+def list_accessors(module_names: Collection[str]) -> Iterator[tuple[type, str, object]]:
+    """Yield the arguments of `setattr` for each accessor whose class is in `module_names`."""
     for package_name, class_names in _CLASS_NAMES.items():
         for class_name in class_names:
             if (cls := getattr(sys.modules.get(package_name), class_name, None)) is None:
@@ -18,5 +18,5 @@ def list_accessors(is_selected_module: Callable[[str], bool]) -> Iterator[tuple[
             for name, descriptor in vars(cls).items():
                 if type(descriptor).__name__.endswith("Accessor"):
                     accessor = getattr(descriptor, "_accessor", None)
-                    if is_selected_module(getattr(accessor, "__module__", "")):
+                    if getattr(accessor, "__module__", None) in module_names:
                         yield cls, name, descriptor

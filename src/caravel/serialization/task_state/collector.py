@@ -17,6 +17,7 @@ from typing import Any
 
 from caravel.serialization.annotations import get_annotations
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
+from caravel.serialization.context.accessors import list_accessors
 from caravel.serialization.modules.code_paths import (
     ANY_MODULE,
     CodePaths,
@@ -109,6 +110,8 @@ class StateCollector(ReferenceCollector):
         self.values.append(function)
         self._called_ids.add(id(function))
         self._add_configuring_imports()
+        # No worker runs the script's `register_dataarray_accessor`.
+        self._pending_items += [Call(setattr, *item) for item in list_accessors(SCRIPT_NAMES)]
         if self._search is not None:
             self._search.search_value(function, None)
         return [function, _Remainder(), self.instances.values(), self.generators]
