@@ -152,6 +152,18 @@ def test_busy_native_thread_ends_its_executor(client):
     wait_until(lambda: not is_running(pid), executor_limits.EXECUTOR_IDLE_TIMEOUT_S / 2)
 
 
+def test_scratch_directory_ends_with_its_executor(client):
+    def create_directory():
+        from caravel.executor.scratch_directories import scratch_directories
+
+        return os.getpid(), scratch_directories.create_directory()
+
+    pid, directory = run_function(client, create_directory)
+    assert os.path.isdir(directory)
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not os.path.exists(directory))
+
+
 def test_idle_executors_are_bounded(cluster):
     pids = []
     for _ in range(12):

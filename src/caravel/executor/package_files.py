@@ -2,12 +2,12 @@
 
 import os
 import re
-import tempfile
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from caravel.executor.scratch_directories import scratch_directories
 from caravel.protocol.code_limits import MAX_PACKAGE_DATA_FILE_COUNT, MAX_PACKAGE_DATA_SIZE
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, PackageData
@@ -45,7 +45,7 @@ def _write_package(package: PackageData, spec: EnvironmentSpec) -> bytes:
         if module.file_path is not None and module.file_path.startswith(prefix)
     }
     name = os.fsdecode(os.path.basename(package.directory))
-    directory = Path(tempfile.mkdtemp(prefix="caravel-package-"), name)
+    directory = Path(scratch_directories.create_directory(), name)
     for relative_path, data in (files | (package.files or {})).items():
         path = directory / os.fsdecode(relative_path)
         path.parent.mkdir(parents=True, exist_ok=True)

@@ -17,6 +17,7 @@ from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import configure_allocator, occupy_free_blocks, release_free_pages
 from caravel.executor.leftovers import track_user_threads
 from caravel.executor.process_setup import configure_standard_streams
+from caravel.executor.scratch_directories import scratch_directories
 from caravel.executor.templates import fork_handlers
 from caravel.executor.templates.prepared_executor import PreparedExecutor
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
@@ -60,6 +61,7 @@ class Spawner:
         self._executor_pids: set[int] = set()
         self._exit_codes: dict[int, int] = {}
         directory = os.path.dirname(self._spawn_listener.getsockname())
+        scratch_directories.parent_directory = directory
         self._exit_socket_path = generate_socket_path(directory)
         self._exit_listener = open_listener(self._exit_socket_path)
         self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -153,6 +155,7 @@ class Spawner:
             os.kill(pid, signal.SIGKILL)
             os.killpg(pid, signal.SIGKILL)
         self._executor_pids.discard(pid)
+        scratch_directories.remove_directories(pid)
         self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         if len(self._exit_codes) > _MAX_EXIT_CODE_COUNT:
             del self._exit_codes[next(iter(self._exit_codes))]

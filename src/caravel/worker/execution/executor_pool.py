@@ -233,6 +233,7 @@ class ExecutorPool(Generic[ExecutionT]):
                 executor.exclusive_run_id = execution.spec.run_id
             if reply.lazy_module_names:
                 self._requests.add_lazy_modules(execution, reply.lazy_module_names)
+                self._supply.prepare_template(self._requests.build_request(execution))
             return
         if isinstance(reply, FunctionStarted):
             assert execution.spec.template.timeout_s is not None

@@ -79,6 +79,15 @@ class ExecutorSupply:
                 self.launcher.forget_spawners()
         return await self._take_spare_or_spawn(request, len(_SPAWN_RETRY_DELAYS_S))
 
+    def prepare_template(self, request: SpawnerRequest) -> None:
+        """Have the template built before a task waits for it."""
+
+        async def find_spawner() -> None:
+            with contextlib.suppress(OSError):
+                await self.launcher.find_spawner(request)
+
+        self._coroutines.start_coroutine("templates", find_spawner())
+
     def remove_executor(self, executor: ExecutorConnection) -> None:
         """Kill `executor`, which has no execution."""
         if executor not in self.executors:

@@ -16,6 +16,9 @@ from caravel.serialization.modules.stored_environment import decode_environment
 from caravel.worker.execution.executions import Execution
 
 _ModuleNames = tuple[str, ...]
+# Slow imports that a package makes on nearly any use. Executors would report them too, but only
+# after each executor of the first run had made them.
+_KNOWN_LAZY_IMPORTS = {"xarray": "dask.array", "rioxarray": "dask.array"}
 _SITE_DIRECTORIES = [*site.getsitepackages(), site.getusersitepackages()]
 
 
@@ -77,6 +80,7 @@ class SpawnerRequests:
 def _summarize_environment(data: bytes) -> tuple[_ModuleNames, Variables]:
     spec = decode_environment(data)
     module_names = spec.context.imported_modules + spec.preloaded_modules
+    module_names += tuple(filter(None, map(_KNOWN_LAZY_IMPORTS.get, module_names)))
     variables = dict(spec.context.variables)
     if len(msgspec.msgpack.encode(variables)) > executor_limits.MAX_TEMPLATE_VARIABLES_SIZE:
         return (), ()  # The executor sets the variables, and then imports everything itself.
