@@ -1,7 +1,8 @@
 """One worker that cannot run a task fails no run."""
 
+import errno
 import json
-import os
+import resource
 import subprocess
 import sys
 import time
@@ -14,7 +15,8 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import ListWorkers, WorkerInfo
 from tests.support import wait_until
 
-BAD_UMASK = 0o067
+RLIMIT_LOCKS = 10
+BAD_WORKER_LOCK_LIMIT = 12345
 
 
 def list_workers(cluster):
@@ -24,11 +26,14 @@ def list_workers(cluster):
 
 @pytest.fixture(scope="module")
 def cluster():
-    """Tasks recognize the worker named "bad" by its umask."""
+    """Tasks recognize the worker named "bad" by a resource limit that Linux ignores."""
     with caravel.LocalCluster(workers=2, slots=1, replicas=1) as cluster:
-        command = [sys.executable, "-m", "caravel", "worker", "--name=bad", "--slots=3"]
+        command = ["prlimit", f"--locks={BAD_WORKER_LOCK_LIMIT}"]
+        command += [sys.executable, "-m", "caravel", "worker", "--name=bad", "--slots=3"]
         command += ["--memory-limit=256MiB", f"--cluster={cluster.cluster_file}"]
-        with subprocess.Popen(command, umask=BAD_UMASK) as worker:
+        with subprocess.Popen(
+            command,
+        ) as worker:
             try:
                 wait_until(lambda: len(list_workers(cluster)) == 3)
                 yield cluster
@@ -37,7 +42,7 @@ def cluster():
 
 
 def is_on_bad_worker():
-    return os.umask(0) == BAD_UMASK
+    return resource.getrlimit(RLIMIT_LOCKS)[0] == BAD_WORKER_LOCK_LIMIT
 
 
 @caravel.task(retries=1)
@@ -64,6 +69,38 @@ def test_retry_runs_elsewhere_and_the_operator_sees_the_worker(cluster, client):
     assert node["name"].startswith("bad")
     assert f"FileNotFoundError in run {run.id}" in node["detail"]
     assert "private" not in node["detail"]
+
+
+def load_plugin(is_installed_elsewhere):
+    if is_on_bad_worker() or not is_installed_elsewhere:
+        raise ModuleNotFoundError("No module named 'plugin'", name="plugin")
+    return 0.02
+
+
+class PluginObject:
+    def __init__(self, is_installed_elsewhere):
+        self.is_installed_elsewhere = is_installed_elsewhere
+
+    def __reduce__(self):
+        return load_plugin, (self.is_installed_elsewhere,)
+
+
+def test_faults_of_one_worker_fail_no_task_without_retries(client):
+    @caravel.task(retries=0)
+    def read_mount():
+        if is_on_bad_worker():
+            raise OSError(errno.ESTALE, "Stale file handle")
+        time.sleep(0.02)
+
+    sleep = caravel.task(time.sleep, retries=0)
+    nodes = [(read_mount.bind(), sleep.bind(PluginObject(True))) for _ in range(30)]
+    assert client.submit(nodes).result(timeout=60) == [(None, None)] * 30
+
+
+def test_run_fails_with_the_cause_once_every_worker_has_declined(client):
+    run = client.submit([caravel.task(time.sleep).bind(PluginObject(False)) for _ in range(30)])
+    with pytest.raises(caravel.RunFailedError, match="provides 'plugin'"):
+        run.result(timeout=60)
 
 
 def test_retries_wait_for_the_retry_delay(client, tmp_path):

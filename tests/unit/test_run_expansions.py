@@ -53,7 +53,7 @@ def test_input_that_is_passed_on_stays_with_its_holder_until_it_is_read():
     run = RunDriver([[], [0]])
     run.commit_task("holder", 0)
     [spec] = commit_graph(run, 1, [[], [0]], {0: 0}).specs
-    assert [output.holder for output in spec.inputs] == ["holder"]
+    assert [(output.holder, output.reader_count) for output in spec.inputs] == [("holder", 2)]
     assert "holder" not in dict(run.context.outbox)
     run.commit_task("w1", 2)
     assert dict(run.context.outbox)["holder"].task_indices == [0]

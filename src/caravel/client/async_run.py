@@ -79,6 +79,10 @@ class AsyncRun:
         for start in range(0, task_count, TASK_PAGE_SIZE):
             stop = min(start + TASK_PAGE_SIZE, task_count)
             tasks += await self._call(ListTasks(self.id, start, stop), list[TaskInfo])
+        for task in tasks:  # A graph that a task has returned since is not in the list.
+            task.inputs = [index for index in task.inputs if index < task_count]
+            if (task.result_index or 0) >= task_count:
+                task.result_index = None
         return tasks
 
     async def get_logs(self) -> list[TaskLog]:

@@ -54,7 +54,10 @@ def add_expansion(run: ActiveRun, expansion: Expansion) -> range:
         pending_count = 0
         for input_index in task.input_indices:
             reader_counts[input_index] += 1
-            pending_count += outputs[input_index] is None
+            if (output := outputs[input_index]) is None:
+                pending_count += 1
+            else:
+                output.reader_count += 1  # Workers keep their copy of an output with several.
         record.pending_input_counts.append(pending_count)
     parent_index = expansion.parent_index
     reader_counts[-1], reader_counts[parent_index] = reader_counts[parent_index], 0
