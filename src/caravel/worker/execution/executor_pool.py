@@ -193,6 +193,7 @@ class ExecutorPool(Generic[ExecutionT]):
             spec.expected_digest,
             spec.run_id,
             template.requires_isolation,
+            [b"" if item.inline_data else item.digest for item in spec.inputs],
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
