@@ -60,7 +60,7 @@ class PlaneHost:
     async def fetch_outputs(self, references):
         result = asyncio.Future()
         if not self.plane.fetcher.fetch_inputs(
-            RUN_ID, references, None, lambda *outcome: result.set_result(outcome)
+            RUN_ID, references, 1.0, lambda *outcome: result.set_result(outcome)
         ):
             assert await result == ([], None)
 

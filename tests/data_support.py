@@ -72,25 +72,25 @@ class DataNode:
         self.listener = listener
         self._is_closed = False
 
-    async def add_output(self, task_index, size):
+    async def add_output(self, task_index, size, reader_count=1):
         data = os.urandom(size)
         reference = OutputReference(
-            task_index, compute_digest(data), size, self.worker_id, 0, None, False
+            task_index, compute_digest(data), size, self.worker_id, 0, None, False, reader_count
         )
         await self.store.add_data(build_key(reference), data)
         return reference
 
-    def start_fetch(self, references, hint=None):
+    def start_fetch(self, references, deadline_s=1.0):
         """Return a future of `(missing, error)`."""
         result = asyncio.get_running_loop().create_future()
         if self.plane.fetcher.fetch_inputs(
-            RUN_ID, references, hint, lambda *outcome: result.set_result(outcome)
+            RUN_ID, references, deadline_s, lambda *outcome: result.set_result(outcome)
         ):
             result.set_result(([], None))
         return result
 
-    async def fetch_and_verify(self, references, hint=None):
-        assert await self.start_fetch(references, hint) == ([], None)
+    async def fetch_and_verify(self, references, deadline_s=1.0):
+        assert await self.start_fetch(references, deadline_s) == ([], None)
         for reference in references:
             assert compute_digest(read_object(self.store, build_key(reference))) == reference.digest
 

@@ -65,7 +65,7 @@ class RunnerHarness:
         )
 
     async def start_task(self, spec):
-        if not self.runner.fetch_inputs(spec, None):
+        if not self.runner.fetch_inputs(spec, 1.0):
             assert await self.events.get() == ("fetched", [])
         self.runner.execute_task(spec)
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+from unittest.mock import Mock
 
 import pytest
 
@@ -28,8 +29,8 @@ async def add_outputs(nodes, generator):
     return references
 
 
-async def read_inputs(node, references, hint):
-    missing, error = await node.start_fetch(references, hint)
+async def read_inputs(node, references, deadline_s):
+    missing, error = await node.start_fetch(references, deadline_s)
     assert error is None
     if not missing and (objects := node.store.pin_objects(map(build_key, references))):
         try:
@@ -45,7 +46,7 @@ async def read_inputs(node, references, hint):
 async def apply_operations(nodes, references, generator):
     readers = {node: [] for node in nodes}
     for _ in range(100):
-        node, hint = generator.choice(nodes), generator.choice(nodes).worker_id
+        node, deadline_s = generator.choice(nodes), generator.random()
         selection = generator.choices(references, k=4)
         match generator.randrange(20):
             case 0:
@@ -53,17 +54,19 @@ async def apply_operations(nodes, references, generator):
                     reader.cancel()
                 node.plane.release_run(RUN_ID)
             case 1:
-                node.plane._server.close()  # Aborts its connections, and accepts new ones.
+                node.plane.server.close()  # Aborts its connections, and accepts new ones.
             case 2:
                 node.store.discard_object(build_key(selection[0]))
             case 3:
                 node.store.mark_consumed(RUN_ID, [item.task_index for item in selection])
             case 4 | 5:
-                node.plane.prefetcher.cancel_prefetches(RUN_ID, selection)
+                node.plane.fetcher.fetch_inputs(RUN_ID, selection, deadline_s, Mock(), 0)
+                await asyncio.sleep(generator.choice([0, 0.001]))
+                node.plane.fetcher.release_inputs(RUN_ID, selection, 0)
             case 6 | 7 | 8:
-                node.plane.prefetcher.prefetch_outputs(RUN_ID, selection, hint)
+                node.plane.fetcher.prefetch_outputs(RUN_ID, selection, deadline_s)
             case _:
-                readers[node].append(asyncio.create_task(read_inputs(node, selection, hint)))
+                readers[node].append(asyncio.create_task(read_inputs(node, selection, deadline_s)))
         await asyncio.sleep(generator.choice([0, 0, 0.001]))
     done, pending = await asyncio.wait([*itertools.chain(*readers.values())], timeout=60)
     assert not pending
@@ -77,9 +80,10 @@ def is_empty(node):
         memory.used_size
         or memory.spill.size
         or node.store._runs
-        or fetcher._small_window._active_counts
-        or fetcher._bulk_window._active_counts
-        or node.plane._server.relay_tree._children
+        or fetcher._window._queues
+        or fetcher.sources.transfer_counts
+        or node.plane.sender._busy_readers
+        or node.plane.sender.relay_trees
     )
 
 

@@ -10,50 +10,51 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from caravel.protocol import limits
 from caravel.protocol.identifiers import build_output_blob_id, generate_worker_id
-from caravel.protocol.limits import KIB, MAX_DIRECT_READER_COUNT, MIB
-from caravel.worker.data import datagrams, file_download, pool, server, wire
+from caravel.protocol.limits import KIB, MIB
+from caravel.protocol.transfer_limits import MAX_DIRECT_READER_COUNT, MAX_STORED_OUTPUT_READ_COUNT
+from caravel.worker.data import file_download, pool, sender, sources, wire
 from caravel.worker.data.buffers import Buffer
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
 from tests.support import wait_until_async
 
-SIZES = [600, 65_000, 65_001, 64 * KIB, 64 * KIB + 1, 300 * KIB, MIB + 7, 20 * MIB + 1]
+SIZES = [600, 65_519, 65_520, 64 * KIB, 64 * KIB + 1, 300 * KIB, MIB + 7, 20 * MIB + 1]
 with_and_without_tls = pytest.mark.parametrize("uses_tls", [False, True])
 with_small_and_bulk_size = pytest.mark.parametrize("size", [10 * KIB, 2 * MIB])
 
 
-class PartialSource(asyncio.Protocol):
-    """Answers its first request with the first half of `data`, and the rest on `send_rest`."""
+SUSPECTED_TIMEOUT_S = sources.SUSPECTED_SILENT_TICK_LIMIT * sources.TICK_INTERVAL_S
 
-    def __init__(self, data):
-        self.data = data
-        self.has_answered = False
 
-    def connection_made(self, transport):
-        self.transport = transport
+class PartialSource:
+    """Makes `node` send only the first half of `reference`, until `send_rest`."""
 
-    def data_received(self, _):
-        if not self.has_answered:
-            self.has_answered = True
-            self.transport.write(wire.encode_frame(wire.DATA, self.data[: len(self.data) // 2]))
+    def __init__(self, node, reference, is_silent=True):
+        self._withheld = []
+        self._handle_messages = node.plane.sender.handle_messages
+        self._max_size = reference.size // 2
+        node.plane.sender.handle_messages = self._limit_grants
+        if is_silent:
+            node.plane.sender._handle_tick = Mock()
 
     def send_rest(self):
-        self.transport.write(wire.encode_frame(wire.DATA, self.data[len(self.data) // 2 :]))
+        self._max_size *= 2
+        for reader, grant in self._withheld:
+            self._handle_messages(reader, [grant])
 
-
-def serve_partially(node, data):
-    source = PartialSource(data)
-    node.listener.add_raw_channel(wire.DATA_CHANNEL, lambda _: source)
-    return source
+    def _limit_grants(self, reader, messages):
+        for message in messages:
+            if getattr(message, "granted_size", 0) > self._max_size:
+                grant = wire.ExtendGrant(message.transfer_id, message.granted_size, 0.0)
+                self._withheld.append((reader, grant))
+                message.granted_size = self._max_size
+        self._handle_messages(reader, messages)
 
 
 async def wait_for_first_half(nodes, reference):
-    def has_first_half(node):
-        download = node.plane.fetcher.get_download(build_key(reference))
-        return download is not None and download.received_size == reference.size // 2
-
-    await wait_until_async(lambda: all(map(has_first_half, nodes)))
+    await wait_until_async(
+        lambda: all(node.counters.received_bytes == reference.size // 2 for node in nodes)
+    )
 
 
 @with_and_without_tls
@@ -82,58 +83,40 @@ async def test_concurrent_fetches_share_one_transfer(tmp_path):
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
 @run_in_event_loop
-async def test_small_fetch_needs_no_connection(tmp_path, host):
+async def test_wide_join_of_small_objects_shares_a_connection(tmp_path, host):
     async with start_nodes(tmp_path, 2, host=host) as (holder, reader):
-        await wait_until_async(lambda: reader.plane._datagrams._resolver.get_ip_address(host))
-        await reader.fetch_and_verify([await holder.add_output(0, 60 * KIB)])
-        assert reader.counters.opened_connections == 0
-
-
-@run_in_event_loop
-async def test_wide_join_of_small_objects_shares_datagrams(tmp_path):
-    async with start_nodes(tmp_path, 2) as (holder, reader):
         references = [await holder.add_output(index, KIB) for index in range(600)]
         await asyncio.gather(*(reader.fetch_and_verify(references) for _ in range(3)))
         assert reader.counters.fetches == len(references)
-        assert reader.plane.fetcher.count_fetches() == 0
-
-
-@run_in_event_loop
-async def test_datagram_of_a_released_run_is_not_stored(tmp_path, monkeypatch):
-    monkeypatch.setattr(datagrams, "MIN_ANSWER_TIMEOUT_S", 60)
-    async with start_nodes(tmp_path, 2) as (holder, reader):
-        result = reader.start_fetch([await holder.add_output(0, KIB)])
-        reader.plane.release_run(RUN_ID)
-        await wait_until_async(lambda: reader.counters.received_bytes == KIB)
-        assert reader.store.memory.used_size == 0
-        assert not result.done()
-
-
-@run_in_event_loop
-async def test_small_fetches_use_tcp_when_datagrams_are_lost(tmp_path):
-    async with start_nodes(tmp_path, 2) as (holder, reader):
-        holder.plane._datagrams._send_datagram = lambda *_: None
-        references = [await holder.add_output(index, 30 * KIB) for index in range(600)]
-        await reader.fetch_and_verify(references)
         assert reader.counters.opened_connections == 1
+        assert reader.plane.fetcher.fetch_count == 0
 
 
+@pytest.mark.parametrize("holder_count", [1, 6])
 @run_in_event_loop
-async def test_late_datagram_raises_the_timeout_and_malformed_ones_are_ignored(tmp_path):
-    async with start_nodes(tmp_path, 2) as (holder, reader):
-        answers = []
-        send_datagram = holder.plane._datagrams._send_datagram
-        holder.plane._datagrams._send_datagram = lambda *answer: answers.append(answer)
-        result = reader.start_fetch([await holder.add_output(0, KIB)])
-        ((data, address),) = await wait_until_async(lambda: answers, interval_s=0)
-        for size in range(13, 50):
-            send_datagram(data[:size], address)
-            send_datagram(b"Q" + data[1 : size - 12], address)
+async def test_urgent_input_overtakes_the_inputs_of_a_large_run(tmp_path, holder_count):
+    async with start_nodes(tmp_path, 1 + holder_count) as (reader, *holders):
+        urgent, *references = [
+            await holders[index % holder_count].add_output(index, MIB) for index in range(121)
+        ]
+        reader.plane.fetcher.meter.record_state = Mock()
+        reader.plane.fetcher.meter.rate = 1.0  # The window then has its minimal size.
+        result = reader.start_fetch(references, deadline_s=1000.0)
+        await wait_until_async(lambda: reader.counters.fetches, interval_s=0)
+        await reader.fetch_and_verify([urgent], deadline_s=0.001)
+        assert reader.counters.fetches < 10
         assert await result == ([], None)
-        assert reader.counters.opened_connections == 1
-        send_datagram(data, address)
-        endpoint = reader.plane._datagrams
-        await wait_until_async(lambda: endpoint._answer_timeout_s > datagrams.MIN_ANSWER_TIMEOUT_S)
+
+
+@run_in_event_loop
+async def test_stalled_holders_delay_no_input_of_another(tmp_path):
+    async with start_nodes(tmp_path, 8) as (reader, live, *holders):
+        for index, holder in enumerate(holders):
+            references = [await holder.add_output(50 * index + k, 100 * KIB) for k in range(50)]
+            PartialSource(holder, references[0], is_silent=False)
+            reader.start_fetch(references, deadline_s=0.001)
+        await reader.fetch_and_verify([await live.add_output(1000, 8 * MIB)], deadline_s=1000.0)
+        assert reader.counters.fetches == 1
 
 
 @with_small_and_bulk_size
@@ -156,7 +139,9 @@ async def test_wide_join_keeps_the_pool_bounded(tmp_path, monkeypatch):
             await holders[index % 20].add_output(index, 1000 + 100 * index) for index in range(1000)
         ]
         await reader.fetch_and_verify(references)
-        assert reader.plane.get_metrics()["worker_data_connections"] == 4
+        for index, holder in enumerate(holders):
+            await reader.fetch_and_verify([await holder.add_output(1000 + index, KIB)])
+        assert reader.plane.get_metrics()["worker_data_connections"] <= 5
 
 
 @with_small_and_bulk_size
@@ -174,17 +159,14 @@ async def test_dead_restarted_or_absent_holder_is_missing(tmp_path, size):
 
 @with_small_and_bulk_size
 @run_in_event_loop
-async def test_copy_or_stored_blob_replaces_a_dead_holder(tmp_path, size):
-    async with start_nodes(tmp_path, 4) as (holder, neighbor, reader, blob_reader):
+async def test_stored_blob_replaces_a_dead_holder(tmp_path, size):
+    async with start_nodes(tmp_path, 2) as (holder, blob_reader):
         reference = await holder.add_output(0, size)
-        await neighbor.fetch_and_verify([reference])
         holder.close()
-        await reader.fetch_and_verify([reference], hint=neighbor.worker_id)
-
         reference.is_stored = True
         assert await blob_reader.start_fetch([reference]) == ([reference], None)
         blob_id = build_output_blob_id(RUN_ID, reference.digest)
-        blob_reader.blob_reader.blobs[blob_id] = read_object(reader.store, build_key(reference))
+        blob_reader.blob_reader.blobs[blob_id] = read_object(holder.store, build_key(reference))
         await blob_reader.fetch_and_verify([reference])
 
 
@@ -197,37 +179,39 @@ async def test_timeout_of_a_checkpoint_read_grows_with_its_size(tmp_path):
 
 
 @run_in_event_loop
-async def test_silent_holder_is_missing_and_then_suspected(tmp_path):
+async def test_silent_holder_is_missing_and_then_suspected(tmp_path, monkeypatch):
+    monkeypatch.setattr(sources, "TICK_INTERVAL_S", 0.02)
     async with start_nodes(tmp_path, 2) as (holder, reader):
         reference = await holder.add_output(0, 2 * MIB)
-        serve_partially(holder, read_object(holder.store, build_key(reference)))
+        PartialSource(holder, reference)
         for _ in range(2):
             assert await reader.start_fetch([reference]) == ([reference], None)
         assert reader.counters.opened_connections == 1
 
 
 @run_in_event_loop
-async def test_holder_that_a_shard_suspects_is_tried_with_a_shorter_timeout(tmp_path, caplog):
-    caplog.set_level("INFO")
-    async with start_nodes(tmp_path, 3) as (live, silent, reader):
-        reader.plane.pool.shorten_timeouts([live.worker_id])
-        await reader.fetch_and_verify([await live.add_output(0, 2 * MIB)])
-        reference = await silent.add_output(1, 2 * MIB)
-        serve_partially(silent, read_object(silent.store, build_key(reference)))
-        fetch = reader.start_fetch([reference])
-        while not fetch.done():
-            reader.plane.pool.shorten_timeouts([silent.worker_id])
-            await asyncio.sleep(0.01)
-        assert fetch.result() == ([reference], None)
-        assert "silent for" in caplog.text
-        assert "silent for 1.5 s" not in caplog.text
+async def test_short_silence_loses_only_a_holder_that_a_shard_suspects(tmp_path):
+    async with start_nodes(tmp_path, 4) as (live, congested, paused, reader):
+        references = [await node.add_output(0, 2 * MIB) for node in (live, congested, paused)]
+        source = PartialSource(congested, references[1])
+        PartialSource(paused, references[2])
+        results = [reader.start_fetch([reference]) for reference in references[1:]]
+        await asyncio.sleep(2.5)
+        reader.plane.fetcher.sources.suspect_sources([live.worker_id, paused.worker_id])
+        await reader.fetch_and_verify(references[:1])
+        assert await results[1] == (references[2:], None)
+        source.send_rest()
+        assert await results[0] == ([], None)
 
 
 @run_in_event_loop
 async def test_fetch_in_flight_adopts_a_restored_holder(tmp_path):
     async with start_nodes(tmp_path, 3) as (silent, holder, reader):
         restored = await holder.add_output(0, 2 * MIB)
-        serve_partially(silent, read_object(holder.store, build_key(restored)))
+        await silent.store.add_data(
+            build_key(restored), read_object(holder.store, build_key(restored))
+        )
+        PartialSource(silent, restored)
         first = reader.start_fetch([msgspec.structs.replace(restored, holder=silent.worker_id)])
         await wait_for_first_half([reader], restored)
         restored.generation = 1
@@ -239,10 +223,11 @@ async def test_fetch_in_flight_adopts_a_restored_holder(tmp_path):
 async def test_stall_of_the_reader_is_not_silence(tmp_path):
     async with start_nodes(tmp_path, 2) as (holder, reader):
         reference = await holder.add_output(0, 2 * MIB)
-        source = serve_partially(holder, read_object(holder.store, build_key(reference)))
+        source = PartialSource(holder, reference)
         result = reader.start_fetch([reference])
         await wait_for_first_half([reader], reference)
-        time.sleep(1.2 * wire.SILENCE_TIMEOUT_S)
+        reader.plane.fetcher.sources.suspect_sources([holder.worker_id])
+        time.sleep(1.2 * SUSPECTED_TIMEOUT_S)
         await asyncio.sleep(0.05)
         source.send_rest()
         assert await result == ([], None)
@@ -253,9 +238,10 @@ async def test_holder_with_a_slow_disk_is_not_missing(tmp_path, monkeypatch):
     read_range = Buffer.read_range
 
     def read_slowly(*args):
-        time.sleep(1.4 * wire.SILENCE_TIMEOUT_S)
+        time.sleep(1.4 * SUSPECTED_TIMEOUT_S)
         return read_range(*args)
 
+    monkeypatch.setattr(sources, "SILENT_TICK_LIMIT", sources.SUSPECTED_SILENT_TICK_LIMIT)
     monkeypatch.setattr(Buffer, "read_range", read_slowly)
     async with start_nodes(tmp_path, 2, memory_limit=64 * KIB) as (holder, reader):
         assert await reader.start_fetch([await holder.add_output(0, MIB)]) == ([], None)
@@ -268,11 +254,11 @@ async def test_slow_disk_of_the_reader_is_not_silence(tmp_path, monkeypatch):
 
     def write_slowly(path, offset, chunks):
         if not offset:
-            time.sleep(1.4 * wire.SILENCE_TIMEOUT_S)
-            download = reader.plane.fetcher.get_download(build_key(reference))
-            received_sizes.append(download.received_size)
+            time.sleep(1.4 * SUSPECTED_TIMEOUT_S)
+            received_sizes.append(reader.counters.received_bytes)
         return write_chunks(path, offset, chunks)
 
+    monkeypatch.setattr(sources, "SILENT_TICK_LIMIT", sources.SUSPECTED_SILENT_TICK_LIMIT)
     monkeypatch.setattr(file_download, "_write_chunks", write_slowly)
     async with start_nodes(tmp_path, 2, memory_limit=64 * KIB) as (holder, reader):
         reference = await holder.add_output(0, 20 * MIB)
@@ -298,29 +284,34 @@ async def test_damaged_object_is_missing(tmp_path, size, is_truncated):
 async def test_broadcast_is_relayed(tmp_path, uses_tls, memory_limit):
     async with start_nodes(tmp_path, 31, uses_tls, memory_limit) as nodes:
         holder, *readers = nodes
-        reference = await holder.add_output(0, 3 * MIB)
+        reference = await holder.add_output(0, 3 * MIB, reader_count=30)
         await asyncio.gather(*(reader.fetch_and_verify([reference]) for reader in readers))
-        assert max(node.counters.sent_bytes for node in nodes) <= 4 * reference.size
+        assert max(node.counters.sent_bytes for node in nodes) == 2 * reference.size
+        assert max(reader.counters.redirects for reader in readers) == 1
         assert {reader.counters.received_bytes for reader in readers} == {reference.size}
 
 
 @with_and_without_tls
-@pytest.mark.parametrize("fault", ["relay_death", "source_silence"])
+@pytest.mark.parametrize("fault", ["relay_death", "relay_silence"])
 @run_in_event_loop
 async def test_broadcast_survives_a_fault_in_mid_transfer(tmp_path, uses_tls, fault):
-    async with start_nodes(tmp_path, 15, uses_tls) as (holder, stalled, relay, *readers):
-        reference = await holder.add_output(0, 2 * MIB)
-        serve_partially(stalled, read_object(holder.store, build_key(reference)))
-        relay.start_fetch([reference], hint=stalled.worker_id)
+    async with start_nodes(tmp_path, 15, uses_tls) as (holder, relay, *readers):
+        reference = await holder.add_output(0, 2 * MIB, reader_count=14)
+        source = PartialSource(holder, reference, is_silent=False)
+        PartialSource(relay, reference)
+        relay.start_fetch([reference])
         await wait_for_first_half([relay], reference)
-        results = asyncio.gather(
-            *(reader.fetch_and_verify([reference], hint=relay.worker_id) for reader in readers)
-        )
+        results = asyncio.gather(*(reader.fetch_and_verify([reference]) for reader in readers))
         await wait_for_first_half(readers, reference)  # Only pipelining can supply these bytes.
         if fault == "relay_death":
             relay.close()
+        else:
+            for reader in readers:
+                reader.plane.fetcher.sources.suspect_sources([relay.worker_id])
+        source.send_rest()
         await results
-        assert holder.counters.sent_bytes <= 4 * reference.size
+        assert holder.counters.sent_bytes <= 3 * reference.size
+        assert {reader.counters.received_bytes for reader in readers} == {reference.size}
 
 
 @run_in_event_loop
@@ -331,23 +322,7 @@ async def test_holder_replaces_relays_that_lost_their_copy(tmp_path):
             await relay.fetch_and_verify([reference])
             relay.store.discard_object(build_key(reference))
         await reader.fetch_and_verify([reference])
-        assert reader.counters.redirects == 1
-
-
-@run_in_event_loop
-async def test_hint_that_joins_the_tree_late_is_not_reported_as_failed(tmp_path):
-    async with start_nodes(tmp_path, MAX_DIRECT_READER_COUNT + 2) as (holder, reader, *relays):
-        reference = await holder.add_output(0, MIB)
-        for relay in relays:
-            await relay.fetch_and_verify([reference])
-        hint = relays[-1]
-        get_object = hint.store.get_object
-        # The hint lacks the object until the reader has connected to the holder too.
-        hint.store.get_object = lambda key: (
-            get_object(key) if reader.counters.opened_connections > 1 else None
-        )
-        await reader.fetch_and_verify([reference], hint=hint.worker_id)
-        assert holder.counters.sent_bytes == MAX_DIRECT_READER_COUNT * MIB
+        assert reader.counters.redirects == MAX_DIRECT_READER_COUNT
 
 
 @run_in_event_loop
@@ -367,14 +342,9 @@ async def test_extent_is_not_reused_while_it_is_being_sent(tmp_path):
 
 @run_in_event_loop
 async def test_reader_that_never_acknowledges_is_disconnected(tmp_path, monkeypatch):
-    monkeypatch.setattr(server, "READER_TIMEOUT_S", 0.2)
-    send_message = pool.SourceConnection._send_message
-    monkeypatch.setattr(
-        pool.SourceConnection,
-        "_send_message",
-        lambda self, message: isinstance(message, wire.Acknowledge) or send_message(self, message),
-    )
+    monkeypatch.setattr(sender, "READER_TIMEOUT_S", 0.5)
     async with start_nodes(tmp_path, 2) as (holder, reader):
+        reader.plane.fetcher._is_zero_copy = False
         await reader.fetch_and_verify([await holder.add_output(0, MIB)])
         holder.plane.release_run(RUN_ID)
         await wait_until_async(lambda: holder.store.memory.used_size == 0)
@@ -383,8 +353,7 @@ async def test_reader_that_never_acknowledges_is_disconnected(tmp_path, monkeypa
 @run_in_event_loop
 async def test_released_run_gets_no_callback_and_stores_nothing(tmp_path):
     async with start_nodes(tmp_path, 2) as (holder, reader):
-        count = 3 * limits.MAX_BULK_FETCH_COUNT
-        references = [await holder.add_output(index, MIB) for index in range(count)]
+        references = [await holder.add_output(index, MIB) for index in range(192)]
         result = reader.start_fetch(references)
         await wait_until_async(lambda: reader.counters.fetches, interval_s=0)
         reader.plane.release_run(RUN_ID)
@@ -402,17 +371,6 @@ async def test_join_that_fits_on_no_disk_points_to_reduce(tmp_path, monkeypatch)
         missing, error = await reader.start_fetch(references)
         assert missing == []
         assert "caravel.reduce" in str(error)
-
-
-@run_in_event_loop
-async def test_idle_tls_connections_expire_at_both_ends(tmp_path, monkeypatch):
-    monkeypatch.setattr("caravel.worker.data.pool.BULK_CONNECTION_LIFETIME_S", 0.01)
-    async with start_nodes(tmp_path, 2, uses_tls=True) as (holder, reader):
-        for index in range(2):
-            await reader.fetch_and_verify([await holder.add_output(index, MIB)])
-            await wait_until_async(lambda: not holder.plane._server.transports)
-            assert reader.plane.pool.count_connections() == 0
-        assert reader.counters.opened_connections == 2
 
 
 async def store_checkpoint(holder, reader, task_index, size):
@@ -441,7 +399,7 @@ async def test_checkpoint_reads_of_a_released_run_block_no_later_fetch(tmp_path,
     async with start_nodes(tmp_path, 2) as (holder, reader):
         later_reference, *references = [
             await store_checkpoint(holder, reader, index, 100 * KIB)
-            for index in range(1 + limits.MAX_BULK_FETCH_COUNT_PER_HOLDER)
+            for index in range(1 + MAX_STORED_OUTPUT_READ_COUNT)
         ]
         with monkeypatch.context() as patch:
             read_forever = Mock(side_effect=lambda *_: asyncio.Future())
@@ -455,16 +413,14 @@ async def test_checkpoint_reads_of_a_released_run_block_no_later_fetch(tmp_path,
 
 @run_in_event_loop
 async def test_relay_keeps_no_state_of_a_run_released_while_a_reader_waits(tmp_path):
-    async with start_nodes(tmp_path, 3) as (holder, relay, reader):
+    async with start_nodes(tmp_path, 4) as (holder, reader, *relays):
         reference = await holder.add_output(0, 2 * MIB)
-        source = serve_partially(holder, read_object(holder.store, build_key(reference)))
-        source.has_answered = True
-        relay.start_fetch([reference])
-        await wait_until_async(lambda: hasattr(source, "transport"))
-        download = relay.plane.fetcher.get_download(build_key(reference))
-        result = reader.start_fetch([msgspec.structs.replace(reference, holder=relay.worker_id)])
-        await wait_until_async(lambda: download._progress)
-        relay.plane.release_run(RUN_ID)
-        source.transport.write(wire.encode_frame(wire.DATA, source.data))
-        await result
-        assert relay.plane._server.relay_tree._children == {}
+        source = PartialSource(holder, reference, is_silent=False)
+        for node in (*relays, reader):
+            result = node.start_fetch([reference])
+            await wait_for_first_half([node], reference)
+        for relay in relays:
+            relay.plane.release_run(RUN_ID)
+        source.send_rest()
+        assert await result == ([], None)
+        assert [relay.store.memory.used_size for relay in relays] == [0, 0]

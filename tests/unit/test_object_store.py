@@ -46,10 +46,10 @@ async def test_idle_pages_return_to_the_kernel_and_live_ones_stay(tmp_path, monk
         keys = await add_outputs(node, range(3), 3 * MIB)
         node.store.discard_object(keys[0])
         node.store.discard_object(keys[2])
-        await wait_until_async(lambda: node.store.memory.arena.get_resident_size() <= 4 * MIB)
+        await wait_until_async(lambda: node.store.arena.get_resident_size() <= 4 * MIB)
         assert compute_digest(read_object(node.store, keys[1])) == keys[1][2]
         node.plane.release_run(RUN_ID)
-        await wait_until_async(lambda: node.store.memory.arena.get_resident_size() == 0)
+        await wait_until_async(lambda: node.store.arena.get_resident_size() == 0)
 
 
 @run_in_event_loop
@@ -71,7 +71,7 @@ async def test_local_chain_reuses_two_extents(tmp_path):
         for index in range(10):
             await node.add_output(index, 2 * MIB)
             node.store.mark_consumed(RUN_ID, [index - 1])
-        assert node.store.memory.arena.get_resident_size() == 4 * MIB
+        assert node.store.arena.get_resident_size() == 4 * MIB
 
 
 @run_in_event_loop
@@ -108,7 +108,7 @@ async def test_pinning_is_all_or_nothing_and_never_blocks_an_allocation(tmp_path
 
         objects = store.pin_objects(keys)
         store.mark_consumed(RUN_ID, range(3))
-        buffer = await store.memory.allocate(2 * MIB)
+        buffer = await store.allocate_buffer(2 * MIB)
         assert os.stat(buffer.path).st_blocks * 512 >= 2 * MIB
 
         store.release_run(RUN_ID)

@@ -1,5 +1,7 @@
 """Inputs move before their task can start, but only into spare memory."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from caravel.protocol.limits import KIB, MIB
@@ -8,8 +10,8 @@ from tests.support import wait_until_async
 
 
 async def prefetch_outputs(node, references):
-    node.plane.prefetcher.prefetch_outputs(RUN_ID, references, None)
-    await wait_until_async(lambda: not node.plane.fetcher.count_fetches())
+    node.plane.fetcher.prefetch_outputs(RUN_ID, references, 1.0)
+    await wait_until_async(lambda: not node.plane.fetcher.fetch_count)
 
 
 def count_stored_outputs(node, references):
@@ -44,8 +46,7 @@ async def test_prefetches_neither_spill_nor_cause_a_spill(tmp_path):
 async def test_task_that_joins_active_prefetches_gets_all_inputs(tmp_path):
     async with start_nodes(tmp_path, 2, memory_limit=4 * MIB) as (holder, reader):
         references = [await holder.add_output(index, MIB) for index in range(20)]
-        reader.plane.prefetcher.prefetch_outputs(RUN_ID, references, None)
-        reader.plane.prefetcher.cancel_prefetches(RUN_ID, references[:10])
+        reader.plane.fetcher.prefetch_outputs(RUN_ID, references, 1.0)
         await reader.fetch_and_verify(references)
         assert reader.counters.received_bytes == 20 * MIB
 
@@ -55,7 +56,12 @@ async def test_task_that_joins_active_prefetches_gets_all_inputs(tmp_path):
 async def test_abandoned_prefetches_leave_no_memory_and_block_no_later_one(tmp_path, ending):
     async with start_nodes(tmp_path, 3) as (holder, other_holder, reader):
         references = [await holder.add_output(index, 100 * KIB) for index in range(100)]
-        reader.plane.prefetcher.prefetch_outputs(RUN_ID, references, None)
+        if ending.endswith("cancel"):
+            reader.plane.fetcher.fetch_inputs(RUN_ID, references, 1.0, Mock(), task_index=7)
+        else:
+            reader.plane.fetcher.prefetch_outputs(RUN_ID, references, 1.0)
+        if ending == "active_cancel":
+            await wait_until_async(lambda: reader.counters.received_bytes, interval_s=0)
         if ending == "late_cancel":
             await prefetch_outputs(reader, [])
         if ending == "release":
@@ -63,7 +69,7 @@ async def test_abandoned_prefetches_leave_no_memory_and_block_no_later_one(tmp_p
         elif ending == "holder_loss":
             holder.close()
         else:
-            reader.plane.prefetcher.cancel_prefetches(RUN_ID, references)
+            reader.plane.fetcher.release_inputs(RUN_ID, references, task_index=7)
         later_reference = await other_holder.add_output(100, MIB)
         await prefetch_outputs(reader, [later_reference])
         await wait_until_async(lambda: reader.store.memory.used_size == MIB)
@@ -71,11 +77,11 @@ async def test_abandoned_prefetches_leave_no_memory_and_block_no_later_one(tmp_p
 
 
 @run_in_event_loop
-async def test_small_inputs_are_prefetched_until_memory_is_scarce(tmp_path):
+async def test_small_inputs_are_prefetched_only_into_spare_memory(tmp_path):
     async with start_nodes(tmp_path, 2, memory_limit=8 * MIB) as (holder, reader):
         references = [await holder.add_output(index, 10 * KIB) for index in range(64)]
         await prefetch_outputs(reader, references[:32])
-        await reader.add_output(100, 5 * MIB)
+        await reader.add_output(100, 6 * MIB)
         await prefetch_outputs(reader, references[32:])
         assert count_stored_outputs(reader, references) == 32
         await reader.fetch_and_verify(references)

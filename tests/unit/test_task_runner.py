@@ -97,7 +97,7 @@ def test_corrupt_spill_file_interrupts_its_reader(run_scenario, tmp_path):
         os.truncate(path, MIB)
         spec = harness.build_spec(len, [source])
         assert await harness.run_task(spec) == ("interrupted", None)
-        assert not harness.runner.fetch_inputs(spec, None)
+        assert not harness.runner.fetch_inputs(spec, 1.0)
         assert await harness.events.get() == ("fetched", [source])
 
     run_scenario(check_interruption)

@@ -18,7 +18,7 @@ from caravel.transport import connection as connection_module
 from caravel.transport import handshake
 from caravel.transport import listener as listener_module
 from caravel.transport.addresses import split_address
-from caravel.transport.connection import open_connection, open_raw_connection
+from caravel.transport.connection import open_connection
 from caravel.transport.credentials import (
     NODE_PRINCIPAL,
     create_node_credentials,
@@ -111,40 +111,6 @@ def test_messages_arrive_in_order_and_close_fires_once(credentials, run_loop):
         assert events == [*expected, b"last", "closed"]
 
     run_with_server(check_echo, credentials, run_loop)
-
-
-class BufferedReceiver(asyncio.BufferedProtocol):
-    def __init__(self):
-        self.buffer = bytearray(7)
-        self.received = bytearray()
-
-    def connection_made(self, transport):
-        self.transport = transport
-
-    def get_buffer(self, size_hint):
-        return self.buffer
-
-    def buffer_updated(self, byte_count):
-        self.received += self.buffer[:byte_count]
-
-
-@both_loops
-def test_raw_channel_delivers_data_sent_with_the_proof(credentials, run_loop):
-    async def check_raw_channel(server):
-        accepted, opened = BufferedReceiver(), BufferedReceiver()
-        server.listener.add_raw_channel("raw", lambda principal: accepted)
-        payload = os.urandom(5000)
-        await open_raw_connection(
-            server.listener.address, credentials, "raw", opened, initial_data=payload
-        )
-        await wait_until_async(lambda: accepted.received == payload)
-        opened.transport.write(payload)
-        accepted.transport.write(payload)
-        await wait_until_async(lambda: accepted.received == payload * 2)
-        await wait_until_async(lambda: opened.received == payload)
-        opened.transport.close()
-
-    run_with_server(check_raw_channel, credentials, run_loop)
 
 
 def test_wrong_secret_is_refused(credentials):
@@ -254,9 +220,9 @@ def test_silent_peer_is_closed_after_the_handshake_timeout(monkeypatch):
 def test_oversized_frame_closes_only_its_connection():
     async def check_limit(server):
         header = struct.pack("!I", 2 * MAX_FRAME_SIZE)
-        await open_raw_connection(
-            server.listener.address, server.credentials, "echo", asyncio.Protocol(), 10, header
-        )
+        connection, _ = await server.connect()
+        connection.flush()
+        connection._transport.write(header)
         await wait_until_async(lambda: server.connections and server.connections[0].is_closed)
         connection, events = await server.connect()
         connection.send(bytes(MAX_FRAME_SIZE + 1))

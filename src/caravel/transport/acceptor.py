@@ -29,6 +29,7 @@ class Acceptor:
         protocol_factory: Callable[[], asyncio.Protocol],
         context: ssl.SSLContext | None,
     ) -> None:
+        self.on_socket: Callable[[socket.socket], None] = self.serve_socket
         self._socket = server_socket
         self._protocol_factory = protocol_factory
         self._context = context
@@ -62,9 +63,12 @@ class Acceptor:
                 self._loop.remove_reader(self._socket.fileno())
                 self._resume_timer = self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
                 return
-            task = self._loop.create_task(self._create_transport(peer_socket))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            self.on_socket(peer_socket)
+
+    def serve_socket(self, peer_socket: socket.socket) -> None:
+        task = self._loop.create_task(self._create_transport(peer_socket))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
     async def _create_transport(self, peer_socket: socket.socket) -> None:
         try:

@@ -281,18 +281,3 @@ async def open_connection(
     # Deferred, so that the proof and the caller's first message share one write.
     asyncio.get_running_loop().call_soon(connection.flush)
     return connection
-
-
-async def open_raw_connection(
-    address: str,
-    credentials: Credentials,
-    channel: str,
-    protocol: asyncio.BaseProtocol,
-    timeout_s: float = HANDSHAKE_TIMEOUT_S,
-    initial_data: bytes = b"",
-) -> None:
-    """Connect `protocol` to a raw channel. `initial_data` shares one write with the proof."""
-    transport, proof = await _authenticate_node(address, credentials, channel, timeout_s)
-    transport.set_protocol(protocol)
-    transport.write(proof + initial_data)
-    protocol.connection_made(transport)

@@ -5,7 +5,7 @@ import hmac
 import logging
 import socket
 from collections.abc import Callable, Collection
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple, Protocol, cast
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_PENDING_HANDSHAKES
@@ -28,7 +28,12 @@ logger = logging.getLogger(__name__)
 
 class _Channel(NamedTuple):
     roles: Collection[str]
-    attach_protocol: Callable[[asyncio.Transport, Principal], asyncio.BaseProtocol]
+    message_type: Any
+    on_connection: Callable[[Connection], None]
+
+
+class _Abortable(Protocol):
+    def abort(self) -> None: ...
 
 
 class Listener:
@@ -40,8 +45,8 @@ class Listener:
         self.is_revoked: Callable[[Principal], bool] = lambda principal: False
         self.credentials = credentials
         self._channels: dict[str, _Channel] = {}
-        self._pending = _PendingHandshakes()
-        self._acceptor: Acceptor | None = None
+        self.pending_handshakes = _PendingHandshakes()
+        self.acceptor: Acceptor | None = None
 
     def add_channel(
         self,
@@ -51,32 +56,9 @@ class Listener:
         roles: Collection[str] = ("node",),
     ) -> None:
         """Receive `message_type` on `channel`. `on_connection` sets the connection's callbacks."""
-
-        def attach_protocol(transport: asyncio.Transport, principal: Principal) -> Connection:
-            connection = Connection(transport, principal, message_type)
-            connection.signing_key = self.credentials.secret
-            on_connection(connection)
-            return connection
-
-        self._register_channel(channel, _Channel(roles, attach_protocol))
-
-    def add_raw_channel(
-        self,
-        channel: str,
-        protocol_factory: Callable[[Principal], asyncio.BaseProtocol],
-        roles: Collection[str] = ("node",),
-    ) -> None:
-        """Serve `channel` without framing, with a `Protocol` or a `BufferedProtocol`."""
-
-        def attach_protocol(
-            transport: asyncio.Transport, principal: Principal
-        ) -> asyncio.BaseProtocol:
-            protocol = protocol_factory(principal)
-            transport.set_protocol(protocol)
-            protocol.connection_made(transport)
-            return protocol
-
-        self._register_channel(channel, _Channel(roles, attach_protocol))
+        if len(channel.encode()) > handshake.MAX_CHANNEL_SIZE:
+            raise ValueError(f"{channel=} exceeds {handshake.MAX_CHANNEL_SIZE} bytes")
+        self._channels[channel] = _Channel(roles, message_type, on_connection)
 
     async def start(self, address: str) -> None:
         """Listen on `address`. Port 0 selects a free port, which `self.address` then names."""
@@ -86,19 +68,14 @@ class Listener:
         server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
         self.address = join_address(split_address(address)[0], server_socket.getsockname()[1])
-        self._acceptor = Acceptor(server_socket, lambda: _ServerHandshake(self), context)
+        self.acceptor = Acceptor(server_socket, lambda: _ServerHandshake(self), context)
 
     def close(self) -> None:
         """Stop accepting. Authenticated connections belong to their channels and stay open."""
-        if self._acceptor is not None:
-            self._acceptor.close()
-            self._acceptor = None
-        self._pending.abort_all()
-
-    def _register_channel(self, name: str, channel: _Channel) -> None:
-        if len(name.encode()) > handshake.MAX_CHANNEL_SIZE:
-            raise ValueError(f"channel={name!r} exceeds {handshake.MAX_CHANNEL_SIZE} bytes")
-        self._channels[name] = channel
+        if self.acceptor is not None:
+            self.acceptor.close()
+            self.acceptor = None
+        self.pending_handshakes.abort_all()
 
     def _authorize_principal(self, principal: Principal, channel: str) -> Status:
         if channel not in self._channels:
@@ -114,10 +91,10 @@ class _PendingHandshakes:
     """Bounds the number and the age of unauthenticated connections, with one shared timer."""
 
     def __init__(self) -> None:
-        self._deadlines: dict[asyncio.Transport, float] = {}  # Oldest first.
+        self._deadlines: dict[_Abortable, float] = {}  # Oldest first.
         self._timer: asyncio.TimerHandle | None = None
 
-    def add(self, transport: asyncio.Transport) -> None:
+    def add(self, transport: _Abortable) -> None:
         if len(self._deadlines) >= MAX_PENDING_HANDSHAKES:
             self._abort_oldest()
         loop = asyncio.get_running_loop()
@@ -125,7 +102,7 @@ class _PendingHandshakes:
         if self._timer is None:
             self._timer = loop.call_later(HANDSHAKE_TIMEOUT_S, self._abort_expired)
 
-    def discard(self, transport: asyncio.Transport) -> None:
+    def discard(self, transport: _Abortable) -> None:
         self._deadlines.pop(transport, None)
 
     def abort_all(self) -> None:
@@ -162,10 +139,10 @@ class _ServerHandshake(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._listener._pending.add(self._transport)
+        self._listener.pending_handshakes.add(self._transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._listener._pending.discard(self._transport)
+        self._listener.pending_handshakes.discard(self._transport)
 
     def data_received(self, data: bytes) -> None:
         if self._transport.is_closing():
@@ -202,29 +179,16 @@ class _ServerHandshake(asyncio.Protocol):
         if not hmac.compare_digest(self._received[:PROOF_SIZE], self._expected_proof):
             self._refuse_peer("the client proof is wrong")
             return
-        self._listener._pending.discard(self._transport)
+        self._listener.pending_handshakes.discard(self._transport)
         select_congestion_control(self._transport, self._principal)
         channel = self._listener._channels[self._channel]
-        protocol = channel.attach_protocol(self._transport, self._principal)
-        _deliver_data(self._transport, protocol, self._received[PROOF_SIZE:])
+        connection = Connection(self._transport, self._principal, channel.message_type)
+        connection.signing_key = self._listener.credentials.secret
+        channel.on_connection(connection)
+        if len(self._received) > PROOF_SIZE:
+            connection.data_received(self._received[PROOF_SIZE:])
 
     def _refuse_peer(self, reason: str) -> None:
         # Debug level: an unauthenticated peer must not be able to fill the log.
         logger.debug("refused peer=%s: %s", self._transport.get_extra_info("peername"), reason)
         self._transport.close()
-
-
-def _deliver_data(
-    transport: asyncio.Transport, protocol: asyncio.BaseProtocol, data: bytes
-) -> None:
-    """Pass `protocol` the bytes that arrived in the same read as the client proof."""
-    if isinstance(protocol, asyncio.BufferedProtocol):
-        remaining = memoryview(data)
-        while remaining and not transport.is_closing():
-            with memoryview(protocol.get_buffer(len(remaining))) as buffer:
-                byte_count = min(len(buffer), len(remaining))
-                buffer[:byte_count] = remaining[:byte_count]
-            protocol.buffer_updated(byte_count)
-            remaining = remaining[byte_count:]
-    elif data:
-        cast(asyncio.Protocol, protocol).data_received(data)

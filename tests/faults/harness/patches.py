@@ -12,7 +12,7 @@ from caravel.raft import compaction, core
 from caravel.raft.directory import WalFile
 from caravel.store.blobs import collector
 from caravel.worker.data.download import Download
-from caravel.worker.data.server import _ReaderConnection
+from caravel.worker.data.server import ReaderConnection
 from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.task_runner import TaskRunner
 from caravel.worker.network import WorkerNetwork
@@ -95,18 +95,20 @@ def signal_delegation_sender():
 
 
 def signal_transfer_receiver():
-    return _patch_method(signal_transfer_receiver, Download, "record_progress")
+    return _patch_method(signal_transfer_receiver, Download, "record_data")
 
 
 def signal_transfer_sender():
-    send_frame = _ReaderConnection._send_frame
+    send_data = ReaderConnection.send_data
 
-    async def send_half_and_signal(connection, buffer, offset, available_size):
-        size = await send_frame(connection, buffer, offset, min(available_size, buffer.size // 2))
-        _trigger_failpoint(signal_transfer_sender)
-        return size
+    def send_half_and_signal(connection, transfer_id, content, offset, size):
+        if not isinstance(content, bytes) and size > 1:
+            send_data(connection, transfer_id, content, offset, size // 2)
+            _trigger_failpoint(signal_transfer_sender)
+            offset, size = offset + size // 2, size - size // 2
+        send_data(connection, transfer_id, content, offset, size)
 
-    return patch.object(_ReaderConnection, "_send_frame", send_half_and_signal)
+    return patch.object(ReaderConnection, "send_data", send_half_and_signal)
 
 
 def signal_during_revocation():

@@ -16,6 +16,7 @@ from caravel.protocol.worker_messages import (
     FailAttempt,
     HandOver,
     Heartbeat,
+    HoldersSuspected,
     Membership,
     Register,
     RequestOffer,
@@ -159,6 +160,10 @@ class WorkerGateway:
             if (session := self.registry.sessions.get(worker_id)) and session.heartbeat_at:
                 session.heartbeat.is_complete = True
                 self._answer_heartbeat(session)
+        if lost_ids := [item for item in worker_ids if item not in self.registry.sessions]:
+            for session in self.registry.sessions.values():
+                if session.run_ids:  # It may be waiting for their outputs.
+                    session.connection.send(HoldersSuspected(lost_ids))
         self.offers.offer_all_runs()
 
     def handle_tick(self) -> None:

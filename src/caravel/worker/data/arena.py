@@ -4,9 +4,9 @@ import asyncio
 import mmap
 import os
 from bisect import bisect_left, bisect_right, insort
+from concurrent.futures import ThreadPoolExecutor
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
-from caravel.worker.data.buffers import Buffer
 
 # Pages that stay free for one to two intervals go back to the kernel, so that other processes
 # reuse them instead of raising the machine's peak. See journal/fresh-pages.md.
@@ -84,7 +84,7 @@ class Arena:
         self.view = self.mapping.view
         self._allocator = ExtentAllocator(capacity)
         self._retained_region_count = _RETAINED_SHARE * capacity / _REGION_SIZE
-        self._populate_slots = asyncio.Semaphore(_POPULATE_THREAD_COUNT)
+        self._threads = ThreadPoolExecutor(_POPULATE_THREAD_COUNT, "caravel-pages")
         self._tick_count = 0
         self._trim_ticks: dict[int, int] = {}  # When to trim each region that had an extent freed.
         self._trim_timer: asyncio.Handle | None = None
@@ -103,14 +103,18 @@ class Arena:
         if self._trim_timer is None:
             self._start_interval()
 
-    def has_fresh_pages(self, extent: Buffer) -> bool:
-        return bool(self.mapping.list_missing_huge_pages(extent.offset, extent.size))
+    def get_view(self, offset: int, size: int) -> memoryview:
+        return self.view[offset : offset + size]
 
-    async def populate_extent(self, extent: Buffer) -> None:
-        """Allocate the pages of `extent` outside the event loop."""
-        async with self._populate_slots:
-            await asyncio.to_thread(self.mapping.populate_range, extent.offset, extent.size)
-        extent.has_fresh_pages = self.has_fresh_pages(extent)
+    def find_fresh_page(self, start: int, end: int) -> int:
+        """Return the first offset from `start` on that lacks its huge page, or else `end`."""
+        offsets = self.mapping.list_missing_huge_pages(start, end - start)
+        return max(offsets[0], start) if offsets else end
+
+    def populate_range(self, offset: int, size: int) -> asyncio.Future[None]:
+        """Allocate the pages of a range outside the event loop."""
+        loop = asyncio.get_running_loop()
+        return loop.run_in_executor(self._threads, self.mapping.populate_range, offset, size)
 
     def get_resident_size(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512
@@ -119,6 +123,7 @@ class Arena:
         """Close the descriptor. The mapping lasts until its last view is dropped."""
         if self._trim_timer is not None:
             self._trim_timer.cancel()
+        self._threads.shutdown(cancel_futures=True)
         os.close(self.descriptor)
 
     def _start_interval(self) -> None:

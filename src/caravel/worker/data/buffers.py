@@ -14,10 +14,9 @@ class Buffer:
     """
 
     __slots__ = (
-        "_arena_view",
         "_on_free",
         "_reference_count",
-        "has_fresh_pages",
+        "_view",
         "offset",
         "path",
         "size",
@@ -29,14 +28,13 @@ class Buffer:
         on_free: Callable[["Buffer"], None],
         *,
         offset: int = 0,
-        arena_view: memoryview | None = None,
+        view: memoryview | None = None,
         path: str | None = None,
     ) -> None:
         self.size = size
         self.offset = offset
         self.path = path
-        self.has_fresh_pages = False  # Populating it failed, so writes cause page faults.
-        self._arena_view = arena_view
+        self._view = view
         self._on_free = on_free
         self._reference_count = 1
 
@@ -50,8 +48,8 @@ class Buffer:
 
     def map_view(self) -> memoryview:
         """Return a shared, writable view. A spill file stays mapped until the view is dropped."""
-        if self._arena_view is not None:
-            return self._arena_view
+        if self._view is not None:
+            return self._view
         assert self.path is not None
         with open(self.path, "r+b", buffering=0, opener=open_without_symlink) as file:
             return memoryview(mmap.mmap(file.fileno(), self.size))

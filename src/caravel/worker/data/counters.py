@@ -16,4 +16,3 @@ class DataCounters(msgspec.Struct):
     redirects: int = 0
     digest_mismatches: int = 0
     opened_connections: int = 0
-    datagram_timeouts: int = 0

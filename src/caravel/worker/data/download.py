@@ -1,100 +1,71 @@
-"""One attempt to read one object from one source."""
+"""The destination of an arriving object."""
 
-import asyncio
-import enum
 from collections.abc import Callable
 
 import xxhash
 
-from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.errors import StorageFullError
 from caravel.worker.data.buffers import Buffer
-from caravel.worker.data.wire import FetchRequest
+from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.data.objects import ObjectKey
 
 
-class Outcome(enum.Enum):
-    COMPLETE = enum.auto()
-    REDIRECTED = enum.auto()
-    MISSING = enum.auto()  # The source lacks the object, refused the connection or is silent.
-    CORRUPT = enum.auto()
-    ABORTED = enum.auto()  # The source is a working relay that lost its own source.
-    INTERRUPTED = enum.auto()  # A connection closed or a datagram was lost; the source may work.
+def _ignore_change() -> None:
+    pass
 
 
 class Download:
-    """Collects a bulk object in `buffer`, and a small one, which has no buffer, in `data`."""
+    """Fills `buffer`, whose reference it takes over. Relays may send the readable prefix.
 
-    __slots__ = (
-        "_on_end",
-        "_progress",
-        "buffer",
-        "data",
-        "hasher",
-        "outcome",
-        "received_size",
-        "redirect_target",
-        "request",
-        "size",
-        "source",
-        "view",
-        "written_size",
-    )
+    `on_change` is called when `writable_size`, `readable_size` or `error` changes other than in a
+    call of `record_data`.
+    """
 
-    def __init__(
-        self,
-        source: WorkerId,
-        request: FetchRequest,
-        size: int,
-        buffer: Buffer | None,
-        on_end: Callable[["Download"], None],
-    ) -> None:
-        self.source = source
-        self.request = request
-        self.size = size
+    def __init__(self, key: ObjectKey, buffer: Buffer) -> None:
+        self.key = key
         self.buffer = buffer
-        self.view = None if buffer is None or buffer.path else buffer.map_view()
-        self.data = b""
-        self.received_size = 0
-        self.written_size = 0  # A relay may send this prefix of `buffer`.
-        self.hasher = xxhash.xxh3_128()
-        self.outcome: Outcome | None = None
-        self.redirect_target: WorkerId | None = None
-        self._on_end = on_end
-        self._progress: asyncio.Future[None] | None = None
+        self.writable_size = buffer.size
+        self.readable_size = 0
+        self.error: StorageFullError | None = None
+        self.is_stored = self.is_closed = False
+        self.on_change: Callable[[], None] = _ignore_change
+        self.relay_callbacks: list[Callable[[], None]] = []  # Called once, on progress or a close.
+        self._hasher = xxhash.xxh3_128()
 
-    def append_data(self, data: bytes | memoryview) -> None:
-        if self.view is None:
-            self.data += data
-        else:
-            self.view[self.received_size : self.received_size + len(data)] = data
-        self.hasher.update(data)
-        self.record_progress(len(data))
+    def get_target(self, size: int) -> memoryview:
+        """Return the destination of the next `size` bytes."""
+        return self.buffer.map_view()[self.readable_size : self.readable_size + size]
 
-    def record_progress(self, byte_count: int) -> None:
-        """Count bytes that are already written and hashed, and wake the relays."""
-        self.written_size = self.received_size = self.received_size + byte_count
-        self._notify_progress()
+    def record_data(self, data: memoryview) -> None:
+        """`data`, a prefix of the last target, has arrived."""
+        self._hasher.update(data)
+        self.readable_size += len(data)
+        if self.relay_callbacks:
+            self.notify_relays()
 
-    def get_progress_future(self) -> asyncio.Future[None]:
-        """Return a shared future, not to be cancelled, for the next bytes or the outcome."""
-        if self._progress is None:
-            self._progress = asyncio.get_running_loop().create_future()
-        return self._progress
+    def is_intact(self) -> bool:
+        return self._hasher.digest() == self.key[2]
 
-    def is_backlogged(self) -> bool:
-        """Return whether reading must pause until the progress future is done."""
-        return False
+    def store_object(self, store: ObjectStore) -> None:
+        self.is_stored = True
+        self.buffer.retain()
+        store.add_buffer(self.key, self.buffer, is_primary=False)
 
-    def verify_digest(self) -> Outcome:
-        is_intact = self.hasher.digest() == self.request.key[2]
-        return Outcome.COMPLETE if is_intact else Outcome.CORRUPT
+    def close(self) -> None:
+        self.is_closed, self.on_change = True, _ignore_change
+        self.notify_relays()
+        self.buffer.release()
 
-    def set_outcome(self, outcome: Outcome) -> None:
-        self.outcome = outcome
-        self.view = None
-        self._notify_progress()
-        self._on_end(self)
+    def notify_relays(self) -> None:
+        callbacks, self.relay_callbacks = self.relay_callbacks, []
+        for callback in callbacks:
+            callback()
 
-    def _notify_progress(self) -> None:
-        if self._progress is not None:
-            self._progress.set_result(None)
-            self._progress = None
+
+class HeapDownload(Download):
+    """Its buffer is on the heap and holds a reservation, which passes to the stored `bytes`."""
+
+    def store_object(self, store: ObjectStore) -> None:
+        self.is_stored = True
+        self.buffer.retain()
+        store.add_reserved_bytes(self.key, bytes(self.buffer.map_view()))

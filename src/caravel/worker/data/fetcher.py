@@ -1,72 +1,95 @@
-"""Brings the inputs of tasks into the local object store."""
+"""Brings the inputs of tasks into the local object store, without I/O."""
 
-import asyncio
-from collections.abc import Iterable
+import functools
+import itertools
+from collections.abc import Callable, Iterable
+from typing import Protocol
 
-from caravel.protocol import limits
 from caravel.protocol.errors import StorageFullError
-from caravel.protocol.identifiers import (
-    RunId,
-    WorkerId,
-    compute_digest,
-)
+from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference
+from caravel.protocol.transfer_limits import MAX_QUEUED_PREFETCH_COUNT
+from caravel.worker.data import wire
+from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
-from caravel.worker.data.datagrams import DatagramEndpoint
 from caravel.worker.data.download import Download
-from caravel.worker.data.object_fetch import (
-    BlobReader,
-    FetchCallback,
-    FetchContext,
-    FetchWaiter,
-    ObjectFetch,
-)
+from caravel.worker.data.link_meter import LinkMeter
+from caravel.worker.data.object_fetch import FetchCallback, FetchWaiter, ObjectFetch
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
-from caravel.worker.data.pool import ConnectionPool
-from caravel.worker.data.sources import SourceSelector
+from caravel.worker.data.sources import SourceMonitor
 from caravel.worker.data.window import FetchWindow
 
-_STARTS_PER_ITERATION = 16
+# Each may need a handshake, and commits wait for the event loop meanwhile.
+_OPENED_TRANSFERS_PER_UPDATE = 16
+_GRANTS_PER_WINDOW = 3
+# Allows for a stale pooled connection and two resets.
+_MAX_INTERRUPTION_COUNT = 3
+
+
+class FetchNetwork(Protocol):
+    """No method calls back into the fetcher before it returns."""
+
+    def send_messages(self, source: WorkerId, messages: list[wire.ReaderMessage]) -> None:
+        """Send in order, on a new connection if there is none."""
+
+    def disconnect_source(self, source: WorkerId) -> None: ...
+
+
+class FetchStorage(Protocol):
+    """No method calls back into the fetcher before it returns."""
+
+    def create_download(self, key: ObjectKey, size: int, may_spill: bool) -> Download | None:
+        """Return None if the object fits only in a spill file and `may_spill` is false."""
+
+    def read_stored_output(
+        self, key: ObjectKey, size: int, on_done: Callable[[StorageFullError | None], None]
+    ) -> Callable[[], object]:
+        """Try to add the shard's copy to the object store. Return a function that cancels that."""
 
 
 class Fetcher:
-    """Keeps one fetch per object, however many tasks wait for it."""
+    """Keeps one fetch per object, however many tasks wait for it.
+
+    A fetch asks the holder, which may redirect it to a relay, and last the shard. It continues at
+    the same offset when its source changes. With `is_zero_copy`, it acknowledges bulk objects.
+    """
+
+    network: FetchNetwork
 
     def __init__(
         self,
         worker_id: WorkerId,
+        clock: Clock,
         store: ObjectStore,
-        pool: ConnectionPool,
-        datagrams: DatagramEndpoint,
-        blob_client: BlobReader,
+        storage: FetchStorage,
         counters: DataCounters,
+        is_zero_copy: bool,
     ) -> None:
+        self.meter = LinkMeter()
+        self.sources = SourceMonitor(clock, self._handle_silence)
+        self.fetch_count = 0
         self._worker_id = worker_id
+        self._clock = clock
         self._store = store
-        self._pool = pool
-        self._datagrams = datagrams
-        self._context = FetchContext(store, pool, blob_client, counters, self._handle_fetch_end)
+        self._storage = storage
         self._counters = counters
-        self._loop = asyncio.get_running_loop()
-        self._fetches: dict[ObjectKey, ObjectFetch] = {}
-        # Most fetches end with one datagram from the holder, and never get an `ObjectFetch`.
-        self._datagram_waiters: dict[ObjectKey, list[tuple[FetchWaiter, OutputReference]]] = {}
-        datagrams.on_result = self._handle_datagram_result
-        self._small_window = FetchWindow[ObjectFetch](
-            limits.MAX_SMALL_FETCH_COUNT, limits.MAX_SMALL_FETCH_COUNT_PER_HOLDER
-        )
-        self._bulk_window = FetchWindow[ObjectFetch](
-            limits.MAX_BULK_FETCH_COUNT, limits.MAX_BULK_FETCH_COUNT_PER_HOLDER
-        )
-        self._is_start_scheduled = False
+        self._is_zero_copy = is_zero_copy
+        self._window = FetchWindow(self.meter)
+        self._fetches: dict[RunId, dict[ObjectKey, ObjectFetch]] = {}
+        self._transfers: dict[int, ObjectFetch] = {}
+        self._numbers = itertools.count()
+        self._outbox: dict[WorkerId, list[wire.ReaderMessage]] = {}
+        self._finished_waiters: list[tuple[RunId, FetchWaiter]] = []
+        self._is_update_scheduled = self._is_timer_scheduled = False
 
     def fetch_inputs(
         self,
         run_id: RunId,
         references: Iterable[OutputReference],
-        source_hint: WorkerId | None,
+        deadline_s: float,
         on_done: FetchCallback,
+        task_index: int | None = None,
     ) -> bool:
         """Return True if all `references` are local. Otherwise `on_done` is called later.
 
@@ -75,124 +98,306 @@ class Fetcher:
         waiter = None
         for reference in references:
             key = run_id, reference.task_index, reference.digest
-            if reference.inline_data is not None or self._store.mark_awaited(key):
-                continue
-            if waiter is None:
-                waiter = FetchWaiter(on_done, source_hint)
-            waiter.remaining_count += 1
-            holder = reference.holder
-            if key in self._datagram_waiters:
-                self._datagram_waiters[key].append((waiter, reference))
-            elif (
-                key not in self._fetches
-                and holder is not None
-                and holder != self._worker_id
-                and not self._pool.has_short_timeout(holder)
-                and self._datagrams.request_object(key, holder, reference.size)
-            ):
-                self._datagram_waiters[key] = [(waiter, reference)]
-            else:
-                self._join_fetch(key, waiter, reference)
+            if reference.inline_data is None and not self._store.mark_awaited(key):
+                waiter = waiter or FetchWaiter(on_done, task_index)
+                waiter.remaining_count += 1
+                self._request_object(key, reference, deadline_s).waiters.append((waiter, reference))
         return waiter is None
 
-    def prefetch_output(
-        self,
-        key: ObjectKey,
-        reference: OutputReference,
-        source_hint: WorkerId | None,
-        on_done: FetchCallback,
+    def prefetch_outputs(
+        self, run_id: RunId, references: Iterable[OutputReference], deadline_s: float
     ) -> None:
-        """Fetch an absent bulk object, unless it needs a spill file. `on_done` is called later."""
-        waiter = FetchWaiter(on_done, source_hint)
-        waiter.is_prefetch, waiter.remaining_count = True, 1
-        self._join_fetch(key, waiter, reference)
+        """Fetch into spare memory. A failure has no effect: a task fetches what it lacks."""
+        for reference in references:
+            key = run_id, reference.task_index, reference.digest
+            is_local = reference.inline_data is not None or self._store.mark_prefetched(key)
+            if not is_local and self.fetch_count < MAX_QUEUED_PREFETCH_COUNT:
+                self._request_object(key, reference, deadline_s)
 
-    def get_download(self, key: ObjectKey) -> Download | None:
-        fetch = self._fetches.get(key)
-        return None if fetch is None else fetch.download
-
-    def count_fetches(self) -> int:
-        return len(self._fetches) + len(self._datagram_waiters)
+    def release_inputs(
+        self, run_id: RunId, references: Iterable[OutputReference], task_index: int
+    ) -> None:
+        """Undo `fetch_inputs` for a task that will not start here soon."""
+        for reference in references:
+            key = run_id, reference.task_index, reference.digest
+            self._store.unmark_awaited(key)
+            if (fetch := self.get_fetch(key)) and fetch.waiters:
+                fetch.waiters = [item for item in fetch.waiters if item[0].task_index != task_index]
+                # The holder may have made this worker a relay.
+                if not fetch.waiters and (fetch.download is None or reference.reader_count == 1):
+                    self._remove_fetch(fetch)
 
     def release_run(self, run_id: RunId) -> None:
-        """Cancel the run's fetches, with no callback. Downloads in flight are discarded later."""
-        for key in [key for key in self._fetches if key[0] == run_id]:
-            self._fetches.pop(key).cancel()
-        for key in [key for key in self._datagram_waiters if key[0] == run_id]:
-            del self._datagram_waiters[key]
+        """Cancel the run's fetches, with no callback."""
+        for fetch in list(self._fetches.get(run_id, {}).values()):
+            self._remove_fetch(fetch)
+        self._finished_waiters[:] = [item for item in self._finished_waiters if item[0] != run_id]
 
     def close(self) -> None:
-        self._datagram_waiters.clear()
-        while self._fetches:
-            self._fetches.popitem()[1].cancel()
+        for run_id in list(self._fetches):
+            self.release_run(run_id)
+        self._finished_waiters.clear()
+        self._outbox.clear()
 
-    def _handle_datagram_result(self, key: ObjectKey, data: bytes) -> None:
-        self._counters.received_bytes += len(data)
-        waiters = self._datagram_waiters.pop(key, None)
-        if waiters is None:  # The run was released.
-            return
-        is_intact = compute_digest(data) == key[2]
-        if is_intact and self._store.add_input(key, data, waiters[0][1].reader_count > 1):
-            self._counters.fetches += 1
-            for waiter, _ in waiters:
-                waiter.finish_input()
-            return
-        for waiter, reference in waiters:
-            self._join_fetch(key, waiter, reference)
-        if is_intact:
-            self._fetches[key].unstored_data = data
-        elif data:
-            self._counters.digest_mismatches += 1
+    def get_fetch(self, key: ObjectKey) -> ObjectFetch | None:
+        fetches = self._fetches.get(key[0])
+        return None if fetches is None else fetches.get(key)
 
-    def _join_fetch(self, key: ObjectKey, waiter: FetchWaiter, reference: OutputReference) -> None:
-        fetch = self._fetches.get(key)
+    def get_download(self, transfer_id: int) -> Download | None:
+        """Return the destination of the transfer's bytes, or None if it was closed."""
+        fetch = self._transfers.get(transfer_id)
+        return None if fetch is None else fetch.download
+
+    def expedite_fetch(self, fetch: ObjectFetch, due_at: float) -> None:
+        if due_at < fetch.due_at and fetch.source is not None:
+            self._window.remove_fetch(fetch)
+            fetch.due_at = due_at
+            self._window.add_fetch(fetch)
+            if fetch.transfer_id is not None:
+                self._extend_grant(fetch, fetch.granted_size)
+            self._schedule_update()
+
+    def handle_message(self, message: wire.SourceMessage) -> None:
+        fetch = self._transfers.get(message.transfer_id)
         if fetch is None:
-            sources = SourceSelector(self._worker_id, reference, waiter.source_hint)
-            fetch = self._fetches[key] = ObjectFetch(key, sources, self._context)
-            self._get_window(fetch).add_item(fetch.initial_holder, fetch)
-            self._schedule_start()
-        else:
-            fetch.sources.update_reference(reference)
-        fetch.waiters.append((waiter, reference))
-
-    def _get_window(self, fetch: ObjectFetch) -> FetchWindow[ObjectFetch]:
-        return self._bulk_window if fetch.is_bulk else self._small_window
-
-    def _schedule_start(self) -> None:
-        if not self._is_start_scheduled:
-            self._is_start_scheduled = True
-            self._loop.call_soon(self._start_fetches)
-
-    def _start_fetches(self) -> None:
-        self._is_start_scheduled = False
-        for window in (self._small_window, self._bulk_window):
-            for _ in range(_STARTS_PER_ITERATION):
-                if not window.has_admissible_item():
-                    break
-                window.admit_item().start()
-            else:
-                self._schedule_start()
-
-    def _handle_fetch_end(self, fetch: ObjectFetch, error: StorageFullError | None) -> None:
-        window = self._get_window(fetch)
-        window.finish_item(fetch.initial_holder)
-        if window.has_admissible_item():
-            self._schedule_start()
-        if fetch.is_cancelled:
             return
-        stored = self._store.get_object(fetch.key)
-        if stored is None:
-            self._counters.failed_fetches += not fetch.is_prefetch()
+        if fetch.opened_at is not None:
+            self.meter.record_latency(self._clock.get_time() - fetch.opened_at)
+            fetch.opened_at = None
+        if type(message) is wire.ObjectMissing:
+            self._end_transfer(fetch, notifies_source=False)
+            self._replace_source(fetch)
+        elif type(message) is wire.RedirectTransfer:
+            self._counters.redirects += 1
+            self._end_transfer(fetch, notifies_source=False)
+            self._set_source(fetch, message.relay)
+            if self.sources.is_suspected(message.relay):
+                self._replace_source(fetch)
+
+    def handle_data(self, transfer_id: int, size: int) -> None:
+        """The download of the open transfer `transfer_id` has received `size` more bytes."""
+        fetch = self._transfers[transfer_id]
+        self.meter.received_size += size
+        self._counters.received_bytes += size
+        fetch.unreceived_size -= size
+        fetch.interruption_count = 0
+        if not fetch.unreceived_size:
+            is_retained = self._is_zero_copy and wire.is_bulk_size(fetch.reference.size)
+            self._end_transfer(fetch, notifies_source=is_retained)
+            self._handle_download_change(fetch)
+        elif fetch.granted_size < fetch.reference.size or self.fetch_count > len(self._transfers):
+            self._schedule_update()
+
+    def handle_disconnect(self, source: WorkerId) -> None:
+        """The connection to `source` has ended, and with it the open transfers."""
+        is_lost = self.sources.is_lost(source)
+        for fetch in self._window.list_fetches(source):
+            if fetch.transfer_id is not None:
+                self._end_transfer(fetch, notifies_source=False)
+                fetch.interruption_count += 1
+            is_exhausted = fetch.interruption_count > _MAX_INTERRUPTION_COUNT
+            if fetch.unreceived_size and (is_lost or is_exhausted):
+                self._replace_source(fetch)
+            self._schedule_update()
+
+    def _handle_silence(self, source: WorkerId) -> None:
+        self.network.disconnect_source(source)
+        self._outbox.pop(source, None)
+        self.handle_disconnect(source)
+
+    def _request_object(
+        self, key: ObjectKey, reference: OutputReference, deadline_s: float
+    ) -> ObjectFetch:
+        due_at = self._clock.get_time() + wire.compute_slack_s(deadline_s)
+        fetch = self.get_fetch(key)
+        if fetch is None:
+            fetch = ObjectFetch(key, reference, due_at, next(self._numbers), reference.size)
+            self._fetches.setdefault(key[0], {})[key] = fetch
+            self.fetch_count += 1
+            self._ask_holder(fetch)
+        elif reference.generation > fetch.reference.generation:
+            fetch.reference, fetch.failed_sources = reference, []
+            if fetch.source is not None and fetch.unreceived_size:
+                self._ask_holder(fetch)
+        self.expedite_fetch(fetch, due_at)
+        return fetch
+
+    def _replace_source(self, fetch: ObjectFetch) -> None:
+        assert fetch.source is not None
+        fetch.failed_sources.append(fetch.source)
+        self._ask_holder(fetch)
+
+    def _find_holder(self, fetch: ObjectFetch) -> WorkerId | None:
+        holder = fetch.reference.holder
+        if holder is None or holder == self._worker_id or holder in fetch.failed_sources:
+            return None
+        return None if self.sources.is_lost(holder) else holder
+
+    def _ask_holder(self, fetch: ObjectFetch) -> None:
+        self._set_source(fetch, self._find_holder(fetch))
+        if fetch.source is None:
+            self._clock.call_later(0, functools.partial(self._ask_shard, fetch))
+
+    def _ask_shard(self, fetch: ObjectFetch) -> None:
+        if self.get_fetch(fetch.key) is not fetch:
+            return
+        if self._find_holder(fetch):  # The output was restored meanwhile.
+            self._ask_holder(fetch)
+        elif fetch.reference.is_stored and fetch.waiters:
+            self._discard_download(fetch)
+            fetch.cancel_stored_read = self._storage.read_stored_output(
+                fetch.key, fetch.reference.size, functools.partial(self._finish_fetch, fetch)
+            )
         else:
-            stored.is_cacheable = fetch.sources.reference.reader_count > 1
-            if fetch.is_prefetch():
-                stored.is_awaited = False
-                self._store.mark_prefetched(fetch.key)
-                self._counters.prefetched_bytes += stored.size
+            self._finish_fetch(fetch)
+
+    def _set_source(self, fetch: ObjectFetch, source: WorkerId | None) -> None:
+        if fetch.transfer_id is not None:
+            self._end_transfer(fetch, notifies_source=True)
+        if fetch.source is not None:
+            self._window.remove_fetch(fetch)
+        fetch.source, fetch.interruption_count = source, 0
+        if source is not None:
+            self._window.add_fetch(fetch)
+        self._schedule_update()
+
+    def _schedule_update(self) -> None:
+        if not self._is_update_scheduled:
+            self._is_update_scheduled = True
+            self._clock.call_later(0, self._update_transfers)
+
+    def _handle_timer(self) -> None:
+        self._is_timer_scheduled = False
+        self._schedule_update()
+
+    def _update_transfers(self) -> None:
+        """Run the callbacks, which may add fetches, and then grant what the window admits."""
+        while self._finished_waiters:
+            _, waiter = self._finished_waiters.pop(0)
+            waiter.on_done([] if waiter.error else waiter.missing, waiter.error)
+        self._is_update_scheduled = False
+        now = self._clock.get_time()
+        max_transfer_count = len(self._transfers) + _OPENED_TRANSFERS_PER_UPDATE
+        for fetch in self._window.select_fetches(now):
+            self._grant_bytes(fetch)
+            if len(self._transfers) == max_transfer_count:
+                self._schedule_update()
+                break
+        self.meter.record_state(now, is_busy=bool(self._transfers))
+        outbox, self._outbox = self._outbox, {}
+        for source, messages in outbox.items():
+            self.network.send_messages(source, messages)
+        if self._window.is_full and not self._is_timer_scheduled:
+            self._is_timer_scheduled = True
+            self._clock.call_later(self._window.duration_s, self._handle_timer)
+
+    def _grant_bytes(self, fetch: ObjectFetch) -> None:
+        download = fetch.download or self._create_download(fetch)
+        if download is None:
+            self._finish_fetch(fetch)
+            return
+        offset, window_size = fetch.get_received_size(), self._window.size
+        granted_size = min(offset + window_size, download.writable_size)
+        if fetch.transfer_id is None:
+            if granted_size > offset:
+                self._open_transfer(fetch, granted_size)
+        elif granted_size > fetch.granted_size and (
+            granted_size == download.writable_size
+            or granted_size - fetch.granted_size >= window_size // _GRANTS_PER_WINDOW
+        ):
+            self._extend_grant(fetch, granted_size)
+
+    def _create_download(self, fetch: ObjectFetch) -> Download | None:
+        size = fetch.reference.size
+        is_needed = any(waiter.error is None for waiter, _ in fetch.waiters)
+        if self._store.get_object(fetch.key) is None and (
+            is_needed or (not fetch.waiters and self._store.memory.has_spare_memory(size))
+        ):
+            fetch.download = self._storage.create_download(fetch.key, size, may_spill=is_needed)
+        if fetch.download is not None:
+            fetch.download.on_change = functools.partial(self._handle_download_change, fetch)
+        return fetch.download
+
+    def _open_transfer(self, fetch: ObjectFetch, granted_size: int) -> None:
+        assert fetch.source is not None
+        fetch.transfer_id, fetch.opened_at = next(self._numbers), self._clock.get_time()
+        fetch.start_offset, fetch.granted_size = fetch.get_received_size(), granted_size
+        self._transfers[fetch.transfer_id] = fetch
+        self.sources.add_transfer(fetch.source)
+        message = wire.OpenTransfer(
+            fetch.transfer_id,
+            fetch.key,
+            fetch.start_offset,
+            granted_size,
+            fetch.due_at - fetch.opened_at,
+            fetch.source != fetch.reference.holder,
+            fetch.failed_sources,
+        )
+        self._outbox.setdefault(fetch.source, []).append(message)
+
+    def _extend_grant(self, fetch: ObjectFetch, granted_size: int) -> None:
+        assert fetch.source is not None and fetch.transfer_id is not None
+        fetch.granted_size, slack_s = granted_size, fetch.due_at - self._clock.get_time()
+        message = wire.ExtendGrant(fetch.transfer_id, granted_size, slack_s)
+        self._outbox.setdefault(fetch.source, []).append(message)
+
+    def _end_transfer(self, fetch: ObjectFetch, notifies_source: bool) -> None:
+        assert fetch.source is not None and fetch.transfer_id is not None
+        if notifies_source:
+            self._outbox.setdefault(fetch.source, []).append(wire.CloseTransfer(fetch.transfer_id))
+        del self._transfers[fetch.transfer_id]
+        self.sources.remove_transfer(fetch.source)
+        fetch.transfer_id = None
+        self._schedule_update()
+
+    def _handle_download_change(self, fetch: ObjectFetch) -> None:
+        download = fetch.download
+        assert download is not None
+        self._schedule_update()
+        if download.error is not None:
+            self._finish_fetch(fetch, download.error)
+        elif download.readable_size < fetch.reference.size:
+            return
+        elif download.is_intact():
+            download.store_object(self._store)
+            self._finish_fetch(fetch)
+        else:
+            self._counters.digest_mismatches += 1
+            self._discard_download(fetch)
+            # After a change of source, the damage may be in the bytes of an earlier one.
+            if not fetch.start_offset:
+                self._replace_source(fetch)
+
+    def _discard_download(self, fetch: ObjectFetch) -> None:
+        if fetch.download is not None:
+            fetch.download.close()
+            fetch.download, fetch.unreceived_size = None, fetch.reference.size
+
+    def _remove_fetch(self, fetch: ObjectFetch) -> None:
+        self._set_source(fetch, None)
+        self._discard_download(fetch)
+        if fetch.cancel_stored_read is not None:
+            fetch.cancel_stored_read()
+        run_id = fetch.key[0]
+        del self._fetches[run_id][fetch.key]
+        if not self._fetches[run_id]:
+            del self._fetches[run_id]
+        self.fetch_count -= 1
+
+    def _finish_fetch(self, fetch: ObjectFetch, error: StorageFullError | None = None) -> None:
+        self._remove_fetch(fetch)
         self._counters.fetches += 1
-        del self._fetches[fetch.key]
+        is_local = self._store.mark_fetched(
+            fetch.key, fetch.reference.reader_count, is_awaited=bool(fetch.waiters)
+        )
+        if fetch.waiters:
+            self._counters.failed_fetches += not is_local
+        elif is_local:
+            self._counters.prefetched_bytes += fetch.reference.size
         for waiter, reference in fetch.waiters:
             waiter.error = waiter.error or error
-            if stored is None:
+            if not is_local:
                 waiter.missing.append(reference)
-            waiter.finish_input()
+            waiter.remaining_count -= 1
+            if not waiter.remaining_count:
+                self._finished_waiters.append((fetch.key[0], waiter))

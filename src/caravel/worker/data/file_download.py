@@ -2,23 +2,19 @@
 
 import asyncio
 import functools
-import logging
-from collections.abc import Callable
 
 from caravel.file_system import open_without_symlink, write_fully
-from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import MIB
-from caravel.worker.data.buffers import Buffer
-from caravel.worker.data.download import Download, Outcome
+from caravel.worker.data.download import Download
+from caravel.worker.data.memory_manager import MemoryManager
+from caravel.worker.data.objects import ObjectKey
 from caravel.worker.data.spill import SpillDirectory
-from caravel.worker.data.wire import FetchRequest
 
-logger = logging.getLogger(__name__)
-
-_WRITE_SIZE = 1 * MIB
+MAX_UNWRITTEN_SIZE = 2 * MIB
 
 
-def _write_chunks(path: str, offset: int, chunks: list[bytes]) -> int:
+def _write_chunks(path: str, offset: int, chunks: list[memoryview]) -> int:
     """Write `chunks` at `offset`, and return the offset of their end."""
     with open(path, "r+b", buffering=0, opener=open_without_symlink) as file:
         for chunk in chunks:
@@ -28,61 +24,46 @@ def _write_chunks(path: str, offset: int, chunks: list[bytes]) -> int:
 
 
 class FileDownload(Download):
-    """Has at most one write in flight. Its outcome takes effect after the last write."""
-
-    __slots__ = ("_chunks", "_deferred_outcome", "_has_write_failed", "_is_writing", "_spill")
+    """Has at most one write in flight."""
 
     def __init__(
-        self,
-        source: WorkerId,
-        request: FetchRequest,
-        buffer: Buffer,
-        spill: SpillDirectory,
-        on_end: Callable[[Download], None],
+        self, key: ObjectKey, size: int, memory: MemoryManager, spill: SpillDirectory
     ) -> None:
-        super().__init__(source, request, buffer.size, buffer, on_end)
+        super().__init__(key, memory.create_file(size, None, self._handle_file))
+        self.writable_size = 0
         self._spill = spill
-        self._chunks: list[bytes] = []
+        self._chunks: list[memoryview] = []
         self._is_writing = False
-        self._has_write_failed = False
-        self._deferred_outcome: Outcome | None = None
 
-    def append_data(self, data: bytes | memoryview) -> None:
-        self.hasher.update(data)
-        self.received_size += len(data)
-        if not self._has_write_failed:
-            self._chunks.append(bytes(data))
-            self._advance_writing()
+    def get_target(self, size: int) -> memoryview:
+        return memoryview(bytearray(size))
 
-    def is_backlogged(self) -> bool:
-        return self._is_writing and self.received_size - self.written_size >= 2 * _WRITE_SIZE
+    def record_data(self, data: memoryview) -> None:
+        self._hasher.update(data)
+        self._chunks.append(data)
+        if not self._is_writing:
+            self._start_write()
 
-    def set_outcome(self, outcome: Outcome) -> None:
-        self._deferred_outcome = outcome
-        self._advance_writing()
+    def _handle_file(self, error: StorageFullError | None) -> None:
+        self.error = error
+        self.writable_size = min(self.readable_size + MAX_UNWRITTEN_SIZE, self.buffer.size)
+        self.on_change()
 
-    def _advance_writing(self) -> None:
-        if self._is_writing:
-            return
-        outcome = self._deferred_outcome
-        if self._chunks and (outcome or self.received_size - self.written_size >= _WRITE_SIZE):
-            assert self.buffer is not None and self.buffer.path is not None
-            chunks, self._chunks = self._chunks, []
-            write = functools.partial(_write_chunks, self.buffer.path, self.written_size, chunks)
-            self._is_writing = True
-            self._spill.run_in_thread(write, self.buffer).add_done_callback(self._handle_write)
-        elif outcome is not None:
-            super().set_outcome(Outcome.INTERRUPTED if self._has_write_failed else outcome)
+    def _start_write(self) -> None:
+        assert self.buffer.path is not None
+        chunks, self._chunks, self._is_writing = self._chunks, [], True
+        write = functools.partial(_write_chunks, self.buffer.path, self.readable_size, chunks)
+        self._spill.run_in_thread(write, self.buffer).add_done_callback(self._handle_write)
 
     def _handle_write(self, result: asyncio.Future[int]) -> None:
         if result.cancelled():  # The worker is shutting down.
             return
-        self._is_writing = False
         try:
-            self.written_size = result.result()
+            self.readable_size, self._is_writing = result.result(), False
         except OSError as error:
-            logger.warning("cannot write a fetched object to its spill file: %s", error)
-            self._has_write_failed = True
-            self._chunks.clear()
-        self._notify_progress()
-        self._advance_writing()
+            self._handle_file(self._spill.build_error(self.buffer.size, error))
+            return
+        if self._chunks and not self.is_closed:
+            self._start_write()
+        self.notify_relays()
+        self._handle_file(None)

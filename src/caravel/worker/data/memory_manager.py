@@ -1,22 +1,21 @@
-"""Keeps a worker's objects within its memory limit, by eviction and spilling.
+"""Keeps a worker's objects within its memory limit, by eviction and spilling, without I/O.
 
 No allocation waits for memory, so none can deadlock: it evicts what is evictable and otherwise gets
 a spill file. Spilling in the background keeps that rare. A spilled object is never loaded again;
 executors map its file.
 """
 
-import asyncio
 import logging
 from collections.abc import Callable, Iterable
-from pathlib import Path
+from typing import Protocol
 
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import MIB
-from caravel.worker.data.arena import Arena, round_to_pages
+from caravel.worker.data.arena import round_to_pages
 from caravel.worker.data.buffers import Buffer
+from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.objects import ObjectQueue, StoredObject
-from caravel.worker.data.spill import SpillDirectory
 
 logger = logging.getLogger(__name__)
 
@@ -25,40 +24,72 @@ _SCARCE_SHARE = 0.5
 _SPILL_SHARE = 0.8
 _PREFETCH_SHARE = 0.75  # Including the prefetched objects.
 _SPILL_RETRY_DELAY_S = 5.0
-# A cache beyond both of these is evicted before an allocation, because fresh pages are costly.
+# Beyond both of these, copies that are unlikely to be read again are evicted before an allocation,
+# because fresh pages are costly.
 _CACHE_SHARE = 1 / 16
 _MIN_CACHE_LIMIT = 128 * MIB
+
+FileCallback = Callable[[StorageFullError | None], None]
+
+
+class ExtentSource(Protocol):
+    def allocate(self, size: int) -> int | None: ...
+
+    def free(self, offset: int, size: int) -> None: ...
+
+    def get_view(self, offset: int, size: int) -> memoryview: ...
+
+
+class SpillDisk(Protocol):
+    """An operation retains its file, and calls `on_done` after the method has returned."""
+
+    def allocate_file(self, size: int) -> Buffer: ...
+
+    def write_file(
+        self, file: Buffer, data: bytes | memoryview | None, on_done: FileCallback
+    ) -> None:
+        """Write `data`, or reserve the file's size, once all released files are removed."""
+
+    def read_file(
+        self, file: Buffer, offset: int, size: int, on_done: Callable[[bytes | None], None]
+    ) -> None:
+        """`on_done` receives None if the file is damaged."""
 
 
 class MemoryManager:
     def __init__(
         self,
         memory_limit: int,
-        spill_directory: Path,
+        clock: Clock,
+        arena: ExtentSource,
+        spill: SpillDisk,
         counters: DataCounters,
         remove_object: Callable[[StoredObject], None],
         unpin_objects: Callable[[Iterable[StoredObject]], None],
     ) -> None:
         self.used_size = 0
         self.peak_unevictable_size = 0
-        self.arena = Arena(memory_limit)
-        self.spill = SpillDirectory(spill_directory, counters)
+        self.spill = spill
         self.prefetched = ObjectQueue()  # Evicted only if nothing else can be.
         self._limit = memory_limit
+        self._clock = clock
+        self._arena = arena
         self._counters = counters
         self._remove_object = remove_object
         self._unpin_objects = unpin_objects
         self._evictable = ObjectQueue()
+        self._reusable = ObjectQueue()
         self._spillable = ObjectQueue()
         self._evictable_files = ObjectQueue()
-        self._spill_task: asyncio.Task[None] | None = None
+        self._is_spilling = False
 
     def reserve_memory(self, size: int) -> bool:
         """Charge `size` bytes to the limit, or return False if eviction cannot free them."""
-        unevictable_size = self.used_size - self._evictable.size - self.prefetched.size + size
+        unevictable_size = self._get_unevictable_size() + size
         if unevictable_size > _SPILL_SHARE * self._limit:
-            if self._spill_task is None and self._spillable.objects:
-                self._spill_task = asyncio.create_task(self._spill_objects())
+            if not self._is_spilling and self._spillable.objects:
+                self._is_spilling = True
+                self._clock.call_later(0, self._spill_next_object)
             if unevictable_size > self._limit:
                 return False
         while self.used_size + size > self._limit:
@@ -78,25 +109,34 @@ class MemoryManager:
         charged_size = round_to_pages(size)
         if not self.reserve_memory(charged_size):
             return None
-        while (offset := self.arena.allocate(size)) is None:
+        while (offset := self._arena.allocate(size)) is None:
             if not self._evict_from_memory():
                 self.used_size -= charged_size
                 return None
-        view = self.arena.view[offset : offset + size]
-        return Buffer(size, self._free_extent, offset=offset, arena_view=view)
+        view = self._arena.get_view(offset, size)
+        return Buffer(size, self._free_extent, offset=offset, view=view)
 
-    async def allocate(self, size: int) -> Buffer:
-        """Return an arena extent or else a spill file. Raises `StorageFullError`."""
-        return self.try_allocate(size) or await self.create_file(size, None)
+    def create_file(
+        self, size: int, data: bytes | memoryview | None, on_done: FileCallback
+    ) -> Buffer:
+        """Return a file that holds `data`, or `size` reserved bytes, once `on_done` gets None."""
 
-    async def create_file(self, size: int, data: bytes | memoryview | None) -> Buffer:
-        try:
-            return await self.spill.create_file(size, data)
-        except StorageFullError:
-            while self._evictable_files.objects:
-                self._evict_oldest(self._evictable_files)
-        await self.spill.wait_for_removals()
-        return await self.spill.create_file(size, data)
+        def handle_first_attempt(error: StorageFullError | None) -> None:
+            if error is None:
+                on_done(None)
+            else:
+                while self._evictable_files.objects:
+                    self._evict_oldest(self._evictable_files)
+                self.spill.write_file(file, data, on_done)
+            file.release()
+
+        file = self.spill.allocate_file(size)
+        file.retain()
+        self.spill.write_file(file, data, handle_first_attempt)
+        return file
+
+    def release_reservation(self, buffer: Buffer) -> None:
+        self.used_size -= buffer.size
 
     def release_content(self, content: bytes | Buffer) -> None:
         if isinstance(content, bytes):
@@ -119,25 +159,20 @@ class MemoryManager:
                 self._evict_oldest(self._evictable_files)
             self._evictable_files.append(stored)
         else:
-            self._evictable.append(stored)
+            (self._reusable if stored.is_reusable else self._evictable).append(stored)
 
     def is_memory_scarce(self) -> bool:
         return self._get_unevictable_size() > _SCARCE_SHARE * self._limit
 
     def has_spare_memory(self, size: int) -> bool:
-        return self.used_size - self._evictable.size + size <= _PREFETCH_SHARE * self._limit
-
-    def close(self) -> None:
-        if self._spill_task is not None:
-            self._spill_task.cancel()
-        self.spill.close()
-        self.arena.close()
+        needed_size = self._get_unevictable_size() + self.prefetched.size
+        return needed_size + size <= _PREFETCH_SHARE * self._limit
 
     def _get_unevictable_size(self) -> int:
-        return self.used_size - self._evictable.size - self.prefetched.size
+        return self.used_size - self._evictable.size - self._reusable.size - self.prefetched.size
 
     def _evict_from_memory(self) -> bool:
-        for queue in (self._evictable, self.prefetched):
+        for queue in (self._evictable, self._reusable, self.prefetched):
             if queue.objects:
                 self._evict_oldest(queue)
                 return True
@@ -150,30 +185,28 @@ class MemoryManager:
 
     def _free_extent(self, buffer: Buffer) -> None:
         self.used_size -= round_to_pages(buffer.size)
-        self.arena.free(buffer.offset, buffer.size)
+        self._arena.free(buffer.offset, buffer.size)
 
-    async def _spill_objects(self) -> None:
-        threshold = _SPILL_SHARE * self._limit
-        try:
-            while self._spillable.objects and self._get_unevictable_size() > threshold:
-                await self._spill_object(self._spillable.get_oldest())
-        except StorageFullError as error:
-            logger.warning("cannot spill: %s", error)
-            await asyncio.sleep(_SPILL_RETRY_DELAY_S)
-        finally:
-            self._spill_task = None
+    def _spill_next_object(self) -> None:
+        is_needed = self._get_unevictable_size() > _SPILL_SHARE * self._limit
+        self._is_spilling = is_needed and bool(self._spillable.objects)
+        if not self._is_spilling:
+            return
 
-    async def _spill_object(self, stored: StoredObject) -> None:
-        content = stored.content
-        stored.pin_count += 1
-        stored.leave_queue()
-        try:
-            data = content.map_view() if isinstance(content, Buffer) else content
-            file = await self.create_file(stored.size, data)
-            if stored.pin_count > 1:  # An executor began to read the extent meanwhile.
+        def handle_file(error: StorageFullError | None) -> None:
+            if error or stored.pin_count > 1:  # An executor may have begun to read the extent.
                 file.release()
             else:
                 stored.content, stored.is_spilled = file, True
                 self.release_content(content)
-        finally:
             self._unpin_objects([stored])
+            if error:
+                logger.warning("cannot spill: %s", error)
+            self._clock.call_later(_SPILL_RETRY_DELAY_S if error else 0, self._spill_next_object)
+
+        stored = self._spillable.get_oldest()
+        content = stored.content
+        stored.pin_count += 1
+        stored.leave_queue()
+        data = content.map_view() if isinstance(content, Buffer) else content
+        file = self.create_file(stored.size, data, handle_file)

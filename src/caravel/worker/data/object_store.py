@@ -1,32 +1,39 @@
 """The objects of one worker, and the pins and flags that keep them from eviction."""
 
-import functools
 from collections.abc import Iterable
-from pathlib import Path
 
-from caravel.file_system import write_fully
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.tasks import OutputReference
 from caravel.worker.data.buffers import Buffer
+from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
-from caravel.worker.data.memory_manager import MemoryManager
+from caravel.worker.data.memory_manager import ExtentSource, MemoryManager, SpillDisk
 from caravel.worker.data.objects import ObjectKey, StoredObject
-from caravel.worker.data.spill_verification import find_corrupt_objects
+
+# The readers of a less shared output, such as a tile's neighbors, run at about the same time.
+MIN_REUSABLE_READER_COUNT = 16
 
 
 class _RunObjects:
-    __slots__ = ("by_key", "primaries")
+    __slots__ = ("by_key", "fetched_indices", "primaries")
 
     def __init__(self) -> None:
         self.by_key: dict[ObjectKey, StoredObject] = {}
         self.primaries: dict[int, ObjectKey] = {}  # By task index.
+        self.fetched_indices: set[int] = set()  # Of the outputs that have several readers.
 
 
 class ObjectStore:
-    def __init__(self, memory_limit: int, spill_directory: Path, counters: DataCounters) -> None:
+    def __init__(
+        self,
+        memory_limit: int,
+        clock: Clock,
+        arena: ExtentSource,
+        spill: SpillDisk,
+        counters: DataCounters,
+    ) -> None:
         self.memory = MemoryManager(
-            memory_limit, spill_directory, counters, self._remove_object, self.unpin_objects
+            memory_limit, clock, arena, spill, counters, self._remove_object, self.unpin_objects
         )
         self._counters = counters
         self._runs: dict[RunId, _RunObjects] = {}
@@ -42,51 +49,13 @@ class ObjectStore:
         self._add_object(StoredObject(key, data, is_primary))
         return True
 
-    def add_input(self, key: ObjectKey, data: bytes, is_cacheable: bool) -> bool:
-        """Store small `data` that a local task awaits. Return False if memory is full."""
-        if not self.memory.reserve_memory(len(data)):
-            return False
-        stored = StoredObject(key, data, False)
-        stored.is_cacheable = is_cacheable
-        self._add_object(stored)
-        return True
-
-    def cache_bytes(self, key: ObjectKey, data: bytes) -> None:
-        """Store small `data` as an evictable copy, unless memory is full."""
-        if self.memory.reserve_memory(len(data)):
-            stored = StoredObject(key, data, is_primary=False)
-            stored.is_awaited = False
-            self._add_object(stored)
-
-    async def add_data(
-        self, key: ObjectKey, data: bytes | memoryview, is_primary: bool = True
-    ) -> None:
-        """Store a copy of `data`, of any size. Raises `StorageFullError`."""
-        size = len(data)
-        if size <= MAX_HEAP_OBJECT_SIZE and self.add_bytes(key, bytes(data), is_primary):
-            return
-        run = self._runs.setdefault(key[0], _RunObjects())
-        buffer = self.memory.try_allocate(size) or await self.memory.create_file(size, data)
-        try:
-            if buffer.path is None:
-                descriptor = self.memory.arena.descriptor
-                copy = functools.partial(write_fully, descriptor, data, buffer.offset)
-                await self.memory.spill.run_in_thread(copy, buffer)
-            if self._runs.get(key[0]) is run:  # Otherwise the run was released meanwhile.
-                buffer.retain()
-                self.add_buffer(key, buffer, is_primary)
-        finally:
-            buffer.release()
+    def add_reserved_bytes(self, key: ObjectKey, data: bytes) -> None:
+        """Store a small input, whose memory the caller has reserved."""
+        self._add_object(StoredObject(key, data, is_primary=False))
 
     def get_object(self, key: ObjectKey) -> StoredObject | None:
         run = self._runs.get(key[0])
         return None if run is None else run.by_key.get(key)
-
-    def get_heap_data(self, key: ObjectKey) -> bytes | None:
-        """Return the content of `key` if it is on the heap, where it needs no pin."""
-        run = self._runs.get(key[0])
-        stored = None if run is None else run.by_key.get(key)
-        return stored.content if stored and isinstance(stored.content, bytes) else None
 
     def mark_awaited(self, key: ObjectKey) -> bool:
         """Return whether `key` is stored, and if so prevent its eviction until it is pinned.
@@ -111,9 +80,23 @@ class ObjectStore:
             self.memory.prefetched.append(stored)
         return True
 
-    def unmark_prefetched(self, key: ObjectKey) -> None:
-        if (stored := self.get_object(key)) and stored.queue is self.memory.prefetched:
+    def unmark_awaited(self, key: ObjectKey) -> None:
+        if (stored := self.get_object(key)) and stored.is_awaited:
+            stored.is_awaited = False
             self.memory.requeue_object(stored)
+
+    def mark_fetched(self, key: ObjectKey, reader_count: int, is_awaited: bool) -> bool:
+        """Return whether `key` is stored, and if so decide how long this copy stays."""
+        stored = self.get_object(key)
+        if stored is None:
+            return False
+        stored.is_cacheable = reader_count > 1
+        if stored.is_cacheable:
+            indices = self._runs[key[0]].fetched_indices
+            stored.is_reusable = reader_count >= MIN_REUSABLE_READER_COUNT or key[1] in indices
+            indices.add(key[1])
+        stored.is_awaited = is_awaited
+        return self.mark_awaited(key) if is_awaited else self.mark_prefetched(key)
 
     def mark_primary(self, key: ObjectKey) -> bool:
         """Return whether `key` is stored, and if so prevent its eviction until it is consumed."""
@@ -169,14 +152,6 @@ class ObjectStore:
             else:
                 self.memory.requeue_object(stored)
 
-    async def verify_spilled(self, objects: Iterable[StoredObject]) -> bool:
-        """Check the digests of the spilled ones of the pinned `objects`; remove corrupt ones."""
-        corrupt_objects = await find_corrupt_objects(self.memory.spill, objects)
-        self._counters.digest_mismatches += len(corrupt_objects)
-        for stored in corrupt_objects:
-            self._remove_object(stored)
-        return not corrupt_objects
-
     def discard_object(self, key: ObjectKey) -> None:
         if stored := self.get_object(key):
             self._remove_object(stored)
@@ -200,11 +175,12 @@ class ObjectStore:
     def count_objects(self) -> int:
         return sum(len(run.by_key) for run in self._runs.values())
 
+    def _track_run(self, run_id: RunId) -> _RunObjects:
+        return self._runs.get(run_id) or self._runs.setdefault(run_id, _RunObjects())
+
     def _add_object(self, stored: StoredObject) -> None:
         run_id, task_index, _ = key = stored.key
-        run = self._runs.get(run_id)
-        if run is None:
-            run = self._runs[run_id] = _RunObjects()
+        run = self._track_run(run_id)
         if stored.is_primary:
             run.primaries[task_index] = key
         existing = run.by_key.setdefault(key, stored)

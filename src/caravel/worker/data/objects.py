@@ -24,6 +24,7 @@ class StoredObject:
         "is_cacheable",
         "is_primary",
         "is_removed",
+        "is_reusable",
         "is_spilled",
         "key",
         "pin_count",
@@ -44,6 +45,8 @@ class StoredObject:
         # An output that only local tasks read is lost together with their outputs, so caching it
         # would shorten no recomputation, and would make the next output fault in fresh pages.
         self.is_cacheable = not is_primary
+        # Later tasks will probably read it, so it is evicted only when memory is full.
+        self.is_reusable = key[1] == BLOB_TASK_INDEX
         self.is_removed = False
         self.pin_count = 0
         self.queue: ObjectQueue | None = None

@@ -1,21 +1,21 @@
-"""Composes a worker's object store, data server and fetcher."""
+"""Composes a worker's object store, fetcher and sender, and their connections."""
 
 from pathlib import Path
 
 import msgspec
 
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.transport.bulk_endpoint import BulkEndpoint
 from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
+from caravel.worker.data.clock import LoopClock
 from caravel.worker.data.counters import DataCounters
-from caravel.worker.data.datagrams import DatagramEndpoint
+from caravel.worker.data.fetch_storage import BlobReader, LocalFetchStorage
 from caravel.worker.data.fetcher import Fetcher
-from caravel.worker.data.object_fetch import BlobReader
-from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.data.local_store import LocalStore
 from caravel.worker.data.pool import ConnectionPool
-from caravel.worker.data.prefetcher import Prefetcher
+from caravel.worker.data.sender import Sender
 from caravel.worker.data.server import DataServer
-from caravel.worker.data.wire import DATA_CHANNEL
 
 SPILL_DIRECTORY_NAME = "spill"
 
@@ -33,19 +33,19 @@ class DataPlane:
         blob_client: BlobReader,
     ) -> None:
         self.counters = counters = DataCounters()
-        self.store = store = ObjectStore(memory_limit, directory / SPILL_DIRECTORY_NAME, counters)
-        self.pool = ConnectionPool(credentials, counters)
-        self._datagrams = DatagramEndpoint(worker_id, credentials.secret, store, counters)
-        self.fetcher = Fetcher(worker_id, store, self.pool, self._datagrams, blob_client, counters)
-        self.prefetcher = Prefetcher(store, self.fetcher)
-        self._server = DataServer(store, self.fetcher.get_download, credentials.uses_tls, counters)
-        listener.add_raw_channel(DATA_CHANNEL, self._server.create_protocol)
+        self.store = store = LocalStore(memory_limit, directory / SPILL_DIRECTORY_NAME, counters)
+        clock, storage = LoopClock(), LocalFetchStorage(store, blob_client)
+        is_zero_copy = not credentials.uses_tls
+        self.fetcher = Fetcher(worker_id, clock, store, storage, counters, is_zero_copy)
+        self.sender = Sender(clock, store, self.fetcher, counters, is_zero_copy)
+        endpoint = BulkEndpoint(listener, worker_id)
+        self.pool = self.fetcher.network = ConnectionPool(endpoint, self.fetcher, counters)
+        self.server = DataServer(endpoint, self.sender, store.arena.descriptor)
 
     def release_run(self, run_id: RunId) -> None:
         self.fetcher.release_run(run_id)
-        self._server.relay_tree.release_run(run_id)
+        self.sender.release_run(run_id)
         self.store.release_run(run_id)
-        self.prefetcher.release_run(run_id)
 
     def get_metrics(self) -> dict[str, float]:
         totals = msgspec.structs.asdict(self.counters)
@@ -54,15 +54,15 @@ class DataPlane:
             "worker_objects": self.store.count_objects(),
             "worker_object_memory_bytes": self.store.memory.used_size,
             "worker_peak_unevictable_bytes": self.store.memory.peak_unevictable_size,
-            "worker_arena_resident_bytes": self.store.memory.arena.get_resident_size(),
-            "worker_spill_file_bytes": self.store.memory.spill.size,
-            "worker_active_fetches": self.fetcher.count_fetches(),
-            "worker_data_connections": self.pool.count_connections(),
+            "worker_arena_resident_bytes": self.store.arena.get_resident_size(),
+            "worker_spill_file_bytes": self.store.spill.size,
+            "worker_active_fetches": self.fetcher.fetch_count,
+            "worker_data_connections": len(self.pool.streams),
+            "worker_link_bytes_per_second": self.fetcher.meter.rate,
         }
 
     def close(self) -> None:
         self.fetcher.close()
-        self._datagrams.close()
         self.pool.close()
-        self._server.close()
-        self.store.memory.close()
+        self.server.close()
+        self.store.close()

@@ -1,179 +1,99 @@
-"""The reader's bounded pool of data connections, and its suspicion of failed sources."""
+"""Connects the fetcher to its sources, with one bulk stream for each."""
 
-import asyncio
 import logging
-import mmap
-from collections import deque
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
 
 from caravel.protocol.identifiers import WorkerId, get_worker_address
-from caravel.protocol.limits import BULK_CONNECTION_LIFETIME_S, MAX_IDLE_DATA_CONNECTION_COUNT
-from caravel.transport.connection import CONNECT_ERRORS, open_raw_connection
-from caravel.transport.credentials import Credentials
+from caravel.protocol.transfer_limits import MAX_IDLE_DATA_CONNECTION_COUNT
+from caravel.transport.bulk_endpoint import BulkEndpoint
+from caravel.transport.bulk_stream import BulkStream
+from caravel.transport.framing import get_decoder
+from caravel.worker.data import wire
 from caravel.worker.data.counters import DataCounters
-from caravel.worker.data.download import Download, Outcome
-from caravel.worker.data.source_connection import LOOP_READ_SIZE, SourceConnection
-from caravel.worker.data.wire import DATA_CHANNEL, SILENCE_TIMEOUT_S
+from caravel.worker.data.fetcher import Fetcher
 
 logger = logging.getLogger(__name__)
 
-SUSPICION_DURATION_S = 2.0
-# Silence is counted in timer ticks, so a stall of this process counts as one tick at most.
-_SILENT_TICK_LIMIT = 6
-# For a source that a shard suspects. It exceeds the keepalive interval, so a live source passes.
-_SHORT_SILENT_TICK_LIMIT = 3
-_TICK_INTERVAL_S = SILENCE_TIMEOUT_S / _SILENT_TICK_LIMIT
-_READ_THREAD_COUNT = 8
-# Bulk connections take turns, so that their number does not lengthen an event loop iteration.
-_READS_PER_ITERATION = 3
-
-
-class _SuspectedSources:
-    """A set whose members expire after `SUSPICION_DURATION_S`."""
-
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._loop = loop
-        self._deadlines: dict[WorkerId, float] = {}
-
-    def __contains__(self, source: WorkerId) -> bool:
-        deadline = self._deadlines.get(source)
-        return deadline is not None and self._loop.time() < deadline
-
-    def add_sources(self, sources: list[WorkerId]) -> None:
-        now = self._loop.time()
-        unexpired = {source: end for source, end in self._deadlines.items() if end > now}
-        self._deadlines = unexpired | dict.fromkeys(sources, now + SUSPICION_DURATION_S)
+# Keeps a header within one Noise message, also with the longest host names.
+_MESSAGES_PER_HEADER = 32
+_encode = msgspec.msgpack.Encoder().encode
+_decode = get_decoder(wire.SourceMessage).decode
 
 
 class ConnectionPool:
-    """Has up to two connections per source, so that small objects never queue behind bulk ones."""
+    """Implements `FetchNetwork`."""
 
-    def __init__(self, credentials: Credentials, counters: DataCounters) -> None:
-        self._credentials = credentials
+    def __init__(self, endpoint: BulkEndpoint, fetcher: Fetcher, counters: DataCounters) -> None:
+        self.fetcher = fetcher
+        self.streams: dict[WorkerId, BulkStream] = {}  # Least recently used first.
+        self._endpoint = endpoint
         self._counters = counters
-        self._loop = asyncio.get_running_loop()
-        self._busy: dict[tuple[WorkerId, bool], SourceConnection] = {}
-        self._idle: dict[tuple[WorkerId, bool], SourceConnection] = {}  # Oldest first.
-        self._connect_tasks: dict[SourceConnection, asyncio.Task[None]] = {}
-        self._failed_sources = _SuspectedSources(self._loop)
-        self._short_timeout_sources = _SuspectedSources(self._loop)
-        self._scheduled_reads: deque[Callable[[], None]] = deque()
-        self._scratch: memoryview | None = None
-        self._timer: asyncio.TimerHandle | None = None
-        self._expiry_timer: asyncio.TimerHandle | None = None
-        # The TLS state belongs to the event loop's transport, so no thread can read the socket.
-        self._threads = (
-            None if credentials.uses_tls else ThreadPoolExecutor(_READ_THREAD_COUNT, "caravel-read")
-        )
 
-    def start_download(self, download: Download) -> None:
-        lane = download.source, download.buffer is not None
-        connection = self._busy.get(lane)
-        if connection is None:
-            connection = self._idle.pop(lane, None) or self._open_connection(*lane)
-            self._busy[lane] = connection
-            if self._timer is None:
-                self._timer = self._loop.call_later(_TICK_INTERVAL_S, self._count_silence)
-        connection.add_download(download)
+    def send_messages(self, source: WorkerId, messages: list[wire.ReaderMessage]) -> None:
+        for start in range(0, len(messages), _MESSAGES_PER_HEADER):
+            header = _encode(messages[start : start + _MESSAGES_PER_HEADER])
+            if stream := self.streams.pop(source, None):
+                stream.send_frame(header)
+            else:
+                self._counters.opened_connections += 1
+                stream = self._endpoint.open_stream(
+                    get_worker_address(source), source, header, _SourceHandler(self, source)
+                )
+            self.streams[source] = stream
+        self._close_idle_streams()
 
-    def is_suspected(self, source: WorkerId) -> bool:
-        return source in self._failed_sources
-
-    def shorten_timeouts(self, sources: list[WorkerId]) -> None:
-        """For `SUSPICION_DURATION_S`, send `sources` no datagram, and wait less for their data."""
-        self._short_timeout_sources.add_sources(sources)
-
-    def has_short_timeout(self, source: WorkerId) -> bool:
-        return source in self._short_timeout_sources
-
-    def count_connections(self) -> int:
-        return len(self._busy) + len(self._idle)
+    def disconnect_source(self, source: WorkerId) -> None:
+        if stream := self.streams.pop(source, None):
+            stream.close()
 
     def close(self) -> None:
-        for connection in [*self._busy.values(), *self._idle.values()]:
-            connection.close(Outcome.MISSING)
-        if self._threads is not None:
-            self._threads.shutdown()
+        for source in list(self.streams):
+            self.disconnect_source(source)
 
-    def _open_connection(self, source: WorkerId, is_bulk: bool) -> SourceConnection:
-        if self._scratch is None:
-            self._scratch = memoryview(mmap.mmap(-1, LOOP_READ_SIZE, mmap.MAP_PRIVATE))
-        connection = SourceConnection(
-            source,
-            is_bulk,
-            self._scratch,
-            self._threads,
-            self._schedule_read,
-            self._handle_idle,
-            self._handle_close,
-        )
-        self._connect_tasks[connection] = self._loop.create_task(self._connect_source(connection))
-        self._counters.opened_connections += 1
-        return connection
+    def _close_idle_streams(self) -> None:
+        busy_sources = self.fetcher.sources.transfer_counts
+        while len(self.streams) - len(busy_sources) > MAX_IDLE_DATA_CONNECTION_COUNT:
+            self.disconnect_source(next(item for item in self.streams if item not in busy_sources))
 
-    async def _connect_source(self, connection: SourceConnection) -> None:
-        address = get_worker_address(connection.source)
-        try:
-            await open_raw_connection(address, self._credentials, DATA_CHANNEL, connection)
-        except CONNECT_ERRORS as error:
-            self._suspect_source(connection, str(error))
-        finally:
-            self._connect_tasks.pop(connection, None)
 
-    def _schedule_read(self, continue_reading: Callable[[], None]) -> None:
-        if not self._scheduled_reads:
-            self._loop.call_soon(self._continue_reads)
-        self._scheduled_reads.append(continue_reading)
+class _SourceHandler:
+    """Implements `BulkHandler`."""
 
-    def _continue_reads(self) -> None:
-        if len(self._scheduled_reads) > _READS_PER_ITERATION:
-            self._loop.call_soon(self._continue_reads)
-        for _ in range(min(len(self._scheduled_reads), _READS_PER_ITERATION)):
-            self._scheduled_reads.popleft()()
+    __slots__ = ("_fetcher", "_pool", "_source", "_transfer_id")
 
-    def _handle_idle(self, connection: SourceConnection) -> None:
-        self._remove_connection(connection)
-        self._idle[connection.source, connection.is_bulk] = connection
-        if len(self._idle) > MAX_IDLE_DATA_CONNECTION_COUNT:
-            next(iter(self._idle.values())).close(Outcome.INTERRUPTED)
-        if self._expiry_timer is None and self._credentials.uses_tls:
-            self._expiry_timer = self._loop.call_later(
-                BULK_CONNECTION_LIFETIME_S, self._close_idle_connections
-            )
+    def __init__(self, pool: ConnectionPool, source: WorkerId) -> None:
+        self._pool = pool
+        self._fetcher = pool.fetcher
+        self._source = source
+        self._transfer_id = -1  # Of the current body.
 
-    def _close_idle_connections(self) -> None:
-        self._expiry_timer = None
-        for connection in list(self._idle.values()):
-            connection.close(Outcome.INTERRUPTED)
+    def handle_header(self, header: bytes, body_size: int) -> None:
+        self._fetcher.sources.record_activity(self._source)
+        for message in _decode(header):
+            self._transfer_id = message.transfer_id
+            self._fetcher.handle_message(message)
 
-    def _handle_close(self, connection: SourceConnection) -> None:
-        self._remove_connection(connection)
-        if task := self._connect_tasks.pop(connection, None):
-            task.cancel()
+    def get_body_target(self, size: int) -> memoryview:
+        download = self._fetcher.get_download(self._transfer_id)
+        return memoryview(bytearray(size)) if download is None else download.get_target(size)
 
-    def _remove_connection(self, connection: SourceConnection) -> None:
-        lane = connection.source, connection.is_bulk
-        self._idle.pop(lane, None)
-        self._busy.pop(lane, None)
-        if not self._busy and self._timer is not None:
-            self._timer.cancel()
-            self._timer = None
+    def handle_body_data(self, data: memoryview) -> None:
+        self._fetcher.sources.record_activity(self._source)
+        if download := self._fetcher.get_download(self._transfer_id):
+            download.record_data(data)
+            self._fetcher.handle_data(self._transfer_id, len(data))
 
-    def _count_silence(self) -> None:
-        self._timer = self._loop.call_later(_TICK_INTERVAL_S, self._count_silence)
-        for connection in list(self._busy.values()):
-            if connection.is_waiting_for_source():
-                connection.silent_tick_count += 1
-                if connection.silent_tick_count >= self._get_tick_limit(connection.source):
-                    silence_s = connection.silent_tick_count * _TICK_INTERVAL_S
-                    self._suspect_source(connection, f"silent for {silence_s} s")
+    def handle_unblocked(self) -> None:
+        """Requests need no flow control, because the fetch window bounds them."""
 
-    def _get_tick_limit(self, source: WorkerId) -> int:
-        return _SHORT_SILENT_TICK_LIMIT if self.has_short_timeout(source) else _SILENT_TICK_LIMIT
-
-    def _suspect_source(self, connection: SourceConnection, reason: str) -> None:
-        logger.info("cannot fetch from worker=%s: %s", connection.source, reason)
-        self._failed_sources.add_sources([connection.source])
-        self.shorten_timeouts([connection.source])
-        connection.close(Outcome.MISSING)
+    def handle_close(self, error: Exception) -> None:
+        stream = self._pool.streams.get(self._source)
+        if stream is None or stream.handler is not self:
+            return
+        del self._pool.streams[self._source]
+        if isinstance(error, ConnectionRefusedError):
+            self._fetcher.sources.record_loss(self._source, str(error))
+        elif not isinstance(error, ConnectionError):
+            logger.warning("the connection to worker=%s failed: %r", self._source, error)
+        self._fetcher.handle_disconnect(self._source)

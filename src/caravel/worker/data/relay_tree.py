@@ -1,37 +1,51 @@
-"""The choice between serving a reader and redirecting it to an earlier reader."""
+"""The holder's record of who supplies each reader of an object, without I/O."""
 
-from collections import deque
+from collections import Counter, deque
 
-from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.limits import MAX_DIRECT_READER_COUNT
-from caravel.worker.data.objects import ObjectKey
-from caravel.worker.data.wire import FetchRequest
+from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.transfer_limits import MAX_DIRECT_READER_COUNT, MAX_FAILED_RELAY_COUNT
 
 
 class RelayTree:
-    """This worker's children in the relay tree of each object.
+    """A balanced tree whose root, None, is the holder. A reader needs one redirect to join it.
 
-    A child stays one after its transfer, until another reader reports that it failed. A source
-    therefore sends `MAX_DIRECT_READER_COUNT` copies, and one more per child that loses its copy.
+    Only a leaf moves to another subtree, so transfers never wait for each other in a cycle.
     """
 
+    __slots__ = ("_child_counts", "_failed_relays", "_parents", "_vacancies")
+
     def __init__(self) -> None:
-        self._children: dict[RunId, dict[ObjectKey, deque[WorkerId]]] = {}
+        self._parents: dict[WorkerId, WorkerId | None] = {}
+        self._child_counts: Counter[WorkerId | None] = Counter()
+        self._vacancies: deque[WorkerId | None] = deque([None] * MAX_DIRECT_READER_COUNT)
+        self._failed_relays: set[WorkerId] = set()
 
-    def select_relay(self, request: FetchRequest) -> WorkerId | None:
-        """Return the child that `request.reader` should ask, or None to serve it here."""
-        key = request.key
-        children = self._children.setdefault(key[0], {}).setdefault(key, deque())
-        for worker_id in (request.reader, *request.failed_sources):
-            if worker_id in children:
-                children.remove(worker_id)
-        if len(children) < MAX_DIRECT_READER_COUNT:
-            children.append(request.reader)
-            return None
-        if not request.allows_redirect:
-            return None
-        children.rotate(-1)  # Round robin keeps the tree balanced.
-        return children[-1]
+    def select_relay(self, reader: WorkerId, failed_relays: list[WorkerId]) -> WorkerId | None:
+        """Return the worker that `reader` should ask, or None if the holder serves it."""
+        self._failed_relays.update(failed_relays)
+        self._failed_relays.discard(reader)
+        is_new = reader not in self._parents
+        parent = self._parents.get(reader)
+        if not is_new:
+            self._child_counts[parent] -= 1
+        if len(failed_relays) >= MAX_FAILED_RELAY_COUNT:
+            parent = None
+        elif is_new or (parent in self._failed_relays and not self._child_counts[reader]):
+            parent = self._take_vacancy(reader)
+        while parent in self._failed_relays:
+            parent = self._parents[parent]
+        self._parents[reader] = parent
+        self._child_counts[parent] += 1
+        if is_new:
+            self._vacancies += [reader] * MAX_DIRECT_READER_COUNT
+        return parent
 
-    def release_run(self, run_id: RunId) -> None:
-        self._children.pop(run_id, None)
+    def _take_vacancy(self, reader: WorkerId) -> WorkerId | None:
+        vacancies = self._vacancies
+        for _ in range(len(vacancies)):
+            parent = vacancies.popleft()
+            if parent == reader:
+                vacancies.append(parent)
+            elif parent not in self._failed_relays:
+                return parent
+        return None

@@ -1,91 +1,85 @@
-"""The order in which one fetch tries its sources, without I/O."""
+"""Decides when a silent source is lost, without I/O.
 
-from collections.abc import Callable
+Silence alone is weak evidence, because a congested link or a starved machine causes it too. So a
+reader gives up quickly only on a source that a shard has lost as well.
+"""
+
+import logging
+from collections.abc import Callable, Iterable
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.limits import (
-    MAX_FAILED_RELAY_COUNT,
-    MAX_REDIRECT_COUNT,
-    MIN_RELAYED_OBJECT_SIZE,
-)
-from caravel.protocol.tasks import OutputReference
-from caravel.worker.data.download import Download, Outcome
-from caravel.worker.data.objects import ObjectKey
-from caravel.worker.data.wire import SILENCE_TIMEOUT_S, FetchRequest
+from caravel.worker.data.clock import Clock
 
-# Short, because two workers may be each other's hint.
-_HINT_WAIT_S = 0.02
-_RELAY_WAIT_S = SILENCE_TIMEOUT_S / 2
-# Allows for a stale pooled connection and two resets.
-_MAX_INTERRUPTION_COUNT = 3
+logger = logging.getLogger(__name__)
+
+# Silence is counted in ticks, so a stall of this process counts as one tick at most.
+TICK_INTERVAL_S = 0.25
+# It outlasts five consecutive retransmissions by TCP.
+SILENT_TICK_LIMIT = 28
+SUSPECTED_SILENT_TICK_LIMIT = 4
+SUSPICION_DURATION_S = 60.0
+# For this time, fetches from a lost source fail at once.
+LOSS_DURATION_S = 2.0
 
 
-class SourceSelector:
-    """Tries a relay, the holder and the hint. Only the holder's own failure excludes the holder."""
+def _add_expiring(
+    expiry_times: dict[WorkerId, float], sources: Iterable[WorkerId], now: float, duration_s: float
+) -> None:
+    for source in sources:
+        expiry_times.pop(source, None)
+        expiry_times[source] = now + duration_s
+    while expiry_times and expiry_times[oldest := next(iter(expiry_times))] <= now:
+        del expiry_times[oldest]
 
-    __slots__ = (
-        "_failed",
-        "_hint",
-        "_interruption_count",
-        "_relay",
-        "_worker_id",
-        "attempt_count",
-        "reference",
-    )
 
-    def __init__(
-        self, worker_id: WorkerId, reference: OutputReference, hint: WorkerId | None
-    ) -> None:
-        self.reference = reference
-        self.attempt_count = 0
-        self._worker_id = worker_id
-        self._hint = hint
-        self._relay = hint if reference.size >= MIN_RELAYED_OBJECT_SIZE else None
-        self._failed: list[WorkerId] = []
-        self._interruption_count = 0
+class SourceMonitor:
+    def __init__(self, clock: Clock, on_silence: Callable[[WorkerId], None]) -> None:
+        self.transfer_counts: dict[WorkerId, int] = {}  # Of open transfers.
+        self._clock = clock
+        self._on_silence = on_silence
+        self._silent_tick_counts: dict[WorkerId, int] = {}
+        self._suspected_until: dict[WorkerId, float] = {}
+        self._lost_until: dict[WorkerId, float] = {}
+        self._is_ticking = False
 
-    def update_reference(self, reference: OutputReference) -> None:
-        """Adopt `reference` if the output was restored since this fetch began."""
-        if reference.generation > self.reference.generation:
-            self.reference = reference
-            self._failed = []
-            self._interruption_count = 0
+    def add_transfer(self, source: WorkerId) -> None:
+        self.transfer_counts[source] = self.transfer_counts.get(source, 0) + 1
+        if not self._is_ticking:
+            self._is_ticking = True
+            self._clock.call_later(TICK_INTERVAL_S, self._count_silence)
 
-    def select_source(self, is_suspected: Callable[[WorkerId], bool]) -> WorkerId | None:
-        relay, self._relay = self._relay, None
-        for source in (relay, self.reference.holder, self._hint):
-            if source is None or source == self._worker_id or source in self._failed:
-                continue
-            if not is_suspected(source):
-                self.attempt_count += 1
-                return source
-            self._failed.append(source)
-        return None
+    def remove_transfer(self, source: WorkerId) -> None:
+        self.transfer_counts[source] -= 1
+        if not self.transfer_counts[source]:
+            del self.transfer_counts[source]
+            self._silent_tick_counts.pop(source, None)
 
-    def build_request(self, key: ObjectKey, source: WorkerId) -> FetchRequest:
-        max_wait_s = _HINT_WAIT_S if self._is_speculative(source) else _RELAY_WAIT_S
-        return FetchRequest(key, self._worker_id, self._failed, self._allows_relay(), max_wait_s)
+    def record_activity(self, source: WorkerId) -> None:
+        self._silent_tick_counts.pop(source, None)
+        self._suspected_until.pop(source, None)
 
-    def record_outcome(self, download: Download) -> None:
-        outcome = download.outcome
-        if outcome is Outcome.REDIRECTED:
-            self._relay = download.redirect_target
-        elif self._is_speculative(download.source):
-            pass  # The hint may join the tree later; reporting it would cost its parent a copy.
-        elif (
-            outcome is Outcome.INTERRUPTED
-            and download.source in (self.reference.holder, self._hint)
-            and self._interruption_count < _MAX_INTERRUPTION_COUNT
-        ):
-            self._interruption_count += 1
-        elif outcome is not Outcome.ABORTED or not self._allows_relay():
-            # A relay that aborted rejoins the tree, so it is not reported as failed.
-            self._failed.append(download.source)
+    def suspect_sources(self, sources: list[WorkerId]) -> None:
+        _add_expiring(self._suspected_until, sources, self._clock.get_time(), SUSPICION_DURATION_S)
 
-    def _is_speculative(self, source: WorkerId) -> bool:
-        return self.attempt_count == 1 and source != self.reference.holder
+    def record_loss(self, source: WorkerId, reason: str) -> None:
+        logger.info("cannot fetch from worker=%s: %s", source, reason)
+        _add_expiring(self._lost_until, [source], self._clock.get_time(), LOSS_DURATION_S)
+        self.suspect_sources([source])
 
-    def _allows_relay(self) -> bool:
-        return (
-            self.attempt_count <= MAX_REDIRECT_COUNT and len(self._failed) < MAX_FAILED_RELAY_COUNT
-        )
+    def is_lost(self, source: WorkerId) -> bool:
+        return source in self._lost_until and self._clock.get_time() < self._lost_until[source]
+
+    def is_suspected(self, source: WorkerId) -> bool:
+        expiry_time = self._suspected_until.get(source)
+        return expiry_time is not None and self._clock.get_time() < expiry_time
+
+    def _count_silence(self) -> None:
+        self._is_ticking = bool(self.transfer_counts)
+        if self._is_ticking:
+            self._clock.call_later(TICK_INTERVAL_S, self._count_silence)
+        for source in list(self.transfer_counts):
+            count = self._silent_tick_counts[source] = self._silent_tick_counts.get(source, 0) + 1
+            limit = SUSPECTED_SILENT_TICK_LIMIT if self.is_suspected(source) else SILENT_TICK_LIMIT
+            if count >= limit:
+                self.record_loss(source, f"silent for {count * TICK_INTERVAL_S} s")
+                self._on_silence(source)

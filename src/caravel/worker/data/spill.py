@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import itertools
+import logging
 import os
 import shutil
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,6 +18,8 @@ from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import SPILL_DISK_RESERVE_SIZE
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters
+
+logger = logging.getLogger(__name__)
 
 DISK_THREAD_COUNT = 4
 
@@ -28,7 +32,7 @@ def _remove_file(path: str) -> None:
 
 
 class SpillDirectory:
-    """Owns `directory`, and deletes what an earlier incarnation left in it."""
+    """Implements `SpillDisk`. It deletes what an earlier incarnation left in `directory`."""
 
     def __init__(self, directory: Path, counters: DataCounters) -> None:
         self.size = 0
@@ -36,29 +40,56 @@ class SpillDirectory:
         self._counters = counters
         self._file_numbers = itertools.count()
         self._threads = ThreadPoolExecutor(DISK_THREAD_COUNT, "caravel-disk")
-        self._removals: set[asyncio.Future[None]] = set()
+        self._removals: set[Future[None]] = set()
         self._is_closed = False
         shutil.rmtree(directory, ignore_errors=True)
 
-    async def create_file(self, size: int, data: bytes | memoryview | None = None) -> Buffer:
-        """Return a file that holds `data`, or has `size` reserved bytes if `data` is None."""
-        path = f"{self._directory}/{next(self._file_numbers)}"
-        buffer = Buffer(size, self._free_file, path=path)
+    def allocate_file(self, size: int) -> Buffer:
         self.size += size
-        try:
-            await self.run_in_thread(lambda: self._write_file(path, size, data), buffer)
-            buffer.retain()
-        except OSError as error:
-            raise StorageFullError(
-                f"an object of size={size} fits neither in the worker's memory nor in "
-                f"directory={self._directory}, which holds spilled_size={self.size - size} "
-                f"({error.strerror}); combine many inputs in a tree with caravel.reduce, "
-                "or give workers more memory or disk"
-            ) from error
-        finally:
-            buffer.release()
-        self._counters.spilled_bytes += size
-        return buffer
+        return Buffer(size, self._free_file, path=f"{self._directory}/{next(self._file_numbers)}")
+
+    def write_file(
+        self,
+        file: Buffer,
+        data: bytes | memoryview | None,
+        on_done: Callable[[StorageFullError | None], None],
+    ) -> None:
+        def write_after_removals(removals: list[Future[None]]) -> StorageFullError | None:
+            assert file.path is not None
+            # They were submitted earlier, so they have started, and waiting cannot deadlock.
+            wait(removals)
+            try:
+                self._write_file(file.path, file.size, data)
+            except OSError as error:
+                return self.build_error(file.size, error)
+            return None
+
+        def report_result(error: StorageFullError | None) -> None:
+            self._counters.spilled_bytes += 0 if error else file.size
+            on_done(error)
+
+        write = functools.partial(write_after_removals, list(self._removals))
+        self._call_in_thread(write, file, report_result)
+
+    def read_file(
+        self, file: Buffer, offset: int, size: int, on_done: Callable[[bytes | None], None]
+    ) -> None:
+        def read_range() -> bytes | None:
+            try:
+                return file.read_range(offset, size)
+            except OSError as error:
+                logger.warning("cannot read the spill file path=%s: %s", file.path, error)
+                return None
+
+        self._call_in_thread(read_range, file, on_done)
+
+    def build_error(self, size: int, error: OSError) -> StorageFullError:
+        return StorageFullError(
+            f"an object of size={size} fits neither in the worker's memory nor in "
+            f"directory={self._directory}, which holds spilled_size={self.size - size} "
+            f"({error.strerror}); combine many inputs in a tree with caravel.reduce, "
+            "or give workers more memory or disk"
+        )
 
     def run_in_thread(
         self, function: Callable[[], _Result], buffer: Buffer
@@ -73,14 +104,19 @@ class SpillDirectory:
         future.add_done_callback(lambda _: buffer.release())
         return asyncio.shield(future)
 
-    async def wait_for_removals(self) -> None:
-        if self._removals:
-            await asyncio.wait(self._removals)
-
     def close(self) -> None:
         self._is_closed = True
         self._threads.shutdown(cancel_futures=True)
         shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _call_in_thread(
+        self, function: Callable[[], _Result], file: Buffer, on_done: Callable[[_Result], None]
+    ) -> None:
+        def handle_result(result: asyncio.Future[_Result]) -> None:
+            if not result.cancelled():
+                on_done(result.result())
+
+        self.run_in_thread(function, file).add_done_callback(handle_result)
 
     def _write_file(self, path: str, size: int, data: bytes | memoryview | None) -> None:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -100,7 +136,6 @@ class SpillDirectory:
         assert buffer.path is not None
         self.size -= buffer.size
         if not self._is_closed:
-            loop = asyncio.get_running_loop()
-            removal = loop.run_in_executor(self._threads, _remove_file, buffer.path)
+            removal = self._threads.submit(_remove_file, buffer.path)
             self._removals.add(removal)
             removal.add_done_callback(self._removals.discard)

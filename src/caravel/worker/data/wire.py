@@ -1,48 +1,66 @@
-"""The data channel. A reader sends messages, and its source answers each request in order.
+"""The messages of a bulk stream between a reader and a source. A header is a list of them.
 
-An answer consists of frames: a kind, a body size and the body. It has `DATA` frames up to the
-object's size, or ends with `MISSING`, `REDIRECT` or `ABORTED`.
+The reader grants each transfer its bytes, and the source sends granted bytes in deadline order.
+An empty list from the source is a keepalive.
 """
 
-import struct
+import math
 
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.structs import Message
 from caravel.worker.data.objects import ObjectKey
 
-DATA_CHANNEL = "data"
-
-FRAME_HEADER = struct.Struct("!BI")
-DATA = 0
-MISSING = 1
-REDIRECT = 2  # The body is the ID of the worker to ask instead.
-ABORTED = 3  # The relay lost its own source.
-KEEPALIVE = 4  # The source is waiting for its own source or its disk.
-MAX_REDIRECT_BODY_SIZE = 1024
-
-KEEPALIVE_INTERVAL_S = 0.4
-SILENCE_TIMEOUT_S = 1.5
+KEEPALIVE_INTERVAL_S = 0.25
+# A transfer that has waited this long ranks with a new one of half its deadline, so none starves.
+_DEADLINE_HALF_LIFE_S = 2.0
+_MIN_DEADLINE_S = 1e-9
 
 
-class FetchRequest(Message):
+class OpenTransfer(Message):
+    transfer_id: int
     key: ObjectKey
-    reader: WorkerId
-    failed_sources: list[WorkerId]  # No redirect may name one of these.
-    allows_redirect: bool
-    max_wait_s: float  # For a relay's own fetch to receive its first byte.
+    offset: int
+    granted_size: int  # The source may send up to this offset.
+    slack_s: float  # The transfer is due after this time. Only the order of due times matters.
+    is_redirected: bool  # The source is a relay, not the holder.
+    failed_relays: list[WorkerId]
 
 
-class Acknowledge(Message):
-    """Follows each answer that carried bytes of a bulk object. The source may reuse its extent."""
+class ExtendGrant(Message):
+    transfer_id: int
+    granted_size: int
+    slack_s: float
 
 
-ReaderMessage = FetchRequest | Acknowledge
+class CloseTransfer(Message):
+    """Cancels a transfer, or acknowledges one whose source must retain the pages until then."""
+
+    transfer_id: int
+
+
+class TransferData(Message):
+    """The frame's body has the next bytes of the object."""
+
+    transfer_id: int
+
+
+class ObjectMissing(Message):
+    transfer_id: int
+
+
+class RedirectTransfer(Message):
+    transfer_id: int
+    relay: WorkerId
+
+
+ReaderMessage = OpenTransfer | ExtendGrant | CloseTransfer
+SourceMessage = TransferData | ObjectMissing | RedirectTransfer
 
 
 def is_bulk_size(size: int) -> bool:
     return size > MAX_HEAP_OBJECT_SIZE
 
 
-def encode_frame(kind: int, body: bytes | memoryview = b"") -> bytes:
-    return FRAME_HEADER.pack(kind, len(body)) + body
+def compute_slack_s(deadline_s: float) -> float:
+    return _DEADLINE_HALF_LIFE_S * math.log2(max(deadline_s, _MIN_DEADLINE_S))

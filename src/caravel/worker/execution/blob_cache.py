@@ -13,7 +13,7 @@ from caravel.protocol.limits import (
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskSpec
 from caravel.store.blobs.client import BlobClient
-from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.data.local_store import LocalStore
 from caravel.worker.data.objects import ObjectKey, build_blob_key
 from caravel.worker.execution.blob_retries import retry_blob_transfer
 
@@ -23,7 +23,7 @@ _ENTRY_OVERHEAD_SIZE = 256
 class BlobCache:
     """Code stays on the heap for later runs. Literals and large code go to the object store."""
 
-    def __init__(self, blob_client: BlobClient, store: ObjectStore) -> None:
+    def __init__(self, blob_client: BlobClient, store: LocalStore) -> None:
         self._blob_client = blob_client
         self._store = store
         self._code: OrderedDict[BlobId, bytes] = OrderedDict()
@@ -86,6 +86,10 @@ class BlobCache:
             key = build_blob_key(spec.run_id, blob_id)
             reads.append(self._reads.get(key) or self._start_read(spec, blob_id, key))
         await asyncio.gather(*reads)
+
+    def release_literals(self, spec: TaskSpec) -> None:
+        for blob_id in spec.literal_blob_ids:
+            self._store.unmark_awaited(build_blob_key(spec.run_id, blob_id))
 
     def cancel_reads(self, run_id: RunId) -> None:
         for key in [key for key in self._reads if key[0] == run_id]:

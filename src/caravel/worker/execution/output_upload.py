@@ -6,12 +6,12 @@ from caravel.protocol.identifiers import (
 )
 from caravel.protocol.tasks import TaskOutput, TaskSpec
 from caravel.store.blobs.client import BlobClient
-from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.data.local_store import LocalStore
 from caravel.worker.execution.returned_graphs import select_new_blobs
 
 
 async def attempt_upload(
-    store: ObjectStore,
+    store: LocalStore,
     blob_client: BlobClient,
     spec: TaskSpec,
     output: TaskOutput,

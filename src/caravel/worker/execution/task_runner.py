@@ -35,7 +35,8 @@ from caravel.worker.execution.installed_packages import InstalledPackages
 from caravel.worker.execution.output_upload import attempt_upload
 from caravel.worker.scheduling.runner import RunnerListener
 
-NOMINAL_LINK_RATE = 5e8
+# No task waits for the outputs of a draining worker, so they rank with a large run's inputs.
+HAND_OVER_DEADLINE_S = 1.0
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 
@@ -61,7 +62,7 @@ class TaskRunner:
         self.blobs = BlobCache(blob_client, self._store)
         self._builder = ExecutionBuilder(self._store, self.blobs)
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
-            settings, self._store.memory.arena.descriptor, self
+            settings, self._store.arena.descriptor, self
         )
         self._packages = InstalledPackages()
         self._coroutines = CoroutineGroups()
@@ -78,21 +79,22 @@ class TaskRunner:
     def fetch_inputs(self, spec: TaskSpec, deadline_s: float) -> bool:
         start = time.monotonic()
         if not self.blobs.has_blobs(spec):
-            fetch = self._start_fetch(spec.run_id, spec.inputs, None)
+            fetch = self._start_fetch(spec.run_id, spec.inputs, deadline_s)
             self._start_coroutine(spec, self._complete_fetch(spec, fetch, start))
             return False
         on_done = functools.partial(self._handle_fetch_end, spec, start)
-        return self.data_plane.fetcher.fetch_inputs(spec.run_id, spec.inputs, None, on_done)
+        return self.data_plane.fetcher.fetch_inputs(
+            spec.run_id, spec.inputs, deadline_s, on_done, spec.task_index
+        )
 
     def prefetch_outputs(
         self, run_id: RunId, references: list[OutputReference], deadline_s: float
     ) -> None:
-        self.data_plane.prefetcher.prefetch_outputs(run_id, references, None)
+        self.data_plane.fetcher.prefetch_outputs(run_id, references, deadline_s)
 
     def release_inputs(self, spec: TaskSpec) -> None:
-        for output in spec.inputs:
-            key = spec.run_id, output.task_index, output.digest
-            self._store.unpin_objects(self._store.pin_objects([key]) or ())
+        self.data_plane.fetcher.release_inputs(spec.run_id, spec.inputs, spec.task_index)
+        self.blobs.release_literals(spec)
 
     def execute_task(self, spec: TaskSpec) -> None:
         if failure := self._packages.check_versions(spec.template.package_versions):
@@ -138,7 +140,7 @@ class TaskRunner:
         self, run_id: RunId, references: list[OutputReference]
     ) -> list[OutputReference]:
         """Fetch another worker's outputs, and return those now held here as primary copies."""
-        if fetch := self._start_fetch(run_id, references, None):
+        if fetch := self._start_fetch(run_id, references, HAND_OVER_DEADLINE_S):
 
             async def wait_for_fetch() -> None:
                 await fetch
@@ -168,7 +170,7 @@ class TaskRunner:
         return self._store.memory.is_memory_scarce()
 
     def get_link_rate(self) -> float:
-        return NOMINAL_LINK_RATE
+        return self.data_plane.fetcher.meter.rate
 
     def get_memory_size(self) -> int:
         return self._store.memory.used_size
@@ -222,7 +224,7 @@ class TaskRunner:
         return self._coroutines.start_coroutine(spec.run_id, coroutine)
 
     def _start_fetch(
-        self, run_id: RunId, references: list[OutputReference], source_hint: WorkerId | None
+        self, run_id: RunId, references: list[OutputReference], deadline_s: float
     ) -> asyncio.Future[_FetchResult] | None:
         """Return None if all `references` are local."""
 
@@ -230,7 +232,7 @@ class TaskRunner:
             if not fetch.done():
                 fetch.set_result((missing, error))
 
-        if self.data_plane.fetcher.fetch_inputs(run_id, references, source_hint, set_result):
+        if self.data_plane.fetcher.fetch_inputs(run_id, references, deadline_s, set_result):
             return None
         fetch: asyncio.Future[_FetchResult] = asyncio.get_running_loop().create_future()
         return fetch
@@ -289,7 +291,7 @@ class TaskRunner:
 
     async def _allocate_spill_file(self, execution: PinnedExecution, size: int) -> None:
         try:
-            self._assign_output_buffer(execution, await self._store.memory.allocate(size))
+            self._assign_output_buffer(execution, await self._store.allocate_buffer(size))
         except StorageFullError as error:
             self._pool.abort_execution(execution, _build_storage_failure(error))
 

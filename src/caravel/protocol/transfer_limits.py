@@ -1,0 +1,21 @@
+"""The limits of transfers between workers."""
+
+from caravel.protocol.limits import KIB, MIB
+
+MAX_BULK_BODY_SIZE = 1 * MIB
+MAX_IDLE_DATA_CONNECTION_COUNT = 256
+# A worker refuses a replayed handshake of this many most recent peers.
+MAX_REMEMBERED_INITIATOR_COUNT = 65_536
+
+# A worker sends an object of at least this size to a few readers, which relay it to the others.
+MIN_RELAYED_OBJECT_SIZE = 512 * KIB
+MAX_DIRECT_READER_COUNT = 2
+MAX_FAILED_RELAY_COUNT = 4  # The holder itself serves a reader after that.
+
+# A window is what one source may have in flight to one reader.
+MIN_FETCH_WINDOW_SIZE = 512 * KIB
+MAX_FETCH_WINDOW_COUNT = 64
+MAX_FETCH_COUNT_PER_WINDOW = 32
+MAX_SELECTED_FETCH_COUNT = 256
+MAX_QUEUED_PREFETCH_COUNT = 8192
+MAX_STORED_OUTPUT_READ_COUNT = 16

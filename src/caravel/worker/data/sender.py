@@ -1,0 +1,294 @@
+"""Serves stored objects, and objects that are still arriving, in deadline order, without I/O."""
+
+import functools
+import heapq
+import itertools
+import logging
+import math
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.limits import KIB, MIB
+from caravel.protocol.transfer_limits import MAX_BULK_BODY_SIZE, MIN_RELAYED_OBJECT_SIZE
+from caravel.worker.data import wire
+from caravel.worker.data.buffers import Buffer
+from caravel.worker.data.clock import Clock
+from caravel.worker.data.counters import DataCounters
+from caravel.worker.data.download import Download
+from caravel.worker.data.fetcher import Fetcher
+from caravel.worker.data.object_store import ObjectStore
+from caravel.worker.data.objects import ObjectKey
+from caravel.worker.data.relay_tree import RelayTree
+
+logger = logging.getLogger(__name__)
+
+# A reader that neither reads nor sends for this long stops retaining buffers. It may resume later.
+READER_TIMEOUT_S = 30.0
+# A frame lasts about this long on the link, which bounds the wait of a more urgent transfer.
+_FRAME_DURATION_S = 0.002
+_MIN_FRAME_SIZE = 256 * KIB
+_SIZE_PER_ITERATION = 2 * MIB
+# This many blocked connections fill the link, so less urgent transfers wait for them.
+_FILLING_CONNECTION_COUNT = 2
+# After this time, a connection is blocked by its reader or by packet loss, not by this link.
+_MAX_FILLING_DURATION_S = 0.02
+
+
+class ReaderLink(Protocol):
+    """The connection to one reader. No method calls back into the sender before it returns."""
+
+    def is_blocked(self) -> bool:
+        """If so, `Sender.handle_unblocked` follows."""
+
+    def send_messages(self, messages: list[wire.SourceMessage]) -> None: ...
+
+    def send_data(
+        self, transfer_id: int, content: bytes | Buffer, offset: int, size: int
+    ) -> None: ...
+
+    def close(self) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class Reader:
+    worker_id: WorkerId
+    link: ReaderLink
+    transfers: dict[int, "_Transfer"] = field(default_factory=dict)
+    blocked_transfers: list["_Transfer"] = field(default_factory=list)
+    idle_tick_count: int = 0
+    has_sent: bool = False  # Since the last tick.
+
+
+@dataclass(slots=True, eq=False)
+class _Transfer:
+    reader: Reader
+    transfer_id: int
+    content: bytes | Buffer
+    size: int
+    download: Download | None  # Fills `content`, if this worker is a relay.
+    offset: int
+    granted_size: int
+    due_at: float
+    file_data: bytes = b""  # The bytes at `offset` of a spill file.
+    is_scheduled: bool = False  # It is ready, or an awaited event will make it so.
+    is_closed: bool = False
+
+
+class Sender:
+    """With `is_zero_copy`, a bulk object is retained until its reader closes the transfer."""
+
+    def __init__(
+        self,
+        clock: Clock,
+        store: ObjectStore,
+        fetcher: Fetcher,
+        counters: DataCounters,
+        is_zero_copy: bool,
+    ) -> None:
+        self.relay_trees: dict[RunId, dict[ObjectKey, RelayTree]] = {}
+        self._clock = clock
+        self._store = store
+        self._fetcher = fetcher
+        self._counters = counters
+        self._is_zero_copy = is_zero_copy
+        self._ready: list[tuple[float, int, _Transfer]] = []
+        self._numbers = itertools.count()
+        self._busy_readers: dict[Reader, None] = {}
+        self._blocked_readers: dict[Reader, tuple[float, float]] = {}  # Due time and block time.
+        self._is_send_scheduled = self._is_retry_scheduled = self._is_ticking = False
+
+    def compute_frame_size(self) -> int:
+        size = int(self._fetcher.meter.rate * _FRAME_DURATION_S)
+        return min(max(size, _MIN_FRAME_SIZE), MAX_BULK_BODY_SIZE)
+
+    def handle_messages(self, reader: Reader, messages: list[wire.ReaderMessage]) -> None:
+        reader.idle_tick_count, now = 0, self._clock.get_time()
+        for message in messages:
+            if type(message) is wire.OpenTransfer:
+                self._open_transfer(reader, message, now + message.slack_s)
+            elif transfer := reader.transfers.get(message.transfer_id):
+                if type(message) is wire.ExtendGrant:
+                    transfer.granted_size = message.granted_size
+                    transfer.due_at = min(transfer.due_at, now + message.slack_s)
+                    if not transfer.is_scheduled:
+                        self._schedule_transfer(transfer)
+                else:
+                    self._close_transfer(transfer)
+        self._send_frames()
+        if reader.transfers:
+            self._busy_readers[reader] = None
+            if not self._is_ticking:
+                self._is_ticking = True
+                self._clock.call_later(wire.KEEPALIVE_INTERVAL_S, self._handle_tick)
+
+    def handle_unblocked(self, reader: Reader) -> None:
+        reader.idle_tick_count = 0
+        self._blocked_readers.pop(reader, None)
+        transfers, reader.blocked_transfers = reader.blocked_transfers, []
+        for transfer in transfers:
+            self._schedule_transfer(transfer)
+        self._send_frames()
+
+    def remove_reader(self, reader: Reader) -> None:
+        for transfer in list(reader.transfers.values()):
+            self._close_transfer(transfer)
+        reader.blocked_transfers.clear()
+        self._blocked_readers.pop(reader, None)
+
+    def release_run(self, run_id: RunId) -> None:
+        self.relay_trees.pop(run_id, None)
+
+    def _open_transfer(self, reader: Reader, request: wire.OpenTransfer, due_at: float) -> None:
+        key, transfer_id, download = request.key, request.transfer_id, None
+        if stored := self._store.get_object(key):
+            content, size, stored.is_cacheable = stored.content, stored.size, True
+            if size >= MIN_RELAYED_OBJECT_SIZE and not request.is_redirected:
+                trees = self.relay_trees.setdefault(key[0], {})
+                tree = trees.get(key) or trees.setdefault(key, RelayTree())
+                if relay := tree.select_relay(reader.worker_id, request.failed_relays):
+                    reader.link.send_messages([wire.RedirectTransfer(transfer_id, relay)])
+                    return
+        elif request.is_redirected and (fetch := self._fetcher.get_fetch(key)) and fetch.download:
+            download = fetch.download
+            content, size = download.buffer, download.buffer.size
+            self._fetcher.expedite_fetch(fetch, due_at)
+        else:
+            reader.link.send_messages([wire.ObjectMissing(transfer_id)])
+            return
+        if isinstance(content, Buffer):
+            content.retain()
+        if not wire.is_bulk_size(size):
+            due_at = -math.inf  # It delays other transfers by less than a frame.
+        transfer = reader.transfers[transfer_id] = _Transfer(
+            reader,
+            transfer_id,
+            content,
+            size,
+            download,
+            request.offset,
+            request.granted_size,
+            due_at,
+        )
+        self._schedule_transfer(transfer)
+
+    def _schedule_transfer(self, transfer: _Transfer) -> None:
+        """Make `transfer` ready if it has bytes to send, or else wait for them."""
+        content, download = transfer.content, transfer.download
+        transfer.is_scheduled = not transfer.is_closed and transfer.offset < transfer.granted_size
+        if not transfer.is_scheduled:
+            return
+        if download is not None and download.is_closed and not download.is_stored:
+            self._fail_transfer(transfer)
+        elif download is not None and download.readable_size <= transfer.offset:
+            download.relay_callbacks.append(functools.partial(self._resume_transfer, transfer))
+        elif isinstance(content, Buffer) and content.path and not transfer.file_data:
+            on_done = functools.partial(self._handle_file_data, transfer)
+            size = self._get_sendable_size(transfer, MAX_BULK_BODY_SIZE)
+            self._store.memory.spill.read_file(content, transfer.offset, size, on_done)
+        else:
+            heapq.heappush(self._ready, (transfer.due_at, next(self._numbers), transfer))
+
+    def _get_sendable_size(self, transfer: _Transfer, max_size: int) -> int:
+        end = transfer.size if transfer.download is None else transfer.download.readable_size
+        return min(min(end, transfer.granted_size) - transfer.offset, max_size)
+
+    def _handle_file_data(self, transfer: _Transfer, data: bytes | None) -> None:
+        if data is not None:
+            transfer.file_data = data
+            self._resume_transfer(transfer)
+        elif not transfer.is_closed:
+            self._fail_transfer(transfer)
+
+    def _resume_transfer(self, transfer: _Transfer) -> None:
+        self._schedule_transfer(transfer)
+        self._schedule_send()
+
+    def _schedule_send(self) -> None:
+        if not self._is_send_scheduled:
+            self._is_send_scheduled = True
+            self._clock.call_later(0, self._continue_sending)
+
+    def _continue_sending(self) -> None:
+        self._is_send_scheduled = False
+        self._send_frames()
+
+    def _retry_sending(self) -> None:
+        self._is_retry_scheduled = False
+        self._send_frames()
+
+    def _send_frames(self) -> None:
+        ready, sent_size = self._ready, 0
+        while ready and not self._is_send_scheduled:
+            due_at, _, transfer = ready[0]
+            if transfer.is_closed:
+                heapq.heappop(ready)
+            elif transfer.reader.link.is_blocked():
+                heapq.heappop(ready)
+                transfer.reader.blocked_transfers.append(transfer)
+            elif self._is_link_filled(due_at):
+                if not self._is_retry_scheduled:
+                    self._is_retry_scheduled = True
+                    self._clock.call_later(_MAX_FILLING_DURATION_S, self._retry_sending)
+                return
+            elif sent_size >= _SIZE_PER_ITERATION:
+                self._schedule_send()
+            else:
+                heapq.heappop(ready)
+                sent_size += self._send_frame(transfer)
+
+    def _is_link_filled(self, due_at: float) -> bool:
+        """Return whether transfers that are due before `due_at` fill the link."""
+        if len(self._blocked_readers) < _FILLING_CONNECTION_COUNT:
+            return False
+        start_time = self._clock.get_time() - _MAX_FILLING_DURATION_S
+        filling_count = sum(
+            other_due_at < due_at and blocked_at > start_time
+            for other_due_at, blocked_at in self._blocked_readers.values()
+        )
+        return filling_count >= _FILLING_CONNECTION_COUNT
+
+    def _send_frame(self, transfer: _Transfer) -> int:
+        reader = transfer.reader
+        if data := transfer.file_data:
+            size, transfer.file_data = len(data), b""
+            reader.link.send_data(transfer.transfer_id, data, 0, size)
+        else:
+            size = self._get_sendable_size(transfer, self.compute_frame_size())
+            reader.link.send_data(transfer.transfer_id, transfer.content, transfer.offset, size)
+        reader.has_sent, reader.idle_tick_count = True, 0
+        transfer.offset += size
+        self._counters.sent_bytes += size
+        if reader.link.is_blocked():
+            self._blocked_readers[reader] = transfer.due_at, self._clock.get_time()
+        if transfer.offset < transfer.size:
+            self._schedule_transfer(transfer)
+        elif not (self._is_zero_copy and wire.is_bulk_size(transfer.size)):
+            self._close_transfer(transfer)
+        return size
+
+    def _fail_transfer(self, transfer: _Transfer) -> None:
+        transfer.reader.link.send_messages([wire.ObjectMissing(transfer.transfer_id)])
+        self._close_transfer(transfer)
+
+    def _close_transfer(self, transfer: _Transfer) -> None:
+        transfer.is_closed = True
+        del transfer.reader.transfers[transfer.transfer_id]
+        if not transfer.reader.transfers:
+            self._busy_readers.pop(transfer.reader, None)
+        if isinstance(transfer.content, Buffer):
+            transfer.content.release()
+
+    def _handle_tick(self) -> None:
+        self._is_ticking = bool(self._busy_readers)
+        if self._is_ticking:
+            self._clock.call_later(wire.KEEPALIVE_INTERVAL_S, self._handle_tick)
+        for reader in list(self._busy_readers):
+            reader.idle_tick_count += 1
+            if reader.idle_tick_count * wire.KEEPALIVE_INTERVAL_S > READER_TIMEOUT_S:
+                logger.info("reader=%s is idle for %s s", reader.worker_id, READER_TIMEOUT_S)
+                reader.link.close()
+                self.remove_reader(reader)
+            elif not reader.has_sent and not reader.link.is_blocked():
+                reader.link.send_messages([])
+            reader.has_sent = False
