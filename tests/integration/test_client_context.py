@@ -93,6 +93,11 @@ def test_read_of_private_variable_names_the_remedy(run_script):
     assert (after_remedy, after_read) == ("passed", SECRET)
 
 
+def test_private_variable_gives_no_default_to_a_library_function_as_task(run_script):
+    (error,) = run_script("print(run_node(caravel.task(os.getenv, retries=0).bind('API_TOKEN')))")
+    assert "'API_TOKEN' is private" in error
+
+
 def test_variable_of_worker_is_readable_without_a_default(run_script):
     assert run_script("print(run_task(lambda: os.environ['WORKER_ONLY']))") == ["worker"]
 

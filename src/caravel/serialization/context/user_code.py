@@ -10,6 +10,7 @@ from caravel.serialization.modules.locations import is_local_path
 
 _CARAVEL_DIRECTORY = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _SCRIPTS_DIRECTORY = os.path.join(sys.prefix, "bin", "")
+_TASK_CALLER_NAME = "caravel.executor.process"  # A task's function can be `os.getenv` itself.
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -24,9 +25,9 @@ def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
     """Whether the nearest caller outside this package and `transparent_packages` is user code."""
     frame: FrameType | None = sys._getframe(1)
     while frame is not None:
-        if is_user_file(frame.f_code.co_filename):
-            return True
         module_name = frame.f_globals.get("__name__") or ""
+        if module_name == _TASK_CALLER_NAME or is_user_file(frame.f_code.co_filename):
+            return True
         if (
             module_name.partition(".")[0] not in transparent_packages
             and module_name.rpartition(".")[0] != __package__
