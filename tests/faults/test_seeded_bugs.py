@@ -94,6 +94,7 @@ def boot_every_retired_machine(scenario):
     with contextlib.ExitStack() as resources:
         resources.enter_context(keep_paused(cluster, cluster.list_replicas()))
         for machine in machines:
+            machine.config = machines[0].config  # Only the new machines received new files.
             resources.enter_context(machine.keep_running())
         client = RecordingClient(machines[0].cluster_file, cluster.directory)
         resources.callback(client.close)
