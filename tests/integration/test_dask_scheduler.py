@@ -174,13 +174,20 @@ def test_chunks_that_share_a_zarr_file_are_refused(tmp_path):
     for lock in (True, False):
         with pytest.raises(caravel.GraphError, match=r"shape=\(1, 4\)"):
             da.store(da.ones((2, 10), chunks=3), target, lock=lock)
+    sharded = zarr.create_array(tmp_path / "shards", shape=16, chunks=(4,), shards=(8,), dtype=int)
     with pytest.raises(caravel.GraphError, match=r"shape=\(8,\)"):
-        da.ones(16, chunks=4).to_zarr(tmp_path / "shards.zarr", shards=(8,))
+        da.store(da.ones(16, chunks=4), sharded, lock=False)
     region = (1, slice(1, 9))
     with pytest.raises(caravel.GraphError, match="rechunk"):
         da.store(da.ones(8, chunks=4), target, regions=region, lock=False)
     da.store(da.ones(8, chunks=((3, 4, 1),)), target, regions=region, lock=False)
     assert target[:].tolist() == [[0] * 10, [0, *[1] * 8, 0]]
+
+
+def test_old_dask_is_refused_by_version(monkeypatch):
+    monkeypatch.setattr("dask.__version__", "2024.12.1")
+    with pytest.raises(caravel.CaravelError, match=r"dask_version='2024\.12\.1' is older"):
+        da.ones(4).compute()
 
 
 def test_memory_url_is_refused():

@@ -22,6 +22,7 @@ from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
+from caravel.graph.dask_version import require_supported_dask
 from caravel.graph.keyed import convert_keyed_graph
 from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import RunInfo, RunStatus
@@ -118,6 +119,7 @@ class Client:
 
         Of its completed runs without a `name` or `idempotency_key`, it keeps the newest 64 MiB.
         """
+        require_supported_dask()
         # Imported here because Dask is optional.
         from caravel.graph.dask_adapter import compile_dask_graph, convert_dask_graph
 
