@@ -2,10 +2,18 @@
 
 from unittest.mock import Mock
 
+import pytest
+
 from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol.placement import Ticket
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.worker_messages import CodeBlobs, CommandResult, Offer, Register
+from caravel.protocol.worker_messages import (
+    CodeBlobs,
+    CommandResult,
+    HoldersSuspected,
+    Offer,
+    Register,
+)
 from caravel.store.leader.stalls import describe_stall
 from caravel.store.leader.worker_gateway import (
     ACTIVE_SILENCE_TICK_COUNT,
@@ -107,3 +115,46 @@ def test_release_offers_only_the_tickets_that_are_not_on_offer():
     for worker_id in ("host:2/a", "host:3/a"):
         gateway.handle_releases([worker_id])
     assert [offer.tickets for offer in messages[1:]] == [[ticket] for ticket in tickets]
+
+
+def start_busy_workers(worker_count):
+    """Return a gateway whose workers all own tasks, and their sessions."""
+    table = Mock(runs={}, worker_ids=set())
+    gateway = WorkerGateway(Mock(table=table), Mock(), list)
+    gateway.offers, table.runs[RUN_ID] = Mock(), Mock()
+    for index in range(worker_count):
+        register_worker(gateway, f"host:{index}/a")
+    return gateway, list(gateway.registry.sessions.values())
+
+
+def run_ticks(gateway, tick_count, intervals):
+    """Each session in `intervals` sends a message whenever it has been silent for that long."""
+    for _ in range(tick_count):
+        gateway.handle_tick()
+        for session, interval in intervals.items():
+            if session.silent_tick_count >= interval:
+                session.silent_tick_count = 0
+
+
+def test_starved_workers_are_not_suspected_but_a_dead_one_among_them_is():
+    gateway, (dead, *sessions) = start_busy_workers(300)
+    run_ticks(gateway, 200, {session: 7 + index % 60 for index, session in enumerate(sessions)})
+    assert [session for session in (dead, *sessions) if session.is_suspected] == [dead]
+
+
+@pytest.mark.parametrize("lost_count", [1, 150])
+def test_silence_timeout_is_short_again_after_congestion(lost_count):
+    gateway, sessions = start_busy_workers(300)
+    run_ticks(gateway, 100, dict.fromkeys(sessions, 18))
+    run_ticks(gateway, 110, dict.fromkeys(sessions, 7) | {sessions[-1]: 18})
+    run_ticks(gateway, ACTIVE_SILENCE_TICK_COUNT, dict.fromkeys(sessions[lost_count:], 7))
+    assert [session for session in sessions if session.is_suspected] == sessions[:lost_count]
+
+
+def test_readers_learn_of_a_lost_holder_at_its_release():
+    gateway, (reader, idle) = start_busy_workers(2)
+    gateway.hints, reader.connection, idle.connection = Mock(), Mock(), Mock()
+    reader.run_ids.add(RUN_ID)
+    gateway.handle_releases(["host:9/a", idle.registration.worker_id])
+    reader.connection.send.assert_called_once_with(HoldersSuspected(["host:9/a"]))
+    idle.connection.send.assert_not_called()

@@ -24,7 +24,7 @@ from caravel.protocol.worker_messages import StoreToWorker
 from caravel.store.node import run_store_node
 from caravel.transport.credentials import SECRET_SIZE
 from caravel.transport.framing import get_decoder
-from caravel.worker.data.wire import ReaderMessage
+from caravel.transport.noise import HandshakeState, derive_preshared_key
 from caravel.worker.node import run_worker_node
 
 logger = logging.getLogger(__name__)
@@ -35,13 +35,11 @@ def initialize_shared_state() -> None:
     for message_type in (
         StoreToWorker,
         ExecutorReply,
-        ReaderMessage,
         BlobServerToClient,
     ):
         get_decoder(message_type)
     # The standard library and `cryptography` each load their own OpenSSL provider on first use.
-    hmac.digest(bytes(SECRET_SIZE), b"", "sha256")
-    AESGCM(bytes(SECRET_SIZE))
+    HandshakeState(derive_preshared_key(bytes(SECRET_SIZE)), b"", True).write_message(b"")
 
 
 def run_node(

@@ -45,6 +45,9 @@ MAX_USER_NAME_SIZE = 64  # Part of the handshake layout.
 MAX_WRITE_BUFFER_SIZE = 4 * MAX_FRAME_SIZE
 MAX_PENDING_HANDSHAKES = 4096
 HANDSHAKE_TIMEOUT_S = 10.0
+MAX_METRICS_CONNECTION_COUNT = 64
+# TLS buffers keep their peak size, up to 1 MiB per connection, so idle connections expire.
+BULK_CONNECTION_LIFETIME_S = 60.0
 # A node keeps its current log file and one older file, each up to this size.
 MAX_LOG_FILE_SIZE = 16 * MIB
 
@@ -182,28 +185,3 @@ MAX_HEAP_OBJECT_SIZE = 64 * KIB
 # Spill files leave this much of their file system free, or 5% of it if that is less.
 SPILL_DISK_RESERVE_SIZE = 4 * GIB
 
-# --- Transfers between workers ---
-
-# A worker sends an object of at least this size to a few readers, which relay it to the others.
-MIN_RELAYED_OBJECT_SIZE = 512 * KIB
-MAX_DIRECT_READER_COUNT = 2
-MAX_REDIRECT_COUNT = 32
-MAX_FAILED_RELAY_COUNT = 8
-# Fetches in flight, per worker.
-MAX_SMALL_FETCH_COUNT = 256
-MAX_BULK_FETCH_COUNT = 64
-MAX_SMALL_FETCH_COUNT_PER_HOLDER = 32
-MAX_BULK_FETCH_COUNT_PER_HOLDER = 16
-MAX_ACTIVE_PREFETCH_COUNT = 48
-MAX_ACTIVE_PREFETCH_SIZE = 64 * MIB
-MAX_QUEUED_PREFETCH_COUNT = 8192
-MAX_IDLE_DATA_CONNECTION_COUNT = 64
-# TLS buffers keep their peak size, up to 1 MiB per connection, so idle connections expire.
-BULK_CONNECTION_LIFETIME_S = 60.0
-# An object up to this size is fetched in one UDP datagram.
-MAX_DATAGRAM_OBJECT_SIZE = 65_000
-MAX_DATAGRAM_WINDOW_SIZE = 1 * MIB
-MAX_PENDING_DATAGRAM_COUNT = 128
-MAX_RESOLVED_HOST_COUNT = 16_384
-
-MAX_METRICS_CONNECTION_COUNT = 64

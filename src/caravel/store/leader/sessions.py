@@ -35,6 +35,7 @@ class WorkerSession:
     heartbeat: Heartbeat = dataclasses.field(default_factory=lambda: Heartbeat([], 0, 0, 0))
     heartbeat_at: float = 0.0
     silent_tick_count: int = 0
+    taskless_tick_count: int = 0  # The start of that silence, in which it owned no task.
     is_available: bool = True  # Connected, and not draining.
     is_suspected: bool = False  # The leader closed the connection, because the worker was silent.
     local_failure_count: int = 0  # See `WorkerInfo`.

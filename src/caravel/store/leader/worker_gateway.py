@@ -34,6 +34,11 @@ from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
+from caravel.store.leader.silence_limit import (
+    ACTIVE_SILENCE_TICK_COUNT,
+    LATE_TICK_COUNT,
+    SilenceLimit,
+)
 from caravel.store.state import BatchEffects, ShardState
 from caravel.transport.connection import Connection
 
@@ -41,8 +46,8 @@ logger = logging.getLogger(__name__)
 
 # Silence is counted in ticks. A stall of the leader is one tick, so it causes no suspicion.
 TICK_INTERVAL_S = 0.1
-ACTIVE_SILENCE_TICK_COUNT = 20
 IDLE_SILENCE_TICK_COUNT = 240
+SILENCE_CHECK_TICK_COUNT = 5
 # Each release scans the active runs, so a mass failure is spread over several ticks.
 MAX_PENDING_RELEASE_COUNT = 16
 # After an election, workers get one silence timeout to find the leader, and longer while they are
@@ -75,6 +80,7 @@ class WorkerGateway:
         self._shards = get_shards()
         self._releasing_ids: set[WorkerId] = set()
         self._tick_count = 0
+        self._silence_limit = SilenceLimit()
         self._last_return_tick = ACTIVE_SILENCE_TICK_COUNT
 
     def accept_connection(self, connection: Connection) -> None:
@@ -249,28 +255,38 @@ class WorkerGateway:
         session.connection.send(ownership)
 
     def _close_silent_connections(self) -> None:
-        for worker_id, session in self.registry.sessions.items():
-            session.silent_tick_count += 1
-            if session.silent_tick_count % ACTIVE_SILENCE_TICK_COUNT == 0 and self._is_overdue(
-                worker_id, session.silent_tick_count
-            ):
+        sessions, limit = self.registry.sessions, self._silence_limit
+        limit.update_limit(
+            len(sessions), lambda item: item in sessions and not sessions[item].silent_tick_count
+        )
+        for worker_id, session in sessions.items():
+            tick_count = session.silent_tick_count = session.silent_tick_count + 1
+            if tick_count % SILENCE_CHECK_TICK_COUNT:
+                continue
+            overdue_tick_count = self._count_overdue_ticks(worker_id, session)
+            if overdue_tick_count >= LATE_TICK_COUNT:
+                limit.record_silence(worker_id, overdue_tick_count)
+            if overdue_tick_count >= limit.tick_count or tick_count >= IDLE_SILENCE_TICK_COUNT:
                 self.suspicion_count += 1
                 session.is_suspected = True
                 silence_s = session.silent_tick_count * TICK_INTERVAL_S
                 logger.warning("suspecting worker_id=%s after silence_s=%.0f", worker_id, silence_s)
                 session.connection.close()
 
-    def _is_overdue(self, worker_id: WorkerId, silent_tick_count: int) -> bool:
-        if silent_tick_count >= IDLE_SILENCE_TICK_COUNT:
-            return True
-        session, table = self.registry.sessions[worker_id], self._state.table
+    def _count_overdue_ticks(self, worker_id: WorkerId, session: WorkerSession) -> int:
+        """Return the part of the worker's silence in which it had a reason to send something."""
+        table, tick_count = self._state.table, session.silent_tick_count
+        if tick_count == SILENCE_CHECK_TICK_COUNT:
+            session.taskless_tick_count = 0
         run_ids = session.run_ids if session.heartbeat_at else table.runs
-        runs = filter(None, map(table.runs.get, run_ids))
-        # A worker that only holds outputs polls the shards in turn.
-        turn_count = math.ceil(len(self._shards) / POLLED_SHARD_COUNT)
-        if silent_tick_count >= turn_count * ACTIVE_SILENCE_TICK_COUNT:
-            return any(run.ownership.is_participant(worker_id) for run in runs)
-        return any(run.ownership.is_owner(worker_id) for run in runs)
+        runs = list(filter(None, map(table.runs.get, run_ids)))
+        if any(run.ownership.is_owner(worker_id) for run in runs):
+            return tick_count - session.taskless_tick_count
+        session.taskless_tick_count = tick_count
+        if any(run.ownership.is_participant(worker_id) for run in runs):
+            # A worker that only holds outputs polls the shards in turn.
+            return tick_count // max(math.ceil(len(self._shards) / POLLED_SHARD_COUNT), 1)
+        return 0
 
     def _release_absent_workers(self) -> None:
         if (release_count := MAX_PENDING_RELEASE_COUNT - len(self._releasing_ids)) <= 0:
