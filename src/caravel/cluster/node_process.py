@@ -1,13 +1,11 @@
 """The body of a node process, after the launcher has forked it."""
 
-import hmac
 import logging
 import os
 import socket
 from pathlib import Path
 
 import msgspec
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from caravel.cluster.launcher_messages import NodeFailed, NodeReady, StartNode, StoreSpec
 from caravel.cluster.layout import get_log_file
