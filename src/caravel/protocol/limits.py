@@ -184,4 +184,3 @@ MAX_EXECUTOR_GROWTH_LIMIT = 512 * MIB
 MAX_HEAP_OBJECT_SIZE = 64 * KIB
 # Spill files leave this much of their file system free, or 5% of it if that is less.
 SPILL_DISK_RESERVE_SIZE = 4 * GIB
-
