@@ -32,6 +32,7 @@ _SCRATCH_SIZE = MAX_BULK_BODY_SIZE + 2 * MAX_MESSAGE_SIZE
 # Unencrypted body bytes that arrive with a header are copied, so that read is short.
 _HEADER_READ_SIZE = 4 * KIB
 _ERROR_OPTION = socket.SOL_SOCKET, socket.SO_ERROR
+_TCP_NOTSENT_LOWAT = 25  # Missing from `socket` in conda-forge's Python.
 _LINGER_ZERO = struct.pack("ii", 1, 0)
 
 
@@ -138,7 +139,7 @@ class BulkStream:
 
     def limit_unsent_size(self, size: int) -> None:
         """Block once the kernel holds `size` bytes that TCP has not sent yet."""
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size)
+        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
 
     def close(self) -> None:
         """Discard unsent frames, and reset the connection, which leaves no port in TIME_WAIT."""

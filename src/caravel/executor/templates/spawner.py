@@ -29,6 +29,7 @@ _MAX_SPAWNER_COUNT = 16
 _CORES_PER_SPAWNER = 2
 _MAX_EXIT_CODE_COUNT = 4096
 _QUERY_TIMEOUT_S = 1.0
+_EPOLLEXCLUSIVE = 1 << 28  # Missing from `select` in conda-forge's Python.
 
 _close_socket = _socket.socket.close
 
@@ -76,7 +77,7 @@ class Spawner:
         self._poller = select.epoll()
         for descriptor in self._handlers:
             is_listener = descriptor == self._spawn_listener.fileno()
-            self._poller.register(descriptor, select.EPOLLIN | is_listener * select.EPOLLEXCLUSIVE)
+            self._poller.register(descriptor, select.EPOLLIN | is_listener * _EPOLLEXCLUSIVE)
 
     def serve_requests(self) -> None:
         """Return when the registry has closed its connection, and all executors have exited."""
