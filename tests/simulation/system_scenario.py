@@ -24,6 +24,8 @@ SUBMIT_RETRY_INTERVAL_S = 0.5
 class System:
     """`network` carries all traffic except that between replicas."""
 
+    memory_limit = None  # Per worker. With None, it follows `is_memory_scarce`.
+
     def __init__(self, seed, is_dynamic=False):
         self.is_dynamic = is_dynamic
         self.shard = Shard(seed, partial(StoreApplication, system=self))

@@ -90,13 +90,14 @@ def start_fault_free_system(seed):
     return system
 
 
-def submit_run(system, shape, task_duration_s, user):
+def submit_run(system, shape, task_duration_s, user, priority=0, output_size=700):
     """Wait until the run is saved, and return a function that reads its record."""
     tasks = [
-        Task(index, sorted(inputs), Behavior.DETERMINISTIC, False, 700, task_duration_s)
+        Task(index, sorted(inputs), Behavior.DETERMINISTIC, False, output_size, task_duration_s)
         for index, inputs in enumerate(shape)
     ]
     workload = Workload(system.clock.random, tasks, user)
+    workload.header.priority = priority
     system.workloads[workload.run_id] = workload
     receipts = [
         replica.application.store_blob(workload.code_blob_id) for replica in system.shard.replicas

@@ -188,7 +188,7 @@ class Worker:
         self.node, self.worker_id = node, worker_id
         self._system, self._clock, self._network = system, system.clock, system.network
         self._slot_count = system.slot_count or self._clock.random.randint(1, 3)
-        self._memory_limit = (64 if system.is_memory_scarce else 4096) * MIB
+        self._memory_limit = system.memory_limit or (64 if system.is_memory_scarce else 4096) * MIB
         self._connection = None
         self._leader_term = 0
         self.was_killed_by_task = False

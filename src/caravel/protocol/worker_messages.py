@@ -75,6 +75,8 @@ class Heartbeat(Message):
     is_complete: bool = False  # `run_ids` has all those runs, and the reply lists every ticket.
     audited_run_ids: list[RunId] = []  # The reply lists the tickets of these runs.
     deferred_run_ids: list[RunId] = []  # The reply has a `MemoryNeed` for these runs.
+    # (run_id, template_index, seconds so far) of the tasks that have run for long.
+    running_times: list[tuple[RunId, int, float]] = []
 
 
 class Delegation(Record):

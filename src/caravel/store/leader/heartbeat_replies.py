@@ -18,6 +18,9 @@ def build_ownership(
         for run_id, run in state.table.runs.items():
             if run.ownership.is_owner(worker_id):
                 run_ids[run_id] = None
+    for run_id, template_index, elapsed_s in heartbeat.running_times:
+        if hints := shard_hints.get_run_hints(run_id):
+            hints.record_running_time(template_index, elapsed_s)
     for run_id in run_ids:
         if (hints := shard_hints.get_run_hints(run_id)) is None:
             session.run_ids.discard(run_id)

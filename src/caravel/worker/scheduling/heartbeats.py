@@ -129,6 +129,12 @@ class HeartbeatExchange:
             is_complete=is_complete,
             audited_run_ids=[run.run_id for run in runs if run.mismatch_count > 1],
             deferred_run_ids=[run.run_id for run in runs if run in state.deferred_tasks],
+            running_times=[
+                (task.run.run_id, task.estimate.template_index, elapsed_s)
+                for task in state.slot_holders
+                if task.run.shard_index == shard_index
+                and (elapsed_s := shard.last_sent_at - task.started_at) > HEARTBEAT_INTERVAL_S
+            ],
         )
         self._host.send_to_store(shard_index, heartbeat)
 

@@ -9,7 +9,7 @@ from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 # Of the memory limit. The rest is for fetched inputs and for the outputs of consumers.
 BUDGET_SHARE = 0.4
 # Of the budget. A run may use this much whatever the other runs hold.
-MIN_RUN_SHARE = 0.25
+MIN_RUN_SHARE = 0.125
 MAX_SPILLED_OUTPUTS_PER_SLOT = 4
 
 
@@ -67,4 +67,9 @@ class OutputBudget:
             return True
         # Tasks are indexed depth first, so the outputs of later tasks may wait for this one.
         earlier_size = sum([size for index, size in run.output_sizes.items() if index < task_index])
-        return not earlier_size or earlier_size + growth_size <= allowed_size
+        if not earlier_size:
+            return True
+        if not any(output.task_index in run.output_sizes for output in task.spec.inputs):
+            # It continues no branch, and each branch of a run could otherwise fill the budget.
+            earlier_size = (earlier_size + 3 * run.stored_size) // 4
+        return earlier_size + growth_size <= allowed_size

@@ -23,6 +23,7 @@ from caravel.worker.scheduling.tasks import (
     ABSENT,
     FETCHING,
     RUNNABLE,
+    STALLED,
     WAITING_STATES,
     LocalRun,
     LocalTask,
@@ -102,7 +103,7 @@ class Placer:
 
     def remove_task(self, task: LocalTask) -> None:
         """Forget a waiting task that another worker owns, or is about to own."""
-        if task.state is RUNNABLE:
+        if task.state in (FETCHING, STALLED, RUNNABLE):
             self._runner.release_inputs(task.spec)
         self._state.set_task_state(task, ABSENT)
 

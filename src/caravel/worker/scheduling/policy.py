@@ -43,6 +43,7 @@ class Candidate:
     __slots__ = (
         "backlog",
         "input_indices",
+        "is_owner",
         "load",
         "queued_s",
         "running_s",
@@ -60,6 +61,7 @@ class Candidate:
         is_owner: bool = False,
     ) -> None:
         self.load = load
+        self.is_owner = is_owner
         self.stored_indices = stored_indices  # Outputs of the run of which it has a copy.
         self.tickets: list[Ticket] = []
         self.input_indices: set[int] = set()  # Those that it must fetch for `tickets`.
@@ -111,6 +113,8 @@ class Candidate:
                     # One copy serves the readers that follow this task here.
                     charged_size += item.size / min(item.reader_count, load.slot_count)
         cost_s = self.estimate_wait_s(self.count_task_slots(profile))
+        if not self.is_owner:
+            cost_s *= WAIT_TOLERANCE
         if missing_size:
             cost_s = max(cost_s, self.transfer_s + missing_size / link_rate)
             cost_s += LINK_TIME_WEIGHT * charged_size / link_rate

@@ -104,6 +104,12 @@ class RunHints:
             self._height_counts[height] -= 1
         return estimate
 
+    def record_running_time(self, template_index: int, elapsed_s: float) -> None:
+        """Count a long task before it commits, or its run would also take the next free slots."""
+        estimate = self.estimates[template_index]
+        estimate.duration_s = max(estimate.duration_s, elapsed_s / (estimate.sample_count + 1))
+        self._update_work(template_index)
+
     def _update_work(self, template_index: int) -> None:
         record = self.run.record
         task_count = (

@@ -1,0 +1,165 @@
+"""Queue order, memory use and join collection of the production scheduler, on the fake clock."""
+
+import contextlib
+from collections import Counter
+
+import pytest
+
+from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, MIB
+from caravel.protocol.worker_messages import Heartbeat, Ownership
+from tests.faults.harness.graphs import build_fan_in, build_reduction
+from tests.simulation.system_scenario import System, patch_global_state
+from tests.simulation.test_fair_sharing import start_fault_free_system, submit_run
+from tests.simulation.worker import FakeRunner, Worker
+
+SLOT_COUNT = 16
+TIMEOUT_S = 600
+
+
+@pytest.fixture
+def start_system(monkeypatch):
+    def start_idle_system(memory_limit=None):
+        monkeypatch.setattr(System, "memory_limit", memory_limit)
+        system = start_fault_free_system(0)
+        stack.enter_context(patch_global_state(system, 0))
+        system.clock.run_for(5)
+        return system
+
+    with contextlib.ExitStack() as stack:
+        yield start_idle_system
+
+
+def measure_duration_s(system, get_record):
+    assert system.clock.run_until(lambda: get_record().status == "completed", TIMEOUT_S)
+    return get_record().finished_at - get_record().submitted_at
+
+
+@pytest.mark.parametrize("age_s", [2, 20, 30])
+@pytest.mark.parametrize("priority", [0, 100])
+def test_small_run_precedes_another_users_wide_run(start_system, age_s, priority):
+    system = start_system()
+    submit_run(system, [[]] * 800, 0.7, "heavy", priority=priority)
+    system.clock.run_for(age_s)
+    assert measure_duration_s(system, submit_run(system, [[]] * 60, 0.05, "light")) < 1.2
+
+
+def test_run_of_few_long_tasks_yields_to_a_run_of_many_short_ones(start_system):
+    system = start_system()
+    submit_run(system, [[]] * 4 * SLOT_COUNT, 10.0, "heavy")
+    system.clock.run_for(9)
+    assert measure_duration_s(system, submit_run(system, [[]] * 200, 0.05, "light")) < 3
+
+
+def test_splitting_work_into_small_runs_does_not_delay_another_user(start_system):
+    system = start_system()
+    for _ in range(40):
+        submit_run(system, [[]] * 10, 1.0, "heavy")
+    assert measure_duration_s(system, submit_run(system, [[]] * 64, 1.0, "light")) < 7
+
+
+def test_priority_orders_the_runs_of_one_user(start_system):
+    system = start_system()
+    get_urgent_record = submit_run(system, [[]] * 320, 0.5, "user", priority=1)
+    assert measure_duration_s(system, submit_run(system, [[]] * 64, 0.5, "user")) > 10
+    assert measure_duration_s(system, get_urgent_record) < 11
+
+
+def build_folds(fold_count, load_count, steps_per_load):
+    """Return folds of `total = add(total, step(...load()))`."""
+    shape = []
+    for _ in range(fold_count):
+        total_index = None
+        for _ in range(load_count):
+            shape.append([])
+            for _ in range(steps_per_load):
+                shape.append([len(shape) - 1])
+            if total_index is not None:
+                shape.append([total_index, len(shape) - 1])
+            total_index = len(shape) - 1
+    return shape
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [build_folds(1, 200, 0), build_folds(1, 150, 2), build_folds(3, 80, 0), build_folds(8, 40, 0)],
+    ids=["fold", "fold-of-chains", "three-folds", "eight-folds"],
+)
+def test_unread_outputs_fit_in_memory_if_a_sequential_run_fits(start_system, shape):
+    system, peak_count = start_system(memory_limit=512 * MIB), 0
+    get_record = submit_run(system, shape, 0.1, "user", output_size=30 * MIB)
+
+    def measure_until_finished():
+        nonlocal peak_count
+        record = get_record()
+        outputs = filter(None, record.outputs)
+        holders = [item.holder for item in outputs if record.pending_reader_counts[item.task_index]]
+        peak_count = max([peak_count, *Counter(holders).values()])
+        return record.status == "completed"
+
+    assert system.clock.run_until(measure_until_finished, 40)
+    assert peak_count * 30 <= 0.8 * 512
+
+
+def test_loads_run_in_parallel_if_their_outputs_must_be_spilled_anyway(start_system):
+    system = start_system(memory_limit=256 * MIB)
+    get_record = submit_run(system, build_fan_in(320), 0.1, "user", output_size=30 * MIB)
+    assert measure_duration_s(system, get_record) < 2 * 320 * 0.1 / SLOT_COUNT
+
+
+@pytest.mark.parametrize("input_count", [12, 200])
+def test_join_finds_its_earlier_inputs_on_its_worker(start_system, monkeypatch, input_count):
+    # The last input follows all roots, so it commits alone.
+    last_index = input_count + 20
+    shape = [[]] * input_count + [[index] for index in range(input_count - 1, last_index)]
+    shape.append([*range(input_count - 1), last_index])
+    missing_counts, fetch_inputs = [], FakeRunner.fetch_inputs
+
+    def count_and_fetch(runner, spec, *arguments):
+        missing_counts.append(sum(not runner._is_local(spec.run_id, item) for item in spec.inputs))
+        return fetch_inputs(runner, spec, *arguments)
+
+    monkeypatch.setattr(FakeRunner, "fetch_inputs", count_and_fetch)
+    system = start_system()
+    measure_duration_s(system, submit_run(system, shape, 0.4, "user", output_size=5 * MIB))
+    assert missing_counts[-1] <= 1
+
+
+def test_heartbeats_do_not_grow_with_the_queue(start_system, monkeypatch):
+    system, messages = start_system(), []
+    submit_run(system, build_reduction(2000), 1000.0, "user")
+    for worker in system.list_live_workers():
+        for index in range(1000):
+            worker.scheduler.state.track_run(f"{index:028x}")
+    system.clock.run_for(5)
+    for name in ("send_to_store", "_handle_store_message"):
+
+        def record_message(*arguments, method=vars(Worker)[name]):  # noqa: B008
+            messages.append(arguments[-1])
+            method(*arguments)
+
+        monkeypatch.setattr(Worker, name, record_message)
+    for worker in system.list_live_workers():
+        worker._connection.on_message = worker._handle_store_message
+    system.clock.run_for(15)
+    run_ids = [message.run_ids for message in messages if type(message) is Heartbeat]
+    assert max(map(len, run_ids)) <= 2 * MAX_HEARTBEAT_RUN_COUNT
+    assert len(set().union(*run_ids)) == 1001
+    replies = [message for message in messages if type(message) is Ownership]
+    assert {report.tickets for reply in replies for report in reply.runs} == {None}
+
+
+@pytest.mark.parametrize("fault", ["pause", "cut"])
+def test_suspected_worker_starts_none_of_its_queued_tasks(start_system, fault):
+    system = start_system()
+    get_record = submit_run(system, [[]] * 3 * SLOT_COUNT, 4.0, "user")
+    system.clock.run_for(1)
+    worker = system.list_live_workers()[0]
+    if fault == "pause":
+        worker.process.pause(15)
+    else:
+        system.network.blocked_links = {(worker.node, index) for index in range(3)}
+        system.clock.call_later(15, system.network.stop_faults)
+    measure_duration_s(system, get_record)
+    system.clock.run_for(10)
+    [workload] = system.workloads.values()
+    assert sum(task.execution_count - 1 for task in workload.tasks) <= 4
