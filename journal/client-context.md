@@ -47,6 +47,13 @@ there still finds nothing without an error; its own probes for optional files lo
 The first design kept what a shipped module's top level did to variables and options, as 0.2.1 does. That is wrong when the
 script changes the value again after the import. The context already holds the final state, so it wins.
 
+## A context that grows
+
+Each new function can name further variables and modules, so a first graph got one context, and one executor, per function.
+When a capture differs from the previous one only by such additions, and the process environment is unchanged, submission
+gives the earlier binds the later context. Comparing the two records alone would be wrong: a private variable may have
+changed between them.
+
 ## Cost
 
 Every `bind` compares the live state with that of the previous capture. Wrapping each library's setters would be free when
