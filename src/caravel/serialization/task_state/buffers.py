@@ -53,6 +53,7 @@ class ArrayMonitor:
 class BufferCopy:
     def __init__(self, data: bytes) -> None:
         self.data = data
+        _copies_by_data_id[id(data)] = self
 
     @functools.cached_property
     def blob_id(self) -> BlobId:
@@ -61,6 +62,7 @@ class BufferCopy:
 
 _monitors = weakref.WeakValueDictionary[tuple[int, int], ArrayMonitor]()
 _copies = weakref.WeakValueDictionary[bytes, BufferCopy]()
+_copies_by_data_id = weakref.WeakValueDictionary[int, BufferCopy]()
 
 
 def is_array(value: object) -> bool:
@@ -81,6 +83,8 @@ def get_array_monitor(array: Any) -> ArrayMonitor:
 def copy_buffer(buffer: memoryview) -> BufferCopy:
     """Return the one copy of this content."""
     array: Any = buffer.obj
+    if (copy := _copies_by_data_id.get(id(array))) and len(copy.data) == len(buffer):
+        return copy
     is_whole_array = is_array(array) and array.flags.forc and array.nbytes == len(buffer)
     digest = get_array_monitor(array).compute_digest() if is_whole_array else compute_digest(buffer)
     return _copies.get(digest) or _copies.setdefault(digest, BufferCopy(bytes(buffer)))

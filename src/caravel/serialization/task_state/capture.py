@@ -10,12 +10,13 @@ from typing import Any
 from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
-from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.context.capture import register_shipped_code
-from caravel.serialization.modules.sources import ModuleSource, order_imports
+from caravel.serialization.modules.import_graph import order_imports
+from caravel.serialization.modules.sources import ModuleSource
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.collector import StateCollector
+from caravel.serialization.task_state.large_collections import CollectionCopy, StatePickler
 from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import ResourceSearch
 from caravel.serialization.task_state.resources import describe_resource
@@ -53,6 +54,8 @@ class FunctionCapture:
         self.collector = StateCollector((), None)
         self.monitor: ChangeMonitor | None = None
         self._error: Exception | None = None
+        self._shares_collections = True
+        self._copies: list[CollectionCopy] = []
         try:
             self._serialize_state()
         except Exception as error:
@@ -71,6 +74,8 @@ class FunctionCapture:
             raise self._error
         if self.monitor is not None:
             self.monitor.raise_if_change_was_missed()
+        for copy in self._copies:
+            copy.monitor.raise_if_change_was_missed()
 
     def _serialize_state(self) -> None:
         search = ResourceSearch()
@@ -87,13 +92,24 @@ class FunctionCapture:
                     raise SerializationError(resource.message) from None
             if names & stored_names:
                 pickler = self._pickle_state(search := ResourceSearch(names & stored_names))
-        collector = self.collector
+        collector, self._copies = self.collector, pickler.copies
+        snapshot = self._take_snapshot(search)
+        if self._copies and pickler.has_split_aliases(snapshot):
+            self._shares_collections = False
+            return self._serialize_state()
+        self.monitor = ChangeMonitor(snapshot)
+        for copy in self._copies:
+            collector.module_names |= dict.fromkeys(map(str, copy.references.roots))
         module_names = list(collector.module_names)
         data = b"".join(pickler.chunks)
-        register_shipped_code(data, module_names)
+        small_buffers = [
+            item
+            for item in pickler.buffers
+            if type(item.obj) is bytes and len(item) <= MAX_PACKED_LITERAL_SIZE
+        ]
+        register_shipped_code(b"".join([data, *small_buffers]), module_names)
         for source in collector.sources.values():
             _register_source(source)
-        self.monitor = ChangeMonitor(self._take_snapshot(search))
         buffers = self._store_buffers(pickler.buffers)
         blob_ids = [item.blob_id for item in self.literals]
         stored = StoredFunction(order_imports(module_names), data, buffers, blob_ids)
@@ -101,10 +117,10 @@ class FunctionCapture:
         self.output_roots = intern_roots(collector.output_roots)
         self.instance_indices = {key: index for index, key in enumerate(collector.instances)}
 
-    def _pickle_state(self, search: ResourceSearch | None) -> ValuePickler:
+    def _pickle_state(self, search: ResourceSearch | None) -> StatePickler:
         roots = [root for root_set in self.root_sets for root in root_set.roots]
         self.collector = StateCollector(roots, search)
-        pickler = ValuePickler(self.collector, flattens_mutable_items=False)
+        pickler = StatePickler(self.collector, self._shares_collections)
         pickler.dump(self.collector.build_payload(self.function))
         return pickler
 
@@ -128,13 +144,21 @@ class FunctionCapture:
     def _take_snapshot(self, search: ResourceSearch) -> StateSnapshot:
         collector = self.collector
         snapshot = StateSnapshot(
-            collector.values, collector.lookups, collector.namespaces, search.replacements
+            collector.values,
+            collector.lookups,
+            collector.namespaces,
+            [*search.replacements, *(id(copy.collection) for copy in self._copies)],
         )
         snapshot.near.add_length(sys.modules)
         for function in snapshot.cached_functions:
             snapshot.near.add_cache(function)
         for _, value in search.resources:
             snapshot.near.add_fingerprint(functools.partial(describe_resource, value))
+        for copy in self._copies:
+            snapshot.near.add_fingerprint(copy.monitor.is_current)
+        for closure in collector.closures:
+            if closure.may_change:
+                snapshot.near.add_fingerprint(closure.list_sources)
         snapshot.near.record_references()
         return snapshot
 

@@ -15,6 +15,7 @@ import typing
 from collections.abc import Iterable
 from typing import Any
 
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.annotations import get_annotations
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
@@ -23,6 +24,11 @@ from caravel.serialization.modules.code_paths import (
     CodePaths,
     GlobalPath,
     scan_function,
+)
+from caravel.serialization.modules.import_graph import (
+    ImportClosure,
+    get_import_closure,
+    list_configuring_imports,
 )
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
@@ -33,7 +39,7 @@ from caravel.serialization.modules.locations import (
     get_registered_name,
     list_local_modules,
 )
-from caravel.serialization.modules.sources import ModuleSource, collect_sources, get_source
+from caravel.serialization.modules.sources import ModuleSource, get_source
 from caravel.serialization.pickler import is_class_pickled_by_value, reduce_class_definition
 from caravel.serialization.reducers import (
     CACHED_FUNCTION_TYPE,
@@ -68,6 +74,7 @@ from caravel.serialization.task_state.state_reducers import (
     list_cache_entries,
     reduce_function,
 )
+from caravel.serialization.values import deserialize_value, serialize_value
 
 # The import system, `warnings`, pytest and IPython bind these.
 _SYSTEM_NAME = re.compile(
@@ -79,6 +86,12 @@ _IDENTIFIER = re.compile(r"[^\W\d]\w*")
 
 class _Remainder:
     """Pickles as the roots that are pending by then."""
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _serialize_code(code: types.CodeType, file_name: str) -> bytes:
+    """`file_name` is part of the cache key, since the equality of code ignores it."""
+    return b"".join(serialize_value(code))
 
 
 def _is_user_root(root: Root) -> bool:
@@ -94,6 +107,7 @@ class StateCollector(ReferenceCollector):
         self.namespaces: list[dict[str, Any]] = []
         self.output_roots: dict[Root, None] = {}  # The code that the function may return.
         self.sources: dict[str, ModuleSource] = {}
+        self.closures: list[ImportClosure] = []
         self.module_names: dict[str, None] = {}  # The modules that it uses, of any kind.
         self.code_paths: dict[CodePaths, None] = {}
         self._search = search
@@ -109,7 +123,8 @@ class StateCollector(ReferenceCollector):
         """Return the object to pickle. `instances` and `generators` are complete when it ends."""
         self.values.append(function)
         self._called_ids.add(id(function))
-        self._add_configuring_imports()
+        for name in list_configuring_imports():
+            self._add_root(name)
         # No worker runs the script's `register_dataarray_accessor`.
         self._pending_items += [Call(setattr, *item) for item in list_accessors(SCRIPT_NAMES)]
         if self._search is not None:
@@ -147,30 +162,14 @@ class StateCollector(ReferenceCollector):
         classes = [root for root in self.output_roots if isinstance(root, type)]
         return list(itertools.chain.from_iterable(map(type.__subclasses__, classes)))
 
-    def _add_configuring_imports(self) -> None:
-        """Add the script's local imports that act on installed packages, such as plugins."""
-        names = []
-        for script_name in sorted(SCRIPT_NAMES):
-            for value in list(get_namespace(sys.modules.get(script_name)).values()):
-                if issubclass(type(value), type | types.FunctionType):
-                    names.append(value.__module__)
-                else:
-                    names.append(get_namespace(value).get("__name__"))
-        package_names = {name for name in names if get_module_kind(name) is ModuleKind.LOCAL}
-        names = [
-            name
-            for name in (list_local_modules() if package_names else ())
-            if not package_names.isdisjoint((name, name.partition(".")[0]))
-        ]
-        for name, source in collect_sources(names).items():
-            if source.registered_names and name in sys.modules:
-                self._add_root(name)
-
     def _add_module(self, name: str) -> None:
         if name in self.module_names:
             return
         self.module_names[name] = None
-        for source in collect_sources([name], self.sources).values():
+        self.closures.append(closure := get_import_closure(name))
+        for source in closure.list_sources():
+            if source.name in self.sources:
+                continue
             self.sources[source.name] = source
             self.lookups.append((sys.modules, source.name))
             self.lookups.append((get_namespace(sys.modules.get(source.name)), "__spec__"))
@@ -383,6 +382,8 @@ class StateCollector(ReferenceCollector):
             return self._reduce_remainder()
         if type(value) is Call:
             return value.reduction
+        if type(value) is types.CodeType:
+            return deserialize_value, (_serialize_code(value, value.co_filename),)
         if type(value) is UnavailableValue:  # A task binds further tasks.
             return UnavailableValue, (object.__getattribute__(value, "message"),)
         if value is sys.stdout or value is sys.stderr:

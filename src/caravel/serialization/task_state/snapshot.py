@@ -52,7 +52,7 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
     getattr(builtins, "frozendict", dict),  # Added in Python 3.15.
 }
 _TRAVERSABLE_MODULE_NAMES = frozenset({"typing", "pandas._libs.internals", "pandas._libs.arrays"})
-_MIN_TABLE_LENGTH = 64
+_MIN_TABLE_LENGTH = 32  # The dict of an instance with fewer attributes may share its keys.
 # A unit of cost is the comparison of one reference, or of this many bytes.
 _SIZE_PER_COST = 256
 _PICKLED_SIZE_PER_COST = 16
@@ -120,11 +120,11 @@ class Comparison:
         self._containers.append(container)
         self._lengths.append(len(container))
 
-    def add_references(self, value: Any) -> list[object]:
+    def add_references(self, value: Any, min_table_length: int = _MIN_TABLE_LENGTH) -> list[object]:
         """Record which objects `value` refers to, and return them."""
         referents = gc.get_referents(value)
         value_type = type(value)
-        if value_type in (dict, list) and len(value) >= _MIN_TABLE_LENGTH:
+        if value_type in (dict, list) and len(value) >= min_table_length:
             self._add_table(value)
             self._table_items += value, referents, list(value)
             return referents
@@ -149,7 +149,8 @@ class Comparison:
             offset, size = pointer_size + 8, container.__sizeof__() - dict.__basicsize__
         table_address = ctypes.c_size_t.from_address(header_address + offset).value
         for address, region_size in (header_address, header_size), (table_address, size):
-            self._regions.append(region := (ctypes.c_char * region_size).from_address(address))
+            region = memoryview((ctypes.c_char * region_size).from_address(address))
+            self._regions.append(region)
             self._region_copies.append(bytes(region))
         self.cost += size // _SIZE_PER_COST
 
@@ -194,12 +195,13 @@ class StateSnapshot:
     ) -> None:
         """The bindings of `lookups` and `namespaces` are recorded, and their values are not."""
         self.cached_functions: list[Any] = []  # Their caches are not part of the snapshot.
+        self.mutable_ids: set[int] = set()
         self.near = Comparison()
         self._far = Comparison()
         for namespace, name in lookups:
             self.near.add_lookup(namespace, name)
         for namespace in namespaces:
-            self.near.add_references(namespace)
+            self.near.add_references(namespace, min_table_length=1)
         visited_ids = set(skipped_ids)
         pending = list(roots)
         for value in pending:
@@ -224,6 +226,7 @@ class StateSnapshot:
         value_type: Any = type(value)
         if value_type is tuple or value_type is frozenset:
             return list(value)
+        self.mutable_ids.add(id(value))
         if value_type in (dict, list, set):
             cost = len(value) if value_type is set else value.__sizeof__() // _SIZE_PER_COST
             return self._select_comparison(cost).add_references(value)

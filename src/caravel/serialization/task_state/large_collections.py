@@ -1,0 +1,72 @@
+"""Serializes a large collection once for all the states that hold it, as those of a sweep do."""
+
+import pickle
+import weakref
+from typing import Any
+
+from caravel.serialization.canonical import ValuePickler
+from caravel.serialization.task_state.buffers import copy_buffer
+from caravel.serialization.task_state.change_monitor import ChangeMonitor
+from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.state_reducers import Call
+from caravel.serialization.values import deserialize_value, serialize_value
+
+_MIN_LENGTH = 1024
+_COLLECTION_TYPES = frozenset({dict, list, set})
+
+
+class CollectionCopy:
+    def __init__(self, collection: object) -> None:
+        self.collection = collection  # Keeps its `id` in use.
+        self.references = ReferenceCollector()
+        self.buffer = copy_buffer(
+            memoryview(b"".join(serialize_value(collection, self.references)))
+        )
+        snapshot = StateSnapshot([collection])
+        self.mutable_ids = snapshot.mutable_ids
+        self.monitor = ChangeMonitor(snapshot)
+
+    def is_plain_data(self) -> bool:
+        references = self.references
+        has_state = references.has_code or references.instances or references.generators
+        return not has_state and all(type(root) is str for root in references.roots)
+
+
+_copies = weakref.WeakValueDictionary[int, CollectionCopy]()
+
+
+class StatePickler(ValuePickler):
+    def __init__(self, references: ReferenceCollector, shares_collections: bool) -> None:
+        super().__init__(references, flattens_mutable_items=False)
+        self.copies: list[CollectionCopy] = []
+        self._shared_types = _COLLECTION_TYPES if shares_collections else frozenset()
+        self._calls: dict[int, tuple[Call | None, object]] = {}
+
+    def persistent_id(self, value: Any) -> object:
+        if type(value) in self._shared_types and len(value) >= _MIN_LENGTH:
+            if id(value) not in self._calls:
+                self._calls[id(value)] = self._share_collection(value), value
+            if (call := self._calls[id(value)][0]) is not None:
+                return call
+        return ValuePickler.persistent_id(self, value)
+
+    def _share_collection(self, collection: object) -> Call | None:
+        copy = _copies.get(id(collection))
+        if copy is None or not copy.monitor.is_current():
+            try:
+                copy = _copies[id(collection)] = CollectionCopy(collection)
+            except Exception:  # It may hold a lock or a resource.
+                return None
+        if not copy.is_plain_data():
+            return None
+        self.copies.append(copy)
+        return Call(deserialize_value, pickle.PickleBuffer(copy.buffer.data))
+
+    def has_split_aliases(self, snapshot: StateSnapshot) -> bool:
+        """Return whether an object is both in a shared collection and elsewhere in `snapshot`."""
+        *id_sets, largest = sorted(
+            [snapshot.mutable_ids, *(item.mutable_ids for item in self.copies)], key=len
+        )
+        other_ids = set[int]().union(*id_sets)
+        return len(other_ids) < sum(map(len, id_sets)) or not other_ids.isdisjoint(largest)
