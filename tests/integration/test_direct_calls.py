@@ -215,3 +215,7 @@ def test_annotations_that_cannot_be_evaluated(cluster_file, tmp_path):
     run_id = run_program(cluster_file, tmp_path, program)
     reader = f"print(client.get_run({run_id!r}).result(120).get_parent())"
     assert run_program(cluster_file, tmp_path, reader) == "Region(parent=None, raster=None)"
+
+
+def test_module_in_a_directory_that_is_not_utf_8(cluster_file, tmp_path):
+    run_program(cluster_file, tmp_path / "caf\udce9", PROGRAMS["imports_inside_functions"])

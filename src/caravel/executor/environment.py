@@ -45,7 +45,10 @@ class Environment:
             for name in [name for name in sys.modules if name.partition(".")[0] in package_names]:
                 del sys.modules[name]
         sys.meta_path.insert(0, self)
-        sys.path += map(os.fsdecode, spec.search_paths)
+        # They serve spawned children. Here a module's file would lack the client's values.
+        paths = [path for path in map(os.fsdecode, spec.search_paths) if path not in sys.path]
+        sys.path += paths
+        sys.path_importer_cache.update(dict.fromkeys(paths))
         if spec.version_1 is None:
             self._main_module = sys.modules["__main__"]
             sys.modules.update({name: types.ModuleType(name) for name in SCRIPT_NAMES})

@@ -17,6 +17,8 @@ def get_annotations(definition: Any) -> dict[str, Any]:
             return annotationlib.get_annotations(definition)
         except Exception:
             return annotationlib.get_annotations(definition, format=annotationlib.Format.STRING)
+    if isinstance(definition, type):  # Reading the attribute would add it to the class.
+        return dict(vars(definition).get("__annotations__", {}))
     return dict(definition.__annotations__)
 
 

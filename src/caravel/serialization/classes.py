@@ -36,7 +36,10 @@ def describe_class_layout(cls: type) -> str:
     members = cls.__members__.items() if issubclass(cls, enum.Enum) else ()
     layout = [
         [base.__name__ for base in cls.__bases__],
-        [(name, item.value if type(item.value) in (int, str) else None) for name, item in members],
+        [
+            (name, item.value if isinstance(item, int | str | float) else None)
+            for name, item in members
+        ],
         *(list(vars(cls).get(name, ())) for name in ("__dataclass_fields__", "__match_args__")),
     ]
     return repr(list(filter(None, layout)))

@@ -104,6 +104,10 @@ def _reduce_with_cloudpickle(cls: type) -> Any:
     """Reduce `cls` to its name if it is importable, and otherwise to its definition."""
     if not is_class_pickled_by_value(cls):
         return cloudpickle.Pickler.reducer_override(None, cls)
+    return _reduce_by_value(cls)
+
+
+def _reduce_by_value(cls: type) -> Any:
     reduction = cloudpickle.cloudpickle._dynamic_class_reduce(cls)
     constructor, (*arguments, _tracking_id, extra), state, *remainder = reduction
     state[0].pop("__slotnames__", None)  # A cache that pickling an instance fills.
@@ -114,7 +118,7 @@ def _reduce_with_cloudpickle(cls: type) -> Any:
 
 def reduce_class_definition(cls: type) -> tuple[Any, ...]:
     """Return `(constructor, arguments, state, None, None, setter)`."""
-    constructor, arguments, state, *remainder = _reduce_with_cloudpickle(cls)
+    constructor, arguments, state, *remainder = _reduce_by_value(cls)
     if issubclass(cls, enum.Enum):
         return constructor, arguments, state, *remainder
     namespace = arguments[3]

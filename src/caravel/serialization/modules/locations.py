@@ -27,7 +27,7 @@ class ModuleKind(enum.Enum):
     SCRIPT = enum.auto()  # Workers never run its top level.
     LOCAL = enum.auto()  # Its source travels.
     INSTALLED = enum.auto()
-    UNREGISTERED = enum.auto()  # Not in `sys.modules`.
+    UNREGISTERED = enum.auto()  # Not in `sys.modules`, or an alias of a local module.
 
 
 USER_KINDS = ModuleKind.SCRIPT, ModuleKind.LOCAL
@@ -56,6 +56,16 @@ def get_registered_name(namespace: dict[str, Any]) -> str | None:
     return name if type(name) is str and get_namespace(sys.modules.get(name)) is namespace else None
 
 
+def get_module_replacement(name: str) -> object:
+    """Return what the user's code has put in `sys.modules` instead of that module, or None."""
+    entry = sys.modules.get(name)
+    if not issubclass(type(entry), types.ModuleType):
+        parent_kind = get_module_kind(name.rpartition(".")[0])
+        return None if parent_kind is ModuleKind.INSTALLED else entry
+    own_name = get_registered_name(get_namespace(entry))
+    return entry if own_name != name and get_module_kind(own_name) is ModuleKind.LOCAL else None
+
+
 def list_local_modules() -> list[str]:
     """Return the imported local modules, in the order in which their imports ended."""
     return _select_local_modules(tuple(sys.modules))
@@ -69,6 +79,8 @@ def _select_local_modules(names: tuple[str, ...]) -> list[str]:
 def _classify_module(name: str) -> ModuleKind:
     if name in SCRIPT_NAMES:
         return ModuleKind.SCRIPT
+    if get_registered_name(get_namespace(sys.modules[name])) not in (name, None):
+        return ModuleKind.UNREGISTERED if locate_local_module(name) else ModuleKind.INSTALLED
     return ModuleKind.INSTALLED if locate_local_module(name) is None else ModuleKind.LOCAL
 
 

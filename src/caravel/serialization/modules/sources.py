@@ -9,6 +9,7 @@ import zlib
 from pathlib import Path
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.annotations import get_annotations
 from caravel.serialization.modules.code_paths import scan_code
 from caravel.serialization.modules.locations import (
     get_namespace,
@@ -32,6 +33,7 @@ class ModuleSource:
             top_level = TopLevel(b"", name)
             top_level.code = compile(statement, name, "exec")
         self.registered_names = list(top_level.registered_names)
+        self.class_outlines = top_level.class_outlines
         package_name = name.rpartition(".")[0] if search_paths is None else name
         self.code_paths = scan_code(top_level.code, name, package_name)
         self.module = ShippedModule(
@@ -75,3 +77,10 @@ def _read_source(name: str) -> ModuleSource | None:
     return _compile_source(
         name, file_path, None if search_paths is None else tuple(search_paths), text
     )
+
+
+def matches_source(cls: type) -> bool:
+    """Return whether the module's file has a class with the name, bases and fields of `cls`."""
+    source = get_source(cls.__module__)
+    outline = cls.__name__, len(set(cls.__bases__) - {object}), *get_annotations(cls)
+    return source is not None and outline in source.class_outlines

@@ -24,6 +24,7 @@ class TopLevel:
     def __init__(self, source: bytes, path: str) -> None:
         # The globals that an installed package received and may call, such as an accessor class.
         self.registered_names: dict[str, None] = {}
+        self.class_outlines: set[tuple[object, ...]] = set()  # Name, base count and field names.
         tree = ast.parse(source, path)
         self._package_names = dict(_iterate_imports(tree))  # By the global that the import binds.
         tree.body = [self._guard_statement(statement) for statement in tree.body]
@@ -43,7 +44,9 @@ class TopLevel:
             ast.copy_location(node, statement)
         guard.body = [statement]
         match statement:
-            case ast.ClassDef():
+            case ast.ClassDef(name, bases, _, body):
+                fields = [ast.unparse(item.target) for item in body if type(item) is ast.AnnAssign]
+                self.class_outlines.add((name, len(bases), *fields))
                 statement.body = [self._guard_statement(item, True) for item in statement.body]
             case ast.AnnAssign(value=None):
                 return statement

@@ -2,6 +2,7 @@
 
 import functools
 import mmap
+import pickle
 import sys
 import weakref
 from typing import Any
@@ -82,11 +83,13 @@ def get_array_monitor(array: Any) -> ArrayMonitor:
 
 def copy_buffer(buffer: memoryview) -> BufferCopy:
     """Return the one copy of this content."""
-    array: Any = buffer.obj
-    if (copy := _copies_by_data_id.get(id(array))) and len(copy.data) == len(buffer):
+    owner: Any = buffer.obj
+    while type(owner) in (memoryview, pickle.PickleBuffer):
+        owner = memoryview(owner).obj
+    if (copy := _copies_by_data_id.get(id(owner))) and len(copy.data) == len(buffer):
         return copy
-    is_whole_array = is_array(array) and array.flags.forc and array.nbytes == len(buffer)
-    digest = get_array_monitor(array).compute_digest() if is_whole_array else compute_digest(buffer)
+    is_whole_array = is_array(owner) and owner.flags.forc and owner.nbytes == len(buffer)
+    digest = get_array_monitor(owner).compute_digest() if is_whole_array else compute_digest(buffer)
     return _copies.get(digest) or _copies.setdefault(digest, BufferCopy(bytes(buffer)))
 
 

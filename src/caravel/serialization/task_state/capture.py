@@ -102,11 +102,7 @@ class FunctionCapture:
             collector.module_names |= dict.fromkeys(map(str, copy.references.roots))
         module_names = list(collector.module_names)
         data = b"".join(pickler.chunks)
-        small_buffers = [
-            item
-            for item in pickler.buffers
-            if type(item.obj) is bytes and len(item) <= MAX_PACKED_LITERAL_SIZE
-        ]
+        small_buffers = [item for item in pickler.buffers if len(item) <= MAX_PACKED_LITERAL_SIZE]
         register_shipped_code(b"".join([data, *small_buffers]), module_names)
         for source in collector.sources.values():
             _register_source(source)

@@ -1,5 +1,6 @@
 """The attributes of the user's classes. Stored pickles call these functions by name."""
 
+import contextlib
 import enum
 import operator
 import sys
@@ -7,7 +8,7 @@ import types
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.classes import describe_class_layout, is_copied_class
+from caravel.serialization.classes import copy_class, describe_class_layout, is_copied_class
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_registered_name
 from caravel.serialization.task_state.live_state import (
     get_active_state,
@@ -20,7 +21,9 @@ _METHOD_PACKAGE_NAMES = frozenset({"builtins", "functools", "caravel", "abc"})
 _CONSTRUCTOR_NAMES = "__init__", "__new__"
 
 
-def resolve_module_class(module_name: str, qualified_name: str, layout: str) -> Any:
+def resolve_module_class(
+    module_name: str, qualified_name: str, layout: str, copy_arguments: Any = None
+) -> Any:
     """Return the class that this process's import of the module has defined."""
     namespace = types.SimpleNamespace(**resolve_namespace(module_name))
     try:
@@ -28,6 +31,8 @@ def resolve_module_class(module_name: str, qualified_name: str, layout: str) -> 
     except AttributeError:
         cls = None
     if not isinstance(cls, type) or describe_class_layout(cls) != layout:
+        if copy_arguments is not None:
+            return copy_class(*copy_arguments)
         raise SerializationError(
             f"the top level of module {module_name!r} does not define the client's class "
             f"{qualified_name}{layout:.300} on this worker; if the file was edited after its "
@@ -58,6 +63,27 @@ def select_attributes(cls: type) -> dict[str, Any]:
     return attributes
 
 
+def can_copy_class(cls: type) -> bool:
+    """Return whether no framework takes part in the definition of `cls`."""
+    return all(
+        get_module_kind(item.__module__) in USER_KINDS
+        or item.__module__ in ("abc", "builtins", "enum")
+        for item in (type(cls), *cls.__mro__)
+    )
+
+
+def collect_member_attributes(cls: type) -> dict[str, dict[str, Any]]:
+    """Return the value and the user's attributes of each member, if `cls` is an enum."""
+    return {
+        name: {
+            key: item
+            for key, item in vars(member).items()
+            if key == "_value_" or not key[0] == key[-1] == "_"
+        }
+        for name, member in (cls.__members__.items() if issubclass(cls, enum.Enum) else ())
+    }
+
+
 def collect_defaults(cls: type, attributes: dict[str, Any]) -> tuple[dict[str, Any], ...]:
     """Return the defaults of generated constructors, and those of a Pydantic model's fields."""
     constructors = {name: get_plain_function(vars(cls).get(name)) for name in _CONSTRUCTOR_NAMES}
@@ -70,9 +96,26 @@ def collect_defaults(cls: type, attributes: dict[str, Any]) -> tuple[dict[str, A
     return constructor_defaults, {name: field.default for name, field in fields.items()}
 
 
-def set_module_class_state(cls: Any, state: tuple[Any, ...]) -> None:
-    attributes, names, (constructor_defaults, field_defaults) = state
-    _assign_attributes(cls, attributes, names)
+def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
+    attributes, names, members, definition, defaults = state
+    if definition is not None and is_copied_class(cls):
+        definition[0](cls, definition[1])
+    live_state = get_active_state()
+    for name, value in attributes.items():
+        live_state.assign_value(cls, sys.intern(name), value)
+    remove_other_names(cls, names)
+    for member_name, member_attributes in members.items():
+        for name, value in member_attributes.items():
+            live_state.assign_value(vars(cls[member_name]), name, value)
+        with contextlib.suppress(TypeError):  # The value is not hashable.
+            cls._value2member_map_[member_attributes["_value_"]] = cls[member_name]
+    if defaults is not None:
+        _set_defaults(cls, *defaults)
+
+
+def _set_defaults(
+    cls: Any, constructor_defaults: dict[str, Any], field_defaults: dict[str, Any]
+) -> None:
     for name, defaults in constructor_defaults.items():
         function = get_plain_function(vars(cls).get(name))
         if function and repr(defaults) != repr((function.__defaults__, function.__kwdefaults__)):
@@ -81,20 +124,6 @@ def set_module_class_state(cls: Any, state: tuple[Any, ...]) -> None:
         if repr((field := cls.__pydantic_fields__[name]).default) != repr(default):
             field.default = default
             cls.model_rebuild(force=True)
-
-
-def set_copied_class_state(cls: type, state: tuple[Any, ...]) -> None:
-    attributes, names, set_definition, definition = state
-    if is_copied_class(cls):
-        set_definition(cls, definition)
-    _assign_attributes(cls, attributes, names)
-
-
-def _assign_attributes(cls: type, attributes: dict[str, Any], names: list[str]) -> None:
-    state = get_active_state()
-    for name, value in attributes.items():
-        state.assign_value(cls, sys.intern(name), value)
-    remove_other_names(cls, names)
 
 
 def get_plain_function(value: Any) -> types.FunctionType | None:

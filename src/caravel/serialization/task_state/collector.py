@@ -35,11 +35,12 @@ from caravel.serialization.modules.locations import (
     USER_KINDS,
     ModuleKind,
     get_module_kind,
+    get_module_replacement,
     get_namespace,
     get_registered_name,
     list_local_modules,
 )
-from caravel.serialization.modules.sources import ModuleSource, get_source
+from caravel.serialization.modules.sources import ModuleSource, get_source, matches_source
 from caravel.serialization.pickler import is_class_pickled_by_value, reduce_class_definition
 from caravel.serialization.reducers import (
     CACHED_FUNCTION_TYPE,
@@ -62,6 +63,7 @@ from caravel.serialization.task_state.references import (
     Root,
     is_plain_class,
     reduce_proxy,
+    reduce_wrapper,
     unwrap_function,
 )
 from caravel.serialization.task_state.resource_search import ResourceSearch, require_portable_type
@@ -81,6 +83,7 @@ _SYSTEM_NAME = re.compile(
     r"__(\w*annotat\w+|builtins?|cached|loader|name|package|path|spec|warningregistry)__"
     r"|@.*|_+|_i*\d*|_[iod]h|In|Out|exit|quit|get_ipython"
 )
+_UNPICKLING_FUNCTION = re.compile(r"(_pickle|dill|joblib|torch)[\w.]*:loads?|hydra.*:instantiate")
 _IDENTIFIER = re.compile(r"[^\W\d]\w*")
 
 
@@ -166,6 +169,12 @@ class StateCollector(ReferenceCollector):
         if name in self.module_names:
             return
         self.module_names[name] = None
+        if (replacement := get_module_replacement(name)) is not None:
+            self.values.append(replacement)
+            modules = Call(pkgutil.resolve_name, "sys:modules")
+            self._pending_items.append(Call(assign_global, modules, name, replacement))
+            self.lookups.append((sys.modules, name))
+            return
         self.closures.append(closure := get_import_closure(name))
         for source in closure.list_sources():
             if source.name in self.sources:
@@ -185,6 +194,8 @@ class StateCollector(ReferenceCollector):
         """Return the assignments that code with the globals `namespace` needs."""
         self.code_paths[code_paths] = None
         items: list[object] = []
+        if not code_paths.names.isdisjoint(("parse_args", "parse_known_args")):
+            items += self._read_global(vars(sys), "argv")
         for name in code_paths.imported_names:
             self._add_root(name)
         for path, is_value in code_paths.paths.items():
@@ -212,9 +223,10 @@ class StateCollector(ReferenceCollector):
             return self._read_namespace(namespace)
         items = self._read_global(namespace, names[0])
         value = namespace.get(names[0], ABSENT)
+        self._check_unpickling(value)
         if module_name := get_registered_name(get_namespace(value)):
             if get_module_kind(module_name) not in USER_KINDS:
-                return items + self._import_submodule(module_name, names[1:])
+                return items + self._read_installed_path(module_name, names[1:])
             if len(names) > 1 and names[1] != "__dict__":
                 return items + self._read_path(GlobalPath(module_name, names[1:]), is_value)
             self._reduce_module(value)
@@ -228,15 +240,40 @@ class StateCollector(ReferenceCollector):
             self.output_roots[GlobalPath(namespace["__name__"], names[:1])] = None
         return items
 
-    def _import_submodule(self, module_name: str, names: tuple[str, ...]) -> list[object]:
-        """`import scipy.ndimage` binds only `scipy`."""
+    def _read_installed_path(self, module_name: str, names: tuple[str, ...]) -> list[object]:
+        """`import scipy.ndimage` binds only `scipy`. A function that the user replaced travels."""
         full_name = module_name
         for name in names:
             if f"{full_name}.{name}" not in sys.modules:
                 break
             full_name += f".{name}"
         self._add_root(full_name)
-        return [] if full_name == module_name else [Call(importlib.import_module, full_name)]
+        items: list[object] = [Call(importlib.import_module, full_name)] * (
+            full_name != module_name
+        )
+        namespace = resolve_namespace(full_name)
+        for name in names[full_name.count(".") - module_name.count(".") :][:1]:
+            value = namespace.get(name)
+            self._check_unpickling(value)
+            is_patch = type(value) is functools.partial or class_state.is_user_function(
+                class_state.get_plain_function(value)
+            )
+            if is_patch or value is sys.argv:
+                items += self._read_global(namespace, name)
+            elif callable(value):
+                self.lookups.append((namespace, name))
+        return items
+
+    def _check_unpickling(self, value: Any) -> None:
+        """A file that a task unpickles may hold instances of any of the user's classes."""
+        is_function = type(value) in (types.FunctionType, types.BuiltinFunctionType)
+        if is_function and _UNPICKLING_FUNCTION.fullmatch(f"{value.__module__}:{value.__name__}"):
+            self._optional_roots += [
+                GlobalPath(module_name, (name,))
+                for module_name in ("__main__", *list_local_modules())
+                for name, item in resolve_namespace(module_name).items()
+                if issubclass(type(item), type) and item.__module__ == module_name
+            ]
 
     def _read_namespace(self, namespace: dict[str, Any]) -> list[object]:
         self.namespaces.append(namespace)
@@ -333,30 +370,33 @@ class StateCollector(ReferenceCollector):
         attributes = class_state.select_attributes(cls)
         for name, value in attributes.items():
             self._add_value(cls, None if is_copied else cls.__module__, name, value)
-        names = sorted(name for name in vars(cls) if not name.startswith("__"))
+        members = class_state.collect_member_attributes(cls)
+        self.values += [getattr(cls, name) for name in members]
+        names = sorted(
+            name
+            for name, value in vars(cls).items()
+            if not name.startswith("__") or class_state.get_plain_function(value)
+        )
+        arguments: Any = None
+        definition = defaults = None
+        # A worker's import may define another class if it computes an enum, or after an edit.
+        may_differ = not is_copied and (members or not matches_source(cls))
+        if is_copied or (may_differ and class_state.can_copy_class(cls)):
+            constructor, arguments, content, _, _, set_content = reduce_class_definition(cls)
+            arguments = register_class(cls), constructor, arguments
+            definition = set_content, content
+            self._pending_items += self._read_own_name(cls)
         if is_copied:
             self._add_annotation_names(cls)
-            constructor, arguments, definition, _, _, set_definition = reduce_class_definition(cls)
-            state: object = attributes, names, set_definition, definition
-            arguments = register_class(cls), constructor, arguments
-            self._pending_items += self._read_own_name(cls)
-            return copy_class, arguments, state, None, None, class_state.set_copied_class_state
-        self._add_root(cls.__module__)
-        for base in (*cls.__bases__, type(cls)):
-            self._add_root(base)
-        if (
-            (
-                get_module_kind(type(cls).__module__) not in USER_KINDS
-                and len(attributes) < len(names)
-            )
-            or "__attrs_attrs__" in vars(cls)
-            or "__pydantic_fields__" in vars(cls)
-        ):
-            self._read_class_body(cls)
-        defaults = class_state.collect_defaults(cls, attributes)
-        arguments = cls.__module__, cls.__qualname__, describe_class_layout(cls)
-        state, setter = (attributes, names, defaults), class_state.set_module_class_state
-        return class_state.resolve_module_class, arguments, state, None, None, setter
+        else:
+            for root in (cls.__module__, *cls.__bases__, type(cls)):
+                self._add_root(root)  # type: ignore[arg-type]
+            self._read_class_body(cls, attributes)
+            defaults = class_state.collect_defaults(cls, attributes)
+            arguments = cls.__module__, cls.__qualname__, describe_class_layout(cls), arguments
+        resolve_class = copy_class if is_copied else class_state.resolve_module_class
+        state = attributes, names, members, definition, defaults
+        return resolve_class, arguments, state, None, None, class_state.set_class_state
 
     def _add_annotation_names(self, cls: type) -> None:
         """`typing.get_type_hints` evaluates text in the script's namespace."""
@@ -364,8 +404,13 @@ class StateCollector(ReferenceCollector):
             for name in _IDENTIFIER.findall(annotation) if type(annotation) is str else ():
                 self._optional_roots.append(GlobalPath(cls.__module__, (name,)))
 
-    def _read_class_body(self, cls: type) -> None:
+    def _read_class_body(self, cls: type, attributes: dict[str, Any]) -> None:
         """A framework's attributes may hold the user's functions, such as default factories."""
+        has_other_names = any(not name.startswith("_") for name in vars(cls).keys() - attributes)
+        if class_state.can_copy_class(cls) and not (
+            has_other_names or "__attrs_attrs__" in vars(cls)
+        ):
+            return
         source = get_source(cls.__module__)
         if source and (code_paths := source.code_paths.nested_paths.get(cls.__name__)):
             self._pending_items += self._read_code(code_paths, {})
@@ -380,8 +425,6 @@ class StateCollector(ReferenceCollector):
     def reduce_value(self, value: Any) -> Any:
         if type(value) is _Remainder:
             return self._reduce_remainder()
-        if type(value) is Call:
-            return value.reduction
         if type(value) is types.CodeType:
             return deserialize_value, (_serialize_code(value, value.co_filename),)
         if type(value) is UnavailableValue:  # A task binds further tasks.
@@ -411,6 +454,8 @@ class StateCollector(ReferenceCollector):
             return self._reduce_cached_function(value)
         if hasattr(cls, "reduce_by_value"):
             return value.reduce_by_value()
+        if (reduction := reduce_wrapper(value)) is not NotImplemented:
+            return reduction
         if name is not None and (function := unwrap_function(value)):
             # The wrapper may pickle as its name. The function under it still reads globals.
             self._pending_items += self._read_code(scan_function(function, name[0]), {})

@@ -1,6 +1,7 @@
 """Serializes a large collection once for all the states that hold it, as those of a sweep do."""
 
 import pickle
+import types
 import weakref
 from typing import Any
 
@@ -50,6 +51,17 @@ class StatePickler(ValuePickler):
             if (call := self._calls[id(value)][0]) is not None:
                 return call
         return ValuePickler.persistent_id(self, value)
+
+    def reducer_override(self, value: Any) -> Any:
+        # Most objects of a small state are these, so they bypass the other reducers.
+        if type(value) is Call:
+            return value.reduction
+        if (
+            type(value) is types.FunctionType
+            and value.__globals__.get("__package__") == __package__
+        ):
+            return NotImplemented
+        return super().reducer_override(value)
 
     def _share_collection(self, collection: object) -> Call | None:
         copy = _copies.get(id(collection))

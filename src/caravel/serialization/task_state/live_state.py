@@ -8,6 +8,7 @@ import copyreg
 import gc
 import importlib
 import threading
+import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -141,5 +142,6 @@ def remove_other_names(owner: Owner, names: Iterable[str]) -> None:
     namespace = owner if isinstance(owner, dict) else get_class_namespace(owner)
     state.namespaces.append(namespace)
     for name in namespace.keys() - names:
-        if not name.startswith(("__", "_sa_")):
+        is_method = type(namespace[name]) is types.FunctionType and "annotate" not in name
+        if is_method or not name.startswith(("__", "_sa_")):
             state.assign_value(owner, name, ABSENT)

@@ -19,7 +19,7 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
-from caravel.serialization.pickler import is_class_pickled_by_value
+from caravel.serialization.pickler import PICKLE_PROTOCOL, is_class_pickled_by_value
 from caravel.serialization.reducers import get_global_name, is_installed, is_process_singleton
 from caravel.serialization.task_state.live_state import (
     resolve_global,
@@ -172,6 +172,19 @@ def reduce_proxy(value: object) -> Any:
         if hasattr(cls, "__getattr__") and is_plain_class(cls)
         else NotImplemented
     )
+
+
+def reduce_wrapper(value: Any) -> Any:
+    """A library's decorator may pickle as its name, which would omit its cache."""
+    cls: type = type(value)
+    name = get_global_name(value) if callable(value) else None
+    if name is None or get_module_kind(name[0]) not in USER_KINDS:
+        return NotImplemented
+    has_only_dict = not any(
+        is_native_class(base) or vars(base).get("__slots__") for base in cls.__mro__[:-1]
+    )
+    is_named = has_only_dict and type(value.__reduce_ex__(PICKLE_PROTOCOL)) is str
+    return reduce_instance(value) if is_named else NotImplemented
 
 
 def unwrap_function(value: Any) -> types.FunctionType | None:

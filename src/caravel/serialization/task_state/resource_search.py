@@ -17,7 +17,7 @@ from caravel.serialization.modules.locations import (
 from caravel.serialization.pickler import CodePickler
 from caravel.serialization.reducers import is_installed
 from caravel.serialization.task_state.live_state import resolve_namespace
-from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.task_state.references import ReferenceCollector, reduce_wrapper
 from caravel.serialization.task_state.resources import (
     Resource,
     Step,
@@ -42,8 +42,8 @@ def require_portable_type(value: object) -> None:
 
 class _TrialCollector(ReferenceCollector):
     def _reduce_library_object(self, value: object) -> Any:
-        reducer = STATE_REDUCERS.get(type(value))
-        return super()._reduce_library_object(value) if reducer is None else reducer(value)
+        reduction = STATE_REDUCERS.get(type(value), reduce_wrapper)(value)
+        return super()._reduce_library_object(value) if reduction is NotImplemented else reduction
 
 
 class ResourceSearch:

@@ -113,11 +113,12 @@ class UnavailableValue(UntrackedState):
 
     def __init__(self, message: str) -> None:
         object.__setattr__(self, "message", message)
+        object.__setattr__(self, "errors", get_active_state().errors)
 
 
 def _raise_unavailable_error(value: UnavailableValue, *args: object, **kwargs: object) -> NoReturn:
     error = SerializationError(object.__getattribute__(value, "message"))
-    get_active_state().errors.append(error)  # The task may catch it.
+    object.__getattribute__(value, "errors").append(error)  # The task may catch it.
     raise error
 
 

@@ -100,7 +100,7 @@ def protect_range(start: int, stop: int) -> ProtectedRange | None:
                 (_UFFDIO_WRITEPROTECT, _UFFDIO_WRITEPROTECT_MODE_WP),
             ):
                 tracker.ioctl(
-                    tracker.descriptor, request, struct.pack("3Q", start, stop - start, mode)
+                    tracker.descriptor, request, struct.pack("4Q", start, stop - start, mode, 0)
                 )
         except OSError:
             return None

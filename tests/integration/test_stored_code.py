@@ -1,0 +1,25 @@
+"""A plan that 0.2.1 compiled gives the bytes that it committed, so its outputs can be restored."""
+
+import lzma
+import pickle
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from caravel.client import client as client_module
+from caravel.graph.compiler import CompiledGraph
+from caravel.protocol.plan import Plan
+
+FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "code-0.2.1.pickle.xz"
+
+
+@pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the plan has bytecode of Python 3.11")
+def test_shipped_code_of_an_earlier_release_keeps_its_digests(client, monkeypatch):
+    plan, blobs, result, digests = pickle.loads(lzma.decompress(FIXTURE_PATH.read_bytes()))
+    graph = CompiledGraph(msgspec.msgpack.decode(plan, type=Plan), blobs)
+    monkeypatch.setattr(client_module, "compile_outputs", lambda *args, **kwargs: graph)
+    run = client.submit(None)
+    assert run.result(120) == result == [15, 3, 2, False, "fast"]
+    assert [task.digest for task in run.list_tasks()] == digests
