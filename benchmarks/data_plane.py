@@ -1,11 +1,13 @@
 """Measures transfers between data planes alone, with no store, scheduler or executor.
 
-python benchmarks/data_plane.py [--tls] [SCENARIO ...]
+python -m benchmarks.data_plane [--tls] SCENARIO ...
+benchmarks/isolated python -m benchmarks.data_plane --tls --link-mbit 500 --scale 0.05 SCENARIO
 """
 
 import argparse
 import asyncio
 import contextlib
+import ctypes
 import gc
 import itertools
 import json
@@ -19,6 +21,8 @@ from pathlib import Path
 
 import uvloop
 
+from benchmarks.harness.hosts import CLIENT_ADDRESS, create_hosts
+from benchmarks.harness.statistics import summarize_samples
 from caravel.configuration.certificates import add_certificates
 from caravel.protocol.identifiers import compute_digest, generate_run_id, generate_worker_id
 from caravel.protocol.limits import GIB
@@ -30,6 +34,10 @@ from caravel.worker.data.plane import DataPlane
 RUN_ID = generate_run_id(0)
 MB = 1_000_000
 REPEAT_COUNT = 4
+ECHO_PORT = 7398
+URGENT_DEADLINE_S = 0.002
+BULK_DEADLINE_S = 0.3
+CLONE_NEWNET = 0x40000000
 
 
 class PlaneHost:
@@ -38,10 +46,10 @@ class PlaneHost:
     def __init__(self):
         self.planes = {}
 
-    async def start_planes(self, credentials, directory, count):
+    async def start_planes(self, credentials, directory, count, address):
         for _ in range(count):
             listener = Listener(credentials)
-            await listener.start("127.0.0.1:0")
+            await listener.start(f"{address}:0")
             worker_id = generate_worker_id(listener.address)
             self.planes[worker_id] = DataPlane(
                 listener, credentials, worker_id, 4 * GIB, directory / worker_id, None
@@ -57,10 +65,10 @@ class PlaneHost:
             references.append(OutputReference(0, digest, size, worker_id, 0, None, False))
         return references
 
-    async def fetch_outputs(self, references):
+    async def fetch_outputs(self, references, deadline_s=BULK_DEADLINE_S):
         result = asyncio.Future()
         if not self.plane.fetcher.fetch_inputs(
-            RUN_ID, references, 1.0, lambda *outcome: result.set_result(outcome)
+            RUN_ID, references, deadline_s, lambda *outcome: result.set_result(outcome)
         ):
             assert await result == ([], None)
 
@@ -80,6 +88,33 @@ class PlaneHost:
             max_delay_s = max(max_delay_s, time.perf_counter() - start - 0.001)
         await fetch
         return max_delay_s
+
+    async def fetch_under_load(self, bulk_references, urgent_references, echo_address):
+        """Return the ms of urgent fetches, and of round trips like a commit's, during a join."""
+        urgent_ms, round_trips_ms = [], []
+        reader, writer = await asyncio.open_connection(echo_address, ECHO_PORT)
+        join = asyncio.create_task(self.fetch_outputs(bulk_references))
+
+        async def exchange_message():
+            writer.write(bytes(200))
+            await reader.readexactly(200)
+
+        async def fetch_urgent_output():
+            await self.fetch_outputs([urgent_references.pop()], URGENT_DEADLINE_S)
+
+        async def repeat_action(action, rate, durations_ms):
+            while not (await asyncio.wait([join], timeout=random.expovariate(rate)))[0]:
+                if urgent_references:
+                    start = time.perf_counter()
+                    await action()
+                    durations_ms.append(1e3 * (time.perf_counter() - start))
+
+        await asyncio.gather(
+            join,
+            repeat_action(exchange_message, 50, round_trips_ms),
+            repeat_action(fetch_urgent_output, 5, urgent_ms),
+        )
+        return urgent_ms, round_trips_ms
 
     async def get_cpu_time(self):
         return time.process_time()
@@ -109,26 +144,48 @@ def call_hosts(hosts, method, argument_lists=None):
     return [host.recv() for host in hosts]
 
 
+def serve_in_namespace(pipe, namespace):
+    if namespace is not None:
+        with open(f"/run/netns/{namespace}") as file:
+            assert ctypes.CDLL(None).setns(file.fileno(), CLONE_NEWNET) == 0
+    uvloop.run(serve_calls(pipe))
+
+
+async def serve_echoes(address):
+    async def echo_messages(reader, writer):
+        while data := await reader.read(4096):
+            writer.write(data)
+
+    await (await asyncio.start_server(echo_messages, address, ECHO_PORT)).serve_forever()
+
+
+def start_process(stack, target, *arguments):
+    process = multiprocessing.get_context("fork").Process(target=target, args=arguments)
+    process.start()
+    stack.callback(process.join)
+    stack.callback(process.kill)
+
+
 @contextlib.contextmanager
-def start_hosts(uses_tls, process_count, planes_per_process=1):
-    context = multiprocessing.get_context("fork")
+def start_hosts(options, process_count, planes_per_process=1):
     gc.freeze()
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         credentials = create_node_credentials()
-        if uses_tls:
+        if options.tls:
             credentials = add_certificates(credentials, Path(name))
-        hosts = []
-        for _ in range(process_count):
-            host, pipe = context.Pipe()
-            process = context.Process(target=lambda pipe=pipe: uvloop.run(serve_calls(pipe)))
-            process.start()
+        hosts, argument_lists = [], []
+        for address, namespace in create_hosts(0, process_count, options.link_mbit):
+            host, pipe = multiprocessing.Pipe()
+            start_process(stack, serve_in_namespace, pipe, namespace)
             pipe.close()
-            stack.callback(process.join)
-            stack.callback(process.kill)
             hosts.append(host)
-        arguments = credentials, Path(name), planes_per_process
-        call_hosts(hosts, PlaneHost.start_planes, [arguments] * process_count)
+            argument_lists.append((credentials, Path(name), planes_per_process, address))
+        call_hosts(hosts, PlaneHost.start_planes, argument_lists)
         yield hosts
+
+
+def read_cpu_time(hosts):
+    return sum(call_hosts(hosts, PlaneHost.get_cpu_time))
 
 
 def add_outputs(hosts, sizes):
@@ -142,66 +199,109 @@ def draw_small_sizes(count):
     return [int(1000 * 60 ** random.random()) for _ in range(count)]
 
 
-def measure_small_fetches(uses_tls):
+def measure_small_fetches(options):
     """20 readers fetch 1 to 60 KB objects, one at a time, from 1,000 random holders."""
-    with start_hosts(uses_tls, 70, planes_per_process=20) as hosts:
+    with start_hosts(options, 70, planes_per_process=20) as hosts:
         references = add_outputs(hosts[20:], draw_small_sizes(6000))
         shares = [(references[index::20], 100) for index in range(20)]
         call_hosts(hosts[:20], PlaneHost.fetch_at_rate, shares)  # Warm-up.
-        start_cpu_s = sum(call_hosts(hosts, PlaneHost.get_cpu_time))
+        start_cpu_s = read_cpu_time(hosts)
         call_hosts(hosts[:20], PlaneHost.fetch_at_rate, shares)
-        cpu_s = sum(call_hosts(hosts, PlaneHost.get_cpu_time)) - start_cpu_s
+        cpu_s = read_cpu_time(hosts) - start_cpu_s
     return {"cpu_us_per_fetch": round(1e6 * cpu_s / len(references))}
 
 
-def measure_join(uses_tls, process_count, planes_per_process, sizes):
+def measure_join(options, process_count, planes_per_process, sizes):
     """The first repetition has fresh pages and no connections; the others reuse them."""
-    durations_ms, delays_ms = [], []
-    with start_hosts(uses_tls, 1 + process_count, planes_per_process) as (reader, *holders):
+    durations_ms, delays_ms, cpu_ms = [], [], []
+    with start_hosts(options, 1 + process_count, planes_per_process) as (reader, *holders):
+        sizes = [round(options.scale * size) for size in sizes]
         references = add_outputs(holders, sizes)
         for _ in range(REPEAT_COUNT):
+            start_cpu_s = read_cpu_time([reader, *holders])
             start = time.perf_counter()
             (delay_s,) = call_hosts([reader], PlaneHost.measure_loop_delay, [(references,)])
             durations_ms.append(round(1e3 * (time.perf_counter() - start), 1))
             delays_ms.append(round(1e3 * delay_s, 1))
+            cpu_ms.append(round(1e3 * (read_cpu_time([reader, *holders]) - start_cpu_s)))
             call_hosts([reader], PlaneHost.release_run)
-    return {"duration_ms": durations_ms, "max_loop_delay_ms": delays_ms}
+    return {"duration_ms": durations_ms, "max_loop_delay_ms": delays_ms, "cpu_ms": cpu_ms}
 
 
-def measure_broadcast(uses_tls):
-    durations_ms = []
-    with start_hosts(uses_tls, 65) as hosts:
+def measure_broadcast(options):
+    durations_ms, size = [], round(options.scale * 60 * MB)
+    with start_hosts(options, 65) as hosts:
         producer, *readers = hosts
         for _ in range(REPEAT_COUNT):
-            references = add_outputs([producer], [60 * MB])
+            references = add_outputs([producer], [size])
             start = time.perf_counter()
             call_hosts(readers, PlaneHost.fetch_outputs, [(references,)] * len(readers))
             durations_ms.append(round(1e3 * (time.perf_counter() - start)))
             call_hosts(hosts, PlaneHost.release_run)
         (counters,) = call_hosts([producer], PlaneHost.get_counters)
-    copy_count = counters.sent_bytes / (60 * MB * REPEAT_COUNT)
+    copy_count = counters.sent_bytes / (size * REPEAT_COUNT)
     return {"duration_ms": durations_ms, "producer_copy_count": copy_count}
+
+
+def measure_congestion(options, reader_count, holder_count):
+    """Of 24 hosts, the last `holder_count` supply joins of 3 GB per link on the first ones."""
+
+    if options.scale > 0.2:
+        raise SystemExit(f"scale={options.scale} needs too much memory; use at most 0.2")
+
+    def draw_references(reader, count):
+        sizes = [round(options.scale * MB * 60 ** random.random()) for _ in range(count)]
+        return add_outputs([host for host in hosts[-holder_count:] if host is not reader], sizes)
+
+    with contextlib.ExitStack() as stack:
+        random.seed(1)
+        hosts = stack.enter_context(start_hosts(options, 24))
+        address = CLIENT_ADDRESS if options.link_mbit else "127.0.0.1"
+        start_process(stack, lambda: uvloop.run(serve_echoes(address)))
+        readers, link_count = hosts[:reader_count], min(reader_count, holder_count)
+        input_count = 200 * link_count // reader_count
+        arguments = [
+            (draw_references(reader, input_count), draw_references(reader, 12), address)
+            for reader in readers
+        ]
+        start_cpu_s, start = read_cpu_time(hosts), time.perf_counter()
+        samples = call_hosts(readers, PlaneHost.fetch_under_load, arguments)
+        duration_s, cpu_s = time.perf_counter() - start, read_cpu_time(hosts) - start_cpu_s
+        counters = call_hosts(hosts, PlaneHost.get_counters)
+    size = sum(item.received_bytes for item in counters)
+    max_size = max(max(item.received_bytes, item.sent_bytes) for item in counters)
+    return {
+        "busiest_link_mb_per_s": round(max_size / MB / duration_s, 1),
+        "cpu_s_per_gb": round(1e9 * cpu_s / size, 2),
+        "urgent_fetch_ms": summarize_samples(value for item in samples for value in item[0]),
+        "round_trip_ms": summarize_samples(value for item in samples for value in item[1]),
+    }
 
 
 SCENARIOS = {
     "small-fetches": measure_small_fetches,
-    "small-join": lambda uses_tls: measure_join(uses_tls, 50, 20, draw_small_sizes(2000)),
-    "transfer": lambda uses_tls: measure_join(uses_tls, 1, 1, [60 * MB]),
-    "bulk-join": lambda uses_tls: measure_join(uses_tls, 32, 1, [MB] * 2000),
-    "few-holders": lambda uses_tls: measure_join(uses_tls, 3, 1, [MB] * 1000),
+    "small-join": lambda options: measure_join(options, 50, 20, draw_small_sizes(2000)),
+    "transfer": lambda options: measure_join(options, 1, 1, [60 * MB]),
+    "bulk-join": lambda options: measure_join(options, 32, 1, [MB] * 2000),
+    "few-holders": lambda options: measure_join(options, 3, 1, [MB] * 1000),
     "broadcast": measure_broadcast,
+    "busy-readers": lambda options: measure_congestion(options, 4, 20),
+    "busy-holders": lambda options: measure_congestion(options, 20, 4),
+    "shuffle": lambda options: measure_congestion(options, 24, 24),
 }
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", help=f"default: {' '.join(SCENARIOS)}")
+    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--link-mbit", type=int, help="cap each process's link; one scenario only")
+    parser.add_argument("--scale", type=float, default=1, help="of the object sizes")
     options = parser.parse_args()
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    for name in options.scenarios or SCENARIOS:
-        result = SCENARIOS[name](options.tls)
+    for name in options.scenarios:
+        result = SCENARIOS[name](options)
         print(json.dumps({"scenario": name, "tls": options.tls, **result}), flush=True)
 
 

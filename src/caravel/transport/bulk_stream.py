@@ -6,10 +6,13 @@ encrypted body is a sequence of Noise messages without prefixes, all but the las
 """
 
 import asyncio
+import fcntl
 import mmap
 import os
 import socket
 import struct
+import sys
+import termios
 from collections import deque
 from typing import NamedTuple, Protocol
 
@@ -32,7 +35,6 @@ _SCRATCH_SIZE = MAX_BULK_BODY_SIZE + 2 * MAX_MESSAGE_SIZE
 # Unencrypted body bytes that arrive with a header are copied, so that read is short.
 _HEADER_READ_SIZE = 4 * KIB
 _ERROR_OPTION = socket.SOL_SOCKET, socket.SO_ERROR
-_TCP_NOTSENT_LOWAT = 25  # Missing from `socket` in conda-forge's Python.
 _LINGER_ZERO = struct.pack("ii", 1, 0)
 
 
@@ -137,9 +139,14 @@ class BulkStream:
             remainder if isinstance(remainder, FileRange) else memoryview(bytes(remainder))
         )
 
-    def limit_unsent_size(self, size: int) -> None:
-        """Block once the kernel holds `size` bytes that TCP has not sent yet."""
-        self._socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, size)
+    def get_queued_size(self) -> int:
+        """Return the bytes that were sent, and that the peer's kernel has not acknowledged."""
+        if self.is_closed:
+            return 0
+        kernel_size = fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4))
+        return int.from_bytes(kernel_size, sys.byteorder) + sum(
+            item.size if isinstance(item, FileRange) else len(item) for item in self._unsent or ()
+        )
 
     def close(self) -> None:
         """Discard unsent frames, and reset the connection, which leaves no port in TIME_WAIT."""

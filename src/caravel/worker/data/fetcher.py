@@ -177,7 +177,7 @@ class Fetcher:
     def handle_data(self, transfer_id: int, size: int) -> None:
         """The download of the open transfer `transfer_id` has received `size` more bytes."""
         fetch = self._transfers[transfer_id]
-        self.meter.received_size += size
+        self.meter.delivered_size += size
         self._counters.received_bytes += size
         fetch.unreceived_size -= size
         fetch.interruption_count = 0
@@ -287,16 +287,16 @@ class Fetcher:
         outbox, self._outbox = self._outbox, {}
         for source, messages in outbox.items():
             self.network.send_messages(source, messages)
-        if self._window.is_full and not self._is_timer_scheduled:
+        if self._window.budget.is_exhausted and not self._is_timer_scheduled:
             self._is_timer_scheduled = True
-            self._clock.call_later(self._window.duration_s, self._handle_timer)
+            self._clock.call_later(self._window.budget.window_s, self._handle_timer)
 
     def _grant_bytes(self, fetch: ObjectFetch) -> None:
         download = fetch.download or self._create_download(fetch)
         if download is None:
             self._finish_fetch(fetch)
             return
-        offset, window_size = fetch.get_received_size(), self._window.size
+        offset, window_size = fetch.get_received_size(), self._window.budget.window_size
         granted_size = min(offset + window_size, download.writable_size)
         if fetch.transfer_id is None:
             if granted_size > offset:
@@ -320,7 +320,9 @@ class Fetcher:
 
     def _open_transfer(self, fetch: ObjectFetch, granted_size: int) -> None:
         assert fetch.source is not None
-        fetch.transfer_id, fetch.opened_at = next(self._numbers), self._clock.get_time()
+        fetch.transfer_id, now = next(self._numbers), self._clock.get_time()
+        # Behind other transfers, the latency would grow with the window and the window with it.
+        fetch.opened_at = None if self._transfers else now
         fetch.start_offset, fetch.granted_size = fetch.get_received_size(), granted_size
         self._transfers[fetch.transfer_id] = fetch
         self.sources.add_transfer(fetch.source)
@@ -329,7 +331,7 @@ class Fetcher:
             fetch.key,
             fetch.start_offset,
             granted_size,
-            fetch.due_at - fetch.opened_at,
+            fetch.due_at - now,
             fetch.source != fetch.reference.holder,
             fetch.failed_sources,
         )

@@ -1,4 +1,4 @@
-"""Estimates the rate and the latency of a worker's link from its own fetches, without I/O."""
+"""Estimates the rate and the latency of a worker's link from its transfers, without I/O."""
 
 from collections import deque
 
@@ -6,7 +6,9 @@ from caravel.protocol.limits import MIB
 
 INITIAL_LINK_RATE = 5e8
 _SAMPLE_COUNT = 32
-_SAMPLE_INTERVAL_S = 0.05
+_FIRST_SAMPLE_INTERVAL_S = 0.03
+# Whole frames are counted, so a shorter interval would often overestimate the rate.
+_SAMPLE_INTERVAL_S = 0.2
 _MIN_SAMPLE_SIZE = 1 * MIB
 # Busy sources make most samples worse than the link, and bursts make a few better.
 _QUANTILE = 0.2
@@ -16,7 +18,7 @@ class LinkMeter:
     def __init__(self) -> None:
         self.rate = INITIAL_LINK_RATE  # Bytes per second.
         self.latency_s = 0.0  # From a request to the start of its answer.
-        self.received_size = 0
+        self.delivered_size = 0
         self._rates: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._latencies_s: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._sample_start: tuple[float, int] | None = None
@@ -25,14 +27,21 @@ class LinkMeter:
         self._latencies_s.append(latency_s)
         self.latency_s = sorted(self._latencies_s)[int(_QUANTILE * len(self._latencies_s))]
 
+    def has_rate_sample(self) -> bool:
+        return bool(self._rates)
+
+    def discard_sample(self) -> None:
+        self._sample_start = None
+
     def record_state(self, now: float, is_busy: bool) -> None:
         """A sample covers only time in which transfers were open throughout."""
         if self._sample_start is not None:
             start_time, start_size = self._sample_start
-            duration_s, size = now - start_time, self.received_size - start_size
-            if is_busy and (duration_s < _SAMPLE_INTERVAL_S or size < _MIN_SAMPLE_SIZE):
+            duration_s, size = now - start_time, self.delivered_size - start_size
+            interval_s = min(_FIRST_SAMPLE_INTERVAL_S * (1 + len(self._rates)), _SAMPLE_INTERVAL_S)
+            if is_busy and (duration_s < interval_s or size < _MIN_SAMPLE_SIZE):
                 return
             if size >= _MIN_SAMPLE_SIZE and duration_s > 0:
                 self._rates.append(size / duration_s)
                 self.rate = sorted(self._rates, reverse=True)[int(_QUANTILE * len(self._rates))]
-        self._sample_start = (now, self.received_size) if is_busy else None
+        self._sample_start = (now, self.delivered_size) if is_busy else None

@@ -20,6 +20,7 @@ from caravel.worker.data.fetcher import Fetcher
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
 from caravel.worker.data.relay_tree import RelayTree
+from caravel.worker.data.send_window import SendQueue, SendWindow
 
 logger = logging.getLogger(__name__)
 
@@ -29,13 +30,10 @@ READER_TIMEOUT_S = 30.0
 _FRAME_DURATION_S = 0.002
 _MIN_FRAME_SIZE = 256 * KIB
 _SIZE_PER_ITERATION = 2 * MIB
-# This many blocked connections fill the link, so less urgent transfers wait for them.
-_FILLING_CONNECTION_COUNT = 2
-# After this time, a connection is blocked by its reader or by packet loss, not by this link.
-_MAX_FILLING_DURATION_S = 0.02
+_POLLS_PER_WINDOW = 2
 
 
-class ReaderLink(Protocol):
+class ReaderLink(SendQueue, Protocol):
     """The connection to one reader. No method calls back into the sender before it returns."""
 
     def is_blocked(self) -> bool:
@@ -95,10 +93,10 @@ class Sender:
         self._ready: list[tuple[float, int, _Transfer]] = []
         self._numbers = itertools.count()
         self._busy_readers: dict[Reader, None] = {}
-        self._blocked_readers: dict[Reader, tuple[float, float]] = {}  # Due time and block time.
+        self._window = SendWindow(fetcher.meter)
         self._is_send_scheduled = self._is_retry_scheduled = self._is_ticking = False
 
-    def compute_frame_size(self) -> int:
+    def _compute_frame_size(self) -> int:
         size = int(self._fetcher.meter.rate * _FRAME_DURATION_S)
         return min(max(size, _MIN_FRAME_SIZE), MAX_BULK_BODY_SIZE)
 
@@ -124,7 +122,6 @@ class Sender:
 
     def handle_unblocked(self, reader: Reader) -> None:
         reader.idle_tick_count = 0
-        self._blocked_readers.pop(reader, None)
         transfers, reader.blocked_transfers = reader.blocked_transfers, []
         for transfer in transfers:
             self._schedule_transfer(transfer)
@@ -134,7 +131,7 @@ class Sender:
         for transfer in list(reader.transfers.values()):
             self._close_transfer(transfer)
         reader.blocked_transfers.clear()
-        self._blocked_readers.pop(reader, None)
+        self._window.remove_queue(reader.link)
 
     def release_run(self, run_id: RunId) -> None:
         self.relay_trees.pop(run_id, None)
@@ -226,27 +223,21 @@ class Sender:
             elif transfer.reader.link.is_blocked():
                 heapq.heappop(ready)
                 transfer.reader.blocked_transfers.append(transfer)
-            elif self._is_link_filled(due_at):
+            elif due_at > -math.inf and not self._window.admit_frame(
+                due_at, self._clock.get_time()
+            ):
                 if not self._is_retry_scheduled:
                     self._is_retry_scheduled = True
-                    self._clock.call_later(_MAX_FILLING_DURATION_S, self._retry_sending)
+                    delay_s = self._window.budget.window_s / _POLLS_PER_WINDOW
+                    self._clock.call_later(delay_s, self._retry_sending)
                 return
             elif sent_size >= _SIZE_PER_ITERATION:
                 self._schedule_send()
             else:
                 heapq.heappop(ready)
                 sent_size += self._send_frame(transfer)
-
-    def _is_link_filled(self, due_at: float) -> bool:
-        """Return whether transfers that are due before `due_at` fill the link."""
-        if len(self._blocked_readers) < _FILLING_CONNECTION_COUNT:
-            return False
-        start_time = self._clock.get_time() - _MAX_FILLING_DURATION_S
-        filling_count = sum(
-            other_due_at < due_at and blocked_at > start_time
-            for other_due_at, blocked_at in self._blocked_readers.values()
-        )
-        return filling_count >= _FILLING_CONNECTION_COUNT
+        if not ready:
+            self._window.record_idle()
 
     def _send_frame(self, transfer: _Transfer) -> int:
         reader = transfer.reader
@@ -254,13 +245,13 @@ class Sender:
             size, transfer.file_data = len(data), b""
             reader.link.send_data(transfer.transfer_id, data, 0, size)
         else:
-            size = self._get_sendable_size(transfer, self.compute_frame_size())
+            size = self._get_sendable_size(transfer, self._compute_frame_size())
             reader.link.send_data(transfer.transfer_id, transfer.content, transfer.offset, size)
         reader.has_sent, reader.idle_tick_count = True, 0
         transfer.offset += size
         self._counters.sent_bytes += size
-        if reader.link.is_blocked():
-            self._blocked_readers[reader] = transfer.due_at, self._clock.get_time()
+        if wire.is_bulk_size(transfer.size):
+            self._window.add_frame(reader.link, transfer.due_at, size)
         if transfer.offset < transfer.size:
             self._schedule_transfer(transfer)
         elif not (self._is_zero_copy and wire.is_bulk_size(transfer.size)):

@@ -39,8 +39,9 @@ class ReaderConnection:
         self._server = server
         self._stream = stream
         server.connections.add(self)
-        # The sender can reorder only what the kernel has not accepted yet.
-        stream.limit_unsent_size(server.sender.compute_frame_size())
+
+    def get_queued_size(self) -> int:
+        return self._stream.get_queued_size()
 
     def is_blocked(self) -> bool:
         return self._stream.is_blocked or self._stream.is_closed

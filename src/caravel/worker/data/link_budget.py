@@ -1,0 +1,44 @@
+"""How many bytes one direction of a worker's link may have in flight, without I/O.
+
+More would wait in the network's queues, where they delay or displace commits, heartbeats and more
+urgent transfers. See journal/transfer-scheduling.md.
+"""
+
+from caravel.protocol.transfer_limits import MAX_WINDOW_COUNT, MIN_WINDOW_SIZE
+from caravel.worker.data.link_meter import LinkMeter
+
+# A window covers two round trips, and this much delay in the event loops of both ends.
+_WINDOW_MARGIN_S = 0.008
+# Below this share of the link's rate, the selected peers are too slow to fill the link.
+_MIN_UTILIZATION = 0.8
+
+
+class LinkBudget:
+    """One window fills the link if its peer keeps up. Windows are added while the link idles."""
+
+    def __init__(self, meter: LinkMeter) -> None:
+        self.window_s = _WINDOW_MARGIN_S
+        self.window_size = MIN_WINDOW_SIZE
+        self.is_exhausted = False  # Another window would admit another transfer.
+        self._meter = meter
+        self._window_count = 1
+        self._interval_start = 0.0, 0
+
+    def compute_size(self, now: float) -> int:
+        meter = self._meter
+        self.window_s = _WINDOW_MARGIN_S + 2 * meter.latency_s
+        if meter.has_rate_sample():
+            self.window_size = max(int(meter.rate * self.window_s), MIN_WINDOW_SIZE)
+        start_time, start_size = self._interval_start
+        if not self.is_exhausted:
+            self._interval_start = now, meter.delivered_size
+        elif now - start_time >= self.window_s:
+            rate = (meter.delivered_size - start_size) / (now - start_time)
+            step = 1 if rate < _MIN_UTILIZATION * meter.rate else -1 - self._window_count // 4
+            self._window_count = min(max(self._window_count + step, 1), MAX_WINDOW_COUNT)
+            self._interval_start = now, meter.delivered_size
+        return self._window_count * self.window_size
+
+    def record_demand(self, used_size: int, is_exhausted: bool) -> None:
+        self.is_exhausted = is_exhausted
+        self._window_count = min(self._window_count, used_size // self.window_size + 1)
