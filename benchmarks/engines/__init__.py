@@ -59,6 +59,10 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
         help="give each node a network namespace with a link of this rate in each direction; "
         "run the command through benchmarks/isolated",
     )
+    parser.add_argument("--store-hosts", type=int, default=3, help="Caravel only, with --link-mbit")
+    parser.add_argument(
+        "--object-storage", help="Caravel only, with --link-mbit: a file as for `caravel init`"
+    )
     parser.add_argument(
         "--memory-limit-mib", type=int, default=512, help="per worker, with --link-mbit"
     )

@@ -1,6 +1,7 @@
 """The Caravel clusters that benchmarks run on."""
 
 import argparse
+import itertools
 import os
 import random
 import signal
@@ -109,24 +110,29 @@ class LoopbackCluster(RunningCluster):
 
 
 class CappedCluster(RunningCluster):
-    """Three store hosts, each with one replica of every shard, and one host per worker."""
+    """Store hosts that take the replicas in turn, and one host per worker."""
 
     def __init__(self, options: argparse.Namespace) -> None:
         self._directory = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         cluster_directory = f"{self._directory.name}/.caravel"
         super().__init__(f"{cluster_directory}/cluster.toml")
         os.environ["CARAVEL_CLUSTER"] = self.address
-        hosts = create_hosts(REPLICA_COUNT, options.workers, options.link_mbit)
-        store_hosts, shard_indices = hosts[:REPLICA_COUNT], range(options.shards or 1)
+        hosts = create_hosts(options.store_hosts, options.workers, options.link_mbit)
+        store_hosts = itertools.cycle(hosts[: options.store_hosts])
+        shards = [
+            list(itertools.islice(store_hosts, REPLICA_COUNT)) for _ in range(options.shards or 1)
+        ]
         command = [sys.executable, "-m", "caravel", "init", f"--directory={cluster_directory}"]
-        for shard_index in shard_indices:
-            addresses = [f"{host.address}:{STORE_PORT + shard_index}" for host in store_hosts]
+        if options.object_storage:
+            command.append(f"--object-storage={options.object_storage}")
+        for shard_index, shard_hosts in enumerate(shards):
+            addresses = [f"{host.address}:{STORE_PORT + shard_index}" for host in shard_hosts]
             command.append(f"--shard={','.join(addresses)}")
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         self._supervisors = [
             host.start_module("caravel", "store", f"--shard={shard_index}", f"--replica={index}")
-            for shard_index in shard_indices
-            for index, host in enumerate(store_hosts)
+            for shard_index, shard_hosts in enumerate(shards)
+            for index, host in enumerate(shard_hosts)
         ]
         worker_arguments = (
             f"--slots={options.slots}",
@@ -134,7 +140,7 @@ class CappedCluster(RunningCluster):
         )
         self._supervisors += [
             host.start_module("caravel", "worker", f"--name=worker-{index}", *worker_arguments)
-            for index, host in enumerate(hosts[REPLICA_COUNT:])
+            for index, host in enumerate(hosts[options.store_hosts :])
         ]
         if not poll_until(
             lambda: len(self.list_workers()) >= options.workers, START_TIMEOUT_S, 0.2
