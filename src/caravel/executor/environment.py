@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from caravel.executor.file_protection import FileProtection
+from caravel.executor.file_protection import FileProtection, RepeatedWriteError
 from caravel.executor.global_generators import swap_generator_states
 from caravel.executor.package_files import iterate_distributions, map_package_directories
 from caravel.protocol.errors import SerializationError
@@ -39,6 +39,7 @@ class Environment:
         self._directories = map_package_directories(spec)
         self._task_module_names: list[str] = []  # Imported by tasks, and not by the client.
         self._has_missing_package = False
+        self._error: Exception | None = None  # It propagates through the importing modules.
         self._generator_states: list[Any] | None = None
         package_names = {name.partition(".")[0] for name in spec.modules}
         if not package_names.isdisjoint(sys.modules):
@@ -133,16 +134,18 @@ class Environment:
         """Handle the exception of a top-level statement. `TopLevel` compiles in this call."""
         error, frame = sys.exception(), sys._getframe(1)
         assert error is not None
-        if not self._is_repeating_imports or isinstance(error, MemoryError | SerializationError):
+        if not self._is_repeating_imports or error is self._error or type(error) is MemoryError:
             raise error
         self._has_missing_package |= isinstance(error, ImportError)
         cause = "".join(traceback.format_exception_only(error)).strip()
         text = f"{frame.f_code.co_filename}:{frame.f_lineno} fails on this worker ({cause:.500})"
         # A package that this worker lacks needs no configuration.
-        if is_configuration and not (self._has_missing_package and isinstance(error, NameError)):
-            raise SerializationError(
+        is_unneeded = self._has_missing_package and isinstance(error, NameError)
+        if is_configuration and not (is_unneeded or isinstance(error, RepeatedWriteError)):
+            self._error = SerializationError(
                 f"{text}, and may configure an installed package; move it into a function"
-            ) from error
+            )
+            raise self._error from error
         print(f"caravel: {text}; the task uses the client's values", file=sys.stderr)
 
     def get_source(self, name: str) -> str:

@@ -11,6 +11,10 @@ _TRANSPARENT_PACKAGE_NAMES = frozenset({"codecs", "gzip", "os", "pathlib", "shut
 _OPERATION_WORDS = (b"open", b"write_", b"rm", b"move", b"unlink", b"rename", b"replace", b"copy")
 
 
+class RepeatedWriteError(RuntimeError):
+    """Not an `OSError`, which `shutil.rmtree(ignore_errors=True)` would suppress."""
+
+
 class FileProtection:
     """The client's import has already changed these files once."""
 
@@ -41,4 +45,4 @@ class FileProtection:
         ):
             frame = frame.f_back
         if frame and frame.f_globals.get("__loader__") is self._loader:
-            raise RuntimeError(f"workers do not repeat {event} of path={arguments[0]!r}")
+            raise RepeatedWriteError(f"workers do not repeat {event} of path={arguments[0]!r}")

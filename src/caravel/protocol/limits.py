@@ -31,9 +31,6 @@ MAX_RETAINED_DASK_RUN_SIZE = 64 * MIB  # Of one client's completed, unnamed Dask
 MAX_CONCURRENT_OUTPUT_READS = 16
 # Entries in each of the client's caches of local modules and class definitions.
 MAX_CODE_CACHE_ENTRY_COUNT = 4096
-# A larger module-level value travels only if the submitting code writes it.
-MAX_MODULE_VALUE_ITEM_COUNT = 1000
-MAX_MODULE_VALUE_SIZE = 64 * KIB
 MAX_TRACKED_GENERATOR_COUNT = 1024  # The random generators of one task that are checked for draws.
 
 # --- Cluster and transport ---
@@ -165,9 +162,6 @@ MIN_TASK_LOAD_TIMEOUT_S = 60.0  # For the imports and arguments of a task that h
 SLOT_MEMORY_PER_CACHED_FUNCTION = 1 * MIB
 MIN_CACHED_FUNCTION_COUNT = 12
 MAX_CACHED_FUNCTION_COUNT = 256
-# Per executor and environment, the runs that keep their own modules because they changed them.
-MAX_CODE_INSTANCE_COUNT = 4
-MAX_COMPARED_MODULE_ARRAY_SIZE = 64 * MIB  # With more, each run imports the modules again.
 # Runs share a worker's cache of functions and environments. A larger blob is stored per run.
 MAX_CODE_CACHE_SIZE = 64 * MIB
 MAX_CACHED_CODE_BLOB_SIZE = 4 * MIB

@@ -14,7 +14,7 @@ from caravel.serialization.modules.locations import locate_local_module
 # The client's context has their settings, or they have none.
 _UNCONFIGURED_PACKAGE_NAMES = frozenset(
     {"atexit", "caravel", "dotenv", "logging", "os", "pathlib", "shutil", "subprocess", "sys"}
-    | {"time", "warnings"}
+    | {"json", "numpy", "pprint", "random", "time", "warnings"}
 )
 _DEFINITION_TYPES = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
 _GUARD_SOURCE = "try: pass\nexcept BaseException: __loader__.skip_statement({})"
