@@ -12,6 +12,7 @@ import caravel
 from caravel.cluster.inspection import probe_metrics
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.limits import MIB
+from tests.faults.harness.graphs import Graph, Task
 from tests.support import wait_until
 
 
@@ -177,3 +178,15 @@ def test_restores_of_a_chain_release_their_inputs(cluster, client, tmp_path):
     assert probe_metrics([address], credentials)[address].values["worker_memory_bytes"] < 20 * MIB
     (tmp_path / "continue").touch()
     assert run.result(timeout=60) == 60
+
+
+def test_replacement_of_an_output_keeps_every_promise(start_scenario):
+    scenario = start_scenario()
+    tasks = [Task([], function="compute_nondeterministic"), Task([], barrier="continue")]
+    run = scenario.submit_graph(Graph([*tasks, Task([0, 1]), Task([0, 1])]))
+    scenario.wait_for_commits(run, 1)
+    workers = scenario.cluster.list_workers()
+    scenario.cluster.stop_nodes(workers)
+    scenario.cluster.start_nodes(workers)
+    scenario.release_barrier("continue")
+    assert scenario.assert_promises()["outputs restored"] == 1

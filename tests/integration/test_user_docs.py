@@ -11,7 +11,7 @@ import pytest
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
 
-@pytest.mark.parametrize("page_name", ["tutorial.md", "api.md", "cli.md"])
+@pytest.mark.parametrize("page_name", ["tutorial.md", "api.md", "cli.md", "dynamic-graphs.md"])
 def test_examples_run(page_name, cluster, tmp_path):
     """A block that starts with `# NAME.py` is a file; the others form one script per language."""
     text = (DOCS_DIRECTORY / page_name).read_text()

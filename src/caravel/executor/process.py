@@ -21,7 +21,7 @@ from caravel.executor.leftovers import LeftoverDetector
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
-from caravel.protocol.errors import PermissionDeniedError
+from caravel.protocol.errors import GraphError, PermissionDeniedError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
@@ -37,6 +37,7 @@ from caravel.protocol.executor_messages import (
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.values import deserialize_value, serialize_output
 
 
@@ -168,19 +169,29 @@ class Executor:
             error_prefix = ""
             if task.should_report_start:
                 self._channel.send_reply(FunctionStarted())
+            running_task.run_id, running_task.input_digests = task.run_id, task.input_digests
+            running_task.inputs, running_task.input_positions = values, None
             started_at, start = time.time(), time.monotonic()
             result = function(*args, **kwargs)
             duration_s = time.monotonic() - start
             error_prefix = "cannot serialize the return value: "
-            segments = serialize_output(result, task.expected_digest)
+            try:
+                segments = serialize_output(result, task.expected_digest)
+            except GraphError:  # A node refuses to be pickled.
+                segments = []
+            if is_graph := not segments:
+                error_prefix = "cannot add the returned graph: "
+                segments = [self._serialize_graph(result)]
             size = sum(map(len, segments))
             if size <= MAX_HEAP_OBJECT_SIZE:
                 data = b"".join(segments)
-                return TaskSucceeded(compute_digest(data), size, data, started_at, duration_s)
+                return TaskSucceeded(
+                    compute_digest(data), size, data, started_at, duration_s, False, is_graph
+                )
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
             digest = self._writer.write_output(segments, self._allocate_output(size))
-            return TaskSucceeded(digest, size, None, started_at, duration_s)
+            return TaskSucceeded(digest, size, None, started_at, duration_s, False, is_graph)
         except BaseException as error:
             if os.getpid() != self.pid:
                 exit_forked_child(error)
@@ -189,6 +200,14 @@ class Executor:
                 error.add_note(problem)
             kind = select_failure_kind(error, error_prefix)
             return TaskFailed(build_failure(kind, error, error_prefix))
+        finally:
+            running_task.inputs, running_task.input_positions = (), None
+
+    def _serialize_graph(self, result: object) -> bytes:
+        # Most executors never need the compiler, whose import takes milliseconds.
+        from caravel.graph.returned_graphs import serialize_returned_graph
+
+        return serialize_returned_graph(result, self.functions.environment_spec)
 
     def _allocate_output(self, size: int) -> FileRange:
         self._channel.send_reply(AllocateOutput(size))

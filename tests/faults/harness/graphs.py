@@ -11,7 +11,14 @@ from tests.faults.harness.values import compute_literal_token, encode_value
 # The sizes select each path: commit, datagram, stream, arena, relay tree and several blob chunks.
 _SIZE_WEIGHTS = {0: 30, 700: 35, 6_000: 20, 40_000: 8, 150_000: 5, 600_000: 1.5, 1_500_000: 0.5}
 _LITERAL_SIZE_WEIGHTS = {2_000: 5, 50_000: 3, 200_000: 2}
-_KIND_WEIGHTS = {"deterministic": 50, "inline": 15, "checkpointed": 15, "memory": 15, "failing": 5}
+_KIND_WEIGHTS = {
+    "deterministic": 50,
+    "inline": 15,
+    "checkpointed": 15,
+    "memory": 15,
+    "failing": 5,
+    "returned": 15,
+}
 _MAX_NONDETERMINISTIC_TASK_COUNT = 24  # Their provenance fits in an inline output.
 _MIN_SCALED_SIZE = 40_000
 
@@ -124,7 +131,8 @@ def generate_graph(generator, scale=1.0):
     elif graph.kind != "deterministic":
         count = min(len(graph.tasks) // 2, _MAX_NONDETERMINISTIC_TASK_COUNT)
         for task in generator.sample(graph.tasks, count):
-            task.function = "compute_nondeterministic"
+            is_returned = graph.kind == "returned"
+            task.function = "return_graph" if is_returned else "compute_nondeterministic"
             task.is_checkpoint = graph.kind == "checkpointed"
             task.payload_size = 0 if graph.kind == "inline" else max(task.payload_size, 700)
     return graph

@@ -108,6 +108,15 @@ def check_reads_are_committed(run):
             yield "P3", f"an uncommitted output of task {number} was read: {sorted(digests)}"
 
 
+def check_single_expansion(run):
+    nonces = collections.defaultdict(set)
+    for record in run.list_answers("graph"):
+        nonces[record["number"]].add(record["nonce"])
+    for number, graph_nonces in nonces.items():
+        if len(graph_nonces) > 1:
+            yield "P2", f"tasks of {len(graph_nonces)} graphs that task {number} returned executed"
+
+
 def check_sequential_result(run):
     graph, key = run.graph, run.submits[0]["key"]
     results = {repr(item["outputs"]): item["outputs"] for item in run.list_answers("result")}
@@ -204,6 +213,7 @@ CHECKS = (
     check_run_ends,
     check_failure_reason,
     check_reads_are_committed,
+    check_single_expansion,
     check_sequential_result,
     check_log_order,
     check_status_order,

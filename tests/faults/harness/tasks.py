@@ -3,6 +3,7 @@
 import os
 import time
 
+import caravel
 from caravel.protocol.identifiers import compute_digest
 from tests.faults.harness.records import append_record
 from tests.faults.harness.values import compute_token, decode_value, encode_value
@@ -14,6 +15,24 @@ def compute_deterministic(*arguments):
 
 def compute_nondeterministic(*arguments):
     return _execute_task(int.from_bytes(os.urandom(4)), *arguments)
+
+
+def return_graph(directory, key, number, payload_size, duration_s, barrier, inputs, literals):
+    """Each execution returns another graph, whose tasks are deterministic."""
+    nonce = int.from_bytes(os.urandom(4))
+    append_record(directory, "executions", key, {"type": "expansion", "number": number})
+    _wait_for_barrier(directory, barrier)
+    arguments = directory, key, number, payload_size, duration_s, None, inputs, literals
+    return compute_in_returned_graph.bind(nonce % 3, nonce, *arguments)
+
+
+@caravel.task(retries=0)
+def compute_in_returned_graph(round_count, nonce, directory, key, number, *arguments):
+    append_record(directory, "executions", key, {"type": "graph", "number": number, "nonce": nonce})
+    arguments = nonce, directory, key, number, *arguments
+    if round_count:
+        return compute_in_returned_graph.bind(round_count - 1, *arguments)
+    return _execute_task(*arguments)
 
 
 def raise_error(*arguments):
@@ -38,9 +57,13 @@ def _execute_task(
     }
     append_record(directory, "executions", key, record)
     time.sleep(duration_s)
+    _wait_for_barrier(directory, barrier)
+    return output
+
+
+def _wait_for_barrier(directory, barrier):
     while barrier and not os.path.exists(os.path.join(directory, barrier)):
         time.sleep(0.02)
-    return output
 
 
 def compute_value_digest(value):

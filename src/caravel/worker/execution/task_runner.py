@@ -9,7 +9,7 @@ from collections.abc import Coroutine, Iterator
 from typing import Any
 
 from caravel.configuration.worker_settings import WorkerSettings
-from caravel.protocol.errors import StorageFullError
+from caravel.protocol.errors import GraphError, StorageFullError
 from caravel.protocol.executor_messages import TaskSucceeded
 from caravel.protocol.identifiers import (
     RunId,
@@ -33,6 +33,7 @@ from caravel.worker.execution.execution_builder import (
 from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.installed_packages import InstalledPackages
 from caravel.worker.execution.output_upload import attempt_upload
+from caravel.worker.execution.returned_graphs import decode_returned_graph, has_new_blobs
 from caravel.worker.scheduling.runner import RunnerListener
 
 # No task waits for the outputs of a draining worker, so they rank with a large run's inputs.
@@ -188,13 +189,16 @@ class TaskRunner:
             self._store.unpin_objects(execution.pinned_objects)
         spec, data = execution.spec, reply.data
         output = self._build_output(spec, reply, log_text)
-        if reply.size <= spec.max_inline_size and spec.expected_digest is None:
+        if reply.is_graph:
+            if not self._read_returned_graph(execution, output, data):
+                return
+        elif reply.size <= spec.max_inline_size and spec.expected_digest is None:
             output.inline_data = data
             self.events.handle_task_success(spec, output)
             return
         key = (spec.run_id, spec.task_index, reply.digest)
         # Once it is uploaded, the local copy of a durable output is only a cache.
-        is_primary = not _needs_upload(spec)
+        is_primary = not _needs_upload(spec, output)
         if data is None:
             assert execution.output_buffer is not None
             self._store.add_buffer(key, execution.output_buffer, is_primary)
@@ -202,6 +206,25 @@ class TaskRunner:
             self._start_coroutine(spec, self._spill_output(spec, output, data))
             return
         self._publish_output(spec, output)
+
+    def _read_returned_graph(
+        self, execution: PinnedExecution, output: TaskOutput, data: bytes | None
+    ) -> bool:
+        """Return True if the graph has blobs to upload. Otherwise report the task's end."""
+        spec, buffer = execution.spec, execution.output_buffer
+        try:
+            graph = decode_returned_graph(spec, buffer.map_view() if buffer else data or b"")
+        except GraphError as error:
+            failure = TaskFailure("serialization", type(error).__name__, str(error))
+            self.events.handle_task_failure(spec, failure)
+        else:
+            output.returned_graph, output.size = graph, 0  # No worker holds a value for it.
+            if has_new_blobs(spec, graph):
+                return True
+            self.events.handle_task_success(spec, output)
+        if buffer is not None:
+            buffer.release()
+        return False
 
     def handle_execution_failure(self, execution: PinnedExecution, failure: TaskFailure) -> None:
         self._store.unpin_objects(execution.pinned_objects)
@@ -298,14 +321,14 @@ class TaskRunner:
     async def _spill_output(self, spec: TaskSpec, output: TaskOutput, data: bytes) -> None:
         key = (spec.run_id, spec.task_index, output.digest)
         try:
-            await self._store.add_data(key, data, is_primary=not _needs_upload(spec))
+            await self._store.add_data(key, data, is_primary=not _needs_upload(spec, output))
         except StorageFullError as error:
             self.events.handle_task_failure(spec, _build_storage_failure(error))
         else:
             self._publish_output(spec, output)
 
     def _publish_output(self, spec: TaskSpec, output: TaskOutput) -> None:
-        if _needs_upload(spec):
+        if _needs_upload(spec, output):
             self.upload_output(spec, output)
             self.events.handle_slot_released(spec)
         else:
@@ -319,8 +342,8 @@ class TaskRunner:
             self.events.handle_task_interrupted(spec)
 
 
-def _needs_upload(spec: TaskSpec) -> bool:
-    return spec.is_durable and spec.expected_digest is None
+def _needs_upload(spec: TaskSpec, output: TaskOutput) -> bool:
+    return (spec.is_durable and spec.expected_digest is None) or output.returned_graph is not None
 
 
 def _build_storage_failure(error: StorageFullError) -> TaskFailure:
