@@ -8,7 +8,7 @@ import pytest
 import caravel
 from caravel.cluster.inspection import probe_cluster, probe_replicas
 from caravel.configuration.cluster_file import load_cluster_config
-from tests.faults.harness import operations
+from tests.faults.harness import faults, operations
 from tests.faults.harness.replacements import retire_replica
 from tests.support import submit_sum, wait_until
 
@@ -44,11 +44,13 @@ def test_retired_machine_is_refused_while_another_disk_is_replaced(start_scenari
     scenario.assert_promises()
 
 
-def test_connected_clients_follow_the_replacement_of_every_replica(start_scenario):
+def test_clients_follow_the_replacement_of_every_replica(start_scenario):
     cluster = start_scenario(workers=1).cluster
     with contextlib.ExitStack() as clients:
+        unused_client = clients.enter_context(caravel.connect(cluster.cluster_file))
+        old_file = shutil.copy(cluster.cluster_file, cluster.data_directory / "old.toml")
         reader, keyed_client, idle_client = (
-            clients.enter_context(caravel.connect(cluster.cluster_file)) for _ in range(3)
+            clients.enter_context(caravel.connect(old_file)) for _ in range(3)
         )
         assert idle_client.list_runs() == []
         for name in cluster.list_replicas():
@@ -58,7 +60,8 @@ def test_connected_clients_follow_the_replacement_of_every_replica(start_scenari
             literal = name.encode() * 100_000
             run = keyed_client.submit(caravel.task(bytes).bind(literal), idempotency_key=name)
             assert reader.get_run(run.id).result(timeout=60) == literal
-        assert idle_client.get_run(run.id).result(timeout=60) == literal
+        for client in (idle_client, unused_client):
+            assert client.get_run(run.id).result(timeout=60) == literal
 
 
 @pytest.mark.parametrize("is_lost", [False, True])
@@ -87,6 +90,17 @@ def test_removal_waits_for_a_blob_that_only_the_old_member_has(start_scenario, i
             with machine.keep_running():
                 cluster.wait_until_recovered()
             assert run.result(timeout=60) == bytes(OUTPUT_SIZE)
+
+
+def test_shard_resumes_after_a_power_loss_during_a_replacement(start_scenario):
+    cluster = start_scenario(workers=1).cluster
+    with caravel.connect(cluster.cluster_file) as client:
+        run = submit_large_output(client)
+        cluster.wait_until_recovered()
+        retire_replica(cluster, cluster.list_replicas()[0])
+        faults.reboot_all_replicas(cluster, faults.create_fixed_generator(0))
+        cluster.wait_until_recovered()
+        assert run.result(timeout=60) == bytes(OUTPUT_SIZE)
 
 
 def test_replacement_at_a_mistyped_address_is_corrected(start_scenario):

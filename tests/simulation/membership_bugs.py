@@ -2,7 +2,6 @@
 
 from unittest.mock import patch
 
-from caravel.protocol.membership import Role
 from caravel.raft import core
 from caravel.raft.membership import create_founding_membership, plan_voter_change
 from caravel.raft.quorum import Quorum
@@ -39,18 +38,6 @@ def remove_without_waiting_for_blobs():
     return patch.object(core, "plan_voter_change", plan_at_once)
 
 
-def count_learners_in_quorums():
-    initialize = Quorum.__init__
-
-    def initialize_with_learners(quorum, membership):
-        initialize(quorum, membership)
-        quorum.voter_ids |= {
-            item.member_id for item in membership.members if item.role is Role.LEARNER
-        }
-
-    return patch.object(Quorum, "__init__", initialize_with_learners)
-
-
 def shrink_the_majority_for_a_lost_member():
     initialize = Quorum.__init__
 
@@ -64,6 +51,5 @@ def shrink_the_majority_for_a_lost_member():
 MEMBERSHIP_BUGS = {
     reuse_identity_at_a_new_address: "safety",
     remove_without_waiting_for_blobs: "safety: a removal left a blob on a minority",
-    count_learners_in_quorums: "safety",
     shrink_the_majority_for_a_lost_member: "safety",
 }

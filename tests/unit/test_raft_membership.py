@@ -79,3 +79,19 @@ def test_neither_a_learner_nor_a_leaving_member_issues_receipts():
 def test_lost_member_counts_as_the_damaged_one(roles, trust, expected):
     votes = [(Voter(1, 101, Trust.UNVERIFIED), 1), (Voter(2, 102, trust), 1)]
     assert Quorum(build_membership(REPLACING | roles)).compute_value(votes, {}) == expected
+
+
+@pytest.mark.parametrize(
+    ("trusts", "expected"),
+    [
+        ({0: Trust.VERIFIED, 1: Trust.VERIFIED}, 0),
+        ({8: Trust.VERIFIED, 1: Trust.VERIFIED}, 0),
+        ({0: Trust.UNVERIFIED, 1: Trust.UNVERIFIED, 2: Trust.DAMAGED}, 1),
+        ({8: Trust.DAMAGED, 1: Trust.UNVERIFIED, 2: Trust.DAMAGED}, 1),
+        ({0: Trust.DAMAGED, 1: Trust.UNVERIFIED, 2: Trust.DAMAGED}, 0),
+    ],
+)
+def test_leaving_member_or_its_successor_completes_only_a_unanimous_quorum(trusts, expected):
+    votes = [(Voter(member_id, 7, trust), 1) for member_id, trust in trusts.items()]
+    nonces = dict.fromkeys(trusts, 7)
+    assert Quorum(build_membership(REPLACING)).compute_value(votes, nonces) == expected

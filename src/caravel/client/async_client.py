@@ -17,7 +17,11 @@ from caravel.client.options import (
 )
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.client.submission import submit_compiled_graph
-from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
+from caravel.configuration.cluster_file import (
+    ClusterConfig,
+    load_cluster_config,
+    resolve_cluster_file,
+)
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
 from caravel.graph.keyed import convert_keyed_graph
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunStatus
@@ -30,14 +34,14 @@ RUN_PAGE_SIZE = 1000
 
 def connect_async(cluster_file: str | Path | None = None) -> "AsyncClient":
     """The asyncio form of `connect`. Use it with `await` or `async with`."""
-    return AsyncClient(load_cluster_config(cluster_file))
+    return AsyncClient(load_cluster_config(cluster_file), resolve_cluster_file(cluster_file))
 
 
 class AsyncClient:
     """The asyncio form of `Client`, which documents the methods. Belongs to one event loop."""
 
-    def __init__(self, config: ClusterConfig) -> None:
-        self.router = ShardRouter(config)
+    def __init__(self, config: ClusterConfig, cluster_file: Path | None = None) -> None:
+        self.router = ShardRouter(config, cluster_file)
 
     def __await__(self) -> Generator[Any, None, Self]:
         return self.__aenter__().__await__()

@@ -20,7 +20,11 @@ from caravel.client.results import DownloadedResult, combine_errors
 from caravel.client.retention import RunRetention
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
-from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
+from caravel.configuration.cluster_file import (
+    ClusterConfig,
+    load_cluster_config,
+    resolve_cluster_file,
+)
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
 from caravel.graph.dask_version import require_supported_dask
 from caravel.graph.keyed import convert_keyed_graph
@@ -35,7 +39,7 @@ T = TypeVar("T")
 
 def connect(cluster_file: str | Path | None = None) -> "Client":
     """Return a client of `cluster_file`, else $CARAVEL_CLUSTER, else ./.caravel/cluster.toml."""
-    return Client(load_cluster_config(cluster_file))
+    return Client(load_cluster_config(cluster_file), resolve_cluster_file(cluster_file))
 
 
 class Client:
@@ -45,8 +49,8 @@ class Client:
     does not hold up the event loop that all callers share.
     """
 
-    def __init__(self, config: ClusterConfig) -> None:
-        self._async_client = AsyncClient(config)
+    def __init__(self, config: ClusterConfig, cluster_file: Path | None = None) -> None:
+        self._async_client = AsyncClient(config, cluster_file)
         self._dask_runs = RunRetention()
         self._loop_thread = LoopThread(on_stop=self._async_client.close)
         # Other exit handlers can still use the client, because its loop stops after them.

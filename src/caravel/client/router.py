@@ -8,11 +8,12 @@ import math
 import os
 import random
 import time
+from pathlib import Path
 from typing import Any
 
 from caravel.client.abandoned_runs import AbandonedRuns
 from caravel.client.deadline import Deadline
-from caravel.configuration.cluster_file import ClusterConfig
+from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
 from caravel.protocol.client_messages import (
     GetReplicaStatus,
     PingLeader,
@@ -43,7 +44,8 @@ SUSPICION_DURATION_S = 5.0
 class ShardRouter:
     """Sends requests to shard leaders. An idle router sends nothing."""
 
-    def __init__(self, config: ClusterConfig) -> None:
+    def __init__(self, config: ClusterConfig, cluster_file: Path | None = None) -> None:
+        self._cluster_id, self._cluster_file = config.cluster_id, cluster_file
         self.client_id = os.urandom(16)
         self.credentials = config.credentials
         self.shards = [list(addresses) for addresses in config.shards]
@@ -117,7 +119,18 @@ class ShardRouter:
     def _create_connection(self, shard_index: int) -> ShardConnection:
         connection = ShardConnection(self.shards[shard_index], self.credentials)
         connection.on_shard_map = functools.partial(self._adopt_shard_map, shard_index)
+        connection.on_missing_leader = functools.partial(self._reload_addresses, shard_index)
         return connection
+
+    def _reload_addresses(self, shard_index: int) -> None:
+        """Also try the cluster file's current addresses: every known replica may be retired."""
+        if self._cluster_file is None or not os.path.isfile(self._cluster_file):
+            return
+        with contextlib.suppress(CaravelError):
+            config = load_cluster_config(self._cluster_file)
+            if config.cluster_id == self._cluster_id and shard_index < len(config.shards):
+                addresses = self.shards[shard_index] + config.shards[shard_index]
+                self._connections[shard_index].addresses = list(dict.fromkeys(addresses))
 
     def _adopt_shard_map(self, leader_shard_index: int | None, shards: list[list[str]]) -> None:
         """Take new shards from any replica, and addresses from a leader, preferably their own."""

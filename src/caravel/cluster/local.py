@@ -117,7 +117,7 @@ class LocalCluster:
         config = load_cluster_config(self.cluster_file)
         if user is not None:
             config.credentials = issue_credentials(config.credentials, user, is_for_issuer=True)
-        return Client(config)
+        return Client(config, self.cluster_file)
 
     def list_nodes(self) -> list[NodeInfo]:
         """Return all nodes, dead ones included. A paused replica delays the answer by 1 s."""

@@ -14,9 +14,9 @@ def get_replica_index(member_id: int) -> int:
 
 
 class Role(enum.IntEnum):
-    LEARNER = 0  # Receives the log and the blobs, and is in no quorum.
+    LEARNER = 0  # Receives the log and the blobs, and is in no majority.
     VOTER = 1
-    LEAVING = 2  # Votes until its successor has caught up, but its blob receipts do not count.
+    LEAVING = 2  # A source of blobs until its successor has caught up. It completes no majority.
     LOST = 3  # Leaving, and declared lost: it counts as damaged, and its replies do not count.
 
 

@@ -4,13 +4,11 @@ The driver feeds it events (`handle_*`), then collects effects: `take_write`, `t
 `log.take_committed_entry`. Time and randomness are passed in.
 """
 
-from contextlib import suppress
 from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.membership import Member, MemberChange, Membership, Role, get_replica_index
 from caravel.raft.election import (
     ELECTION_TIMEOUT_S,
@@ -20,6 +18,7 @@ from caravel.raft.election import (
     ElectionTimer,
 )
 from caravel.raft.log import RaftLog
+from caravel.raft.loss_declarations import LossDeclarations
 from caravel.raft.membership import apply_change, is_retired, plan_voter_change
 from caravel.raft.messages import (
     NO_NONCE,
@@ -70,6 +69,7 @@ class RaftCore:
             self.member_id = replica_index
         self.address = address
         self.log = RaftLog(recovered, founding_membership)
+        self.declarations = LossDeclarations(self.log)
         # This process has found the blobs referenced at this membership version on its disk.
         self.complete_version = 0
         self.leader_id: int | None = None
@@ -82,8 +82,6 @@ class RaftCore:
         self._state_in_flight: HardState | None = None
         self._outbox: list[tuple[int, Message]] = []
         self._campaign: Campaign | None = None
-        # Changes that declare a member lost. They count in campaigns, and the winner logs them.
-        self._declarations: dict[int, MemberChange] = {}
         replica_count = self.log.membership.count_replicas()
         rank = (replica_index - preferred_leader_index) % replica_count
         self._timer = ElectionTimer(rank, random, now)
@@ -176,7 +174,7 @@ class RaftCore:
         """Log `change` if possible. The caller repeats it until the change is committed."""
         if self.replication is None:
             if change.is_predecessor_lost and self.leader_id is None:
-                self._declarations[get_replica_index(change.member_id)] = change
+                self.declarations.add_change(change)
             return
         membership = apply_change(self.log.membership, change)
         own_member = membership.find_member(self.member_id)
@@ -184,14 +182,6 @@ class RaftCore:
             self.transfer_leadership(None, now)
         elif membership != self.log.membership:
             self.replication.append_membership(membership)
-
-    def build_electorate(self) -> Membership:
-        """Return the latest membership, with the losses that an operator has declared since."""
-        membership = self.log.membership
-        for change in self._declarations.values():
-            with suppress(ConfigurationError):  # It exceeds the tolerated losses.
-                membership = apply_change(membership, change)
-        return membership
 
     def _advance_membership(self, replication: Replication) -> None:
         log = self.log
@@ -202,7 +192,7 @@ class RaftCore:
             or log.get_membership(log.commit_index).version != log.membership.version
         ):
             return
-        replication.update_followers()
+        replication.add_committed_learners()
         complete_ids = replication.list_complete_followers()
         if self.complete_version == log.membership.version:
             complete_ids.append(self.member_id)
@@ -322,7 +312,7 @@ class RaftCore:
             and message.recipient_nonce != self.state.nonce
         ):
             return
-        self._declarations.pop(get_replica_index(message.sender_id), None)  # It has returned.
+        self.declarations.handle_contact(message.sender_id)
         if message.term > self.state.term:
             self._enter_term(message.term, voted_for=None)
             self._become_follower()
@@ -365,7 +355,7 @@ class RaftCore:
             return
         self.leader_id, self._leader_contact_time = request.sender_id, self._now
         self._campaign = None
-        self._declarations.clear()
+        self.declarations.clear()
         self._timer.failed_election_count = 0
         self._timer.restart(self._now)
         log = self.log
@@ -478,7 +468,9 @@ class RaftCore:
         if self.state.trust is Trust.DAMAGED and self.log.last_index == 0:
             return
         votes = [(voter, 1) for voter in (self.voter, *campaign.grants.values())]
-        if not Quorum(self.build_electorate()).compute_value(votes, self.log.latest_nonces):
+        if not Quorum(self.declarations.build_membership()).compute_value(
+            votes, self.log.latest_nonces
+        ):
             return
         if campaign.is_pre_vote:
             self._request_votes(campaign)
@@ -499,8 +491,12 @@ class RaftCore:
         self._timer.failed_election_count = 0
         self.leader_id = self.member_id
         self.replication = Replication(
-            self.state.term, self.voter, self.build_electorate(), self.log, self._limits
+            self.state.term,
+            self.voter,
+            self.declarations.build_membership(),
+            self.log,
+            self._limits,
         )
-        self._declarations.clear()
+        self.declarations.clear()
         self._quorum_sequence = 1
         self._restart_quorum_timer(self._now)

@@ -233,7 +233,7 @@ class RaftNode:
             return None
         if refusal is None and core.is_member:
             voters = [core.voter, *self._network.get_reachable_voters()]
-            return Quorum(core.build_electorate()).describe_absence(voters)
+            return Quorum(core.declarations.build_membership()).describe_absence(voters)
         addresses = self.latest_membership.list_addresses()
         if refusal is not None:
             addresses[self._replica_index] = refusal.address

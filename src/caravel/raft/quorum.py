@@ -34,49 +34,71 @@ def _list_indices(member_ids: Iterable[int]) -> list[int]:
 
 
 class Quorum:
-    """A majority of the voters made of verified ones, or else every voter that is not lost."""
+    """A majority of the voters made of verified ones, or else every voter that is not lost.
+
+    A leaving member is in no majority, so the others hold every commit without it. In the second
+    form its successor can therefore answer instead: a successor proves that the role is committed.
+    """
 
     def __init__(self, membership: Membership) -> None:
-        voters = membership.list_voters()
-        self.voter_ids = {voter.member_id for voter in voters if voter.role is not Role.LOST}
+        voters, newest_members = membership.list_voters(), membership.list_newest_members()
         self._majority = get_majority(len(voters))
-        self._lost_ids = [voter.member_id for voter in voters if voter.role is Role.LOST]
         self._tolerated_loss_count = get_tolerated_loss_count(membership.count_replicas())
+        self._staying_ids = {voter.member_id for voter in voters if voter.role is Role.VOTER}
+        self._voter_ids = {voter.member_id for voter in voters if voter.role is not Role.LOST}
+        self._lost_ids = [voter.member_id for voter in voters if voter.role is Role.LOST]
+        successor_ids = {
+            newest_members[voter.replica_index].member_id
+            for voter in voters
+            if voter.role is Role.LEAVING
+        }
+        self._unanimous_sets = [self._staying_ids | successor_ids, self._voter_ids]
 
     def compute_value(
         self,
         acknowledgements: Collection[tuple[Voter, int]],
         latest_nonces: Mapping[int, int],
-        allow_unanimous: bool = True,
+        stale_ids: Iterable[int] = (),
     ) -> int:
-        """Return the highest value that a quorum has reached, or 0."""
-        counted = [item for item in acknowledgements if item[0].member_id in self.voter_ids]
-        values = [value for voter, value in counted if voter.counts_as_verified(latest_nonces)]
+        """Return the highest value that a quorum has reached, or 0.
+
+        The members with `stale_ids` count in a majority only.
+        """
+        values = [
+            value
+            for voter, value in acknowledgements
+            if voter.member_id in self._staying_ids and voter.counts_as_verified(latest_nonces)
+        ]
         if len(values) >= self._majority:
             values.sort()
             return values[-self._majority]
-        if (
-            allow_unanimous
-            and len(counted) == len(self.voter_ids)
-            and not self._has_excess_damage(voter for voter, _ in counted)
-        ):
-            return min(value for _, value in counted)
-        return 0
+        member_values = {voter.member_id: value for voter, value in acknowledgements}
+        member_values.update(dict.fromkeys(stale_ids, 0))
+        voters = [voter for voter, _ in acknowledgements]
+        unanimous_values = [
+            min(member_values.get(member_id, 0) for member_id in member_ids)
+            for member_ids in self._unanimous_sets
+            if not self._has_excess_damage(voters, member_ids)
+        ]
+        return max(unanimous_values, default=0)
 
-    def _has_excess_damage(self, voters: Iterable[Voter]) -> bool:
+    def _has_excess_damage(self, voters: Iterable[Voter], member_ids: set[int]) -> bool:
+        damaged_ids = {voter.member_id for voter in voters if voter.trust is Trust.DAMAGED}
+        damaged_ids &= member_ids & self._voter_ids
         # A member and its successor count once: the other voters include one of every majority.
-        damaged_ids = [voter.member_id for voter in voters if voter.trust is Trust.DAMAGED]
-        return len(_list_indices(damaged_ids + self._lost_ids)) > self._tolerated_loss_count
+        return len(_list_indices([*damaged_ids, *self._lost_ids])) > self._tolerated_loss_count
 
-    def describe_absence(self, reachable: Iterable[Voter]) -> str:
+    def describe_absence(self, reachable: Collection[Voter]) -> str:
         """Tell an operator why the `reachable` members have no leader, and what to do about it."""
-        voters = [voter for voter in reachable if voter.member_id in self.voter_ids]
-        unreachable = _list_indices(self.voter_ids - {voter.member_id for voter in voters})
+        reachable_ids = {voter.member_id for voter in reachable}
+        member_ids = min(self._unanimous_sets, key=lambda ids: len(ids - reachable_ids))
+        voters = [voter for voter in reachable if voter.member_id in member_ids]
+        unreachable = _list_indices(member_ids - reachable_ids)
         unverified_ids = [voter.member_id for voter in voters if voter.trust < Trust.VERIFIED]
         unverified = _list_indices(unverified_ids)
         if (missing_count := len(unreachable) - self._tolerated_loss_count) > 0:
             return f"replicas {unreachable} are unreachable; start {missing_count} of them"
-        if self._has_excess_damage(voters):
+        if self._has_excess_damage(voters, member_ids):
             return (
                 f"a majority is empty, outdated, corrupt or lost "
                 f"(unverified replicas: {unverified}); "

@@ -83,7 +83,7 @@ class Replication:
         self.followers: dict[int, Progress] = {}
         if membership == log.get_logged_membership(log.last_index):
             log.append(Entry(term))
-            self.update_followers()
+            self._update_followers()
         else:
             self.append_membership(membership)
         self._append_nonce_if_absent(leader)
@@ -92,9 +92,16 @@ class Replication:
         membership = replace(membership, version=self._log.membership.version + 1)
         self._log.append(Entry(self._term, membership=membership))
         self._quorum = Quorum(membership)
-        self.update_followers()
+        self._update_followers()
 
-    def update_followers(self) -> None:
+    def add_committed_learners(self) -> None:
+        follower_count = len(self.followers)
+        self._update_followers()
+        if len(self.followers) > follower_count:
+            # Only a write records the commit index, without which a restart forgets the learners.
+            self._log.append(Entry(self._term))
+
+    def _update_followers(self) -> None:
         self.followers = {
             member.member_id: self.followers.get(member.member_id)
             or Progress(member.member_id, NO_NONCE, Trust.UNVERIFIED, self._log.last_index)
@@ -172,14 +179,12 @@ class Replication:
     def _compute_quorum_value(self, acknowledgements: list[tuple[Voter, int]]) -> int:
         # Unanimity proves something only about nonces that coexisted: replicas that lose their
         # disks one after another could otherwise each acknowledge a deposed leader.
-        allow_unanimous = all(
-            progress.acknowledged_sequence > self._nonce_change_sequence
+        stale_ids = (
+            progress.member_id
             for progress in self.followers.values()
-            if progress.member_id in self._quorum.voter_ids
+            if progress.acknowledged_sequence <= self._nonce_change_sequence
         )
-        return self._quorum.compute_value(
-            acknowledgements, self._log.latest_nonces, allow_unanimous
-        )
+        return self._quorum.compute_value(acknowledgements, self._log.latest_nonces, stale_ids)
 
     def advance_commit_index(self) -> None:
         followers = self.followers.values()
@@ -200,19 +205,15 @@ class Replication:
         return self._compute_quorum_value([(self._leader, self.sequence + 1), *replies])
 
     def find_successor(self) -> int | None:
-        """Return the verified voter that is most up to date. A leaving one loses a tie."""
+        """Return the verified voter that is most up to date."""
         candidates = [
-            (
-                progress.match_index,
-                member.role is Role.VOTER,
-                progress.acknowledged_sequence,
-                member.member_id,
-            )
-            for member in self._log.membership.list_voters()
-            if (progress := self.followers.get(member.member_id))
+            (progress.match_index, progress.acknowledged_sequence, member.member_id)
+            for member in self._log.membership.members
+            if member.role is Role.VOTER
+            and (progress := self.followers.get(member.member_id))
             and progress.counts_as_verified(self._log.latest_nonces)
         ]
-        return max(candidates)[-1] if candidates else None
+        return max(candidates)[2] if candidates else None
 
     def can_transfer_to(self, member_id: int) -> bool:
         progress = self.followers.get(member_id)

@@ -51,6 +51,8 @@ class ShardConnection:
 
     def __init__(self, addresses: list[str], credentials: Credentials) -> None:
         self.on_shard_map: Callable[[list[list[str]]], None] = lambda shards: None
+        # Called about every `PING_INTERVAL_S` while a request waits without a leader.
+        self.on_missing_leader: Callable[[], None] = lambda: None
         self._link = LeaderLink(
             addresses,
             credentials,
@@ -154,6 +156,8 @@ class ShardConnection:
         """Let the link tell a long watch from a paused leader."""
         self._ping_timer = None
         if self._calls:
+            if not self.has_leader:
+                self.on_missing_leader()
             self._link.send(_PING)
             self._schedule_ping()
 

@@ -17,12 +17,8 @@ _POLL_INTERVAL_S = 0.005
 async def find_health_problem(replica: Replica, credentials: Credentials) -> str | None:
     """Return None once `replica` has every entry and blob that was committed before this call."""
     raft = replica.raft
-    if (stall_reason := raft.describe_stall()) is not None:
-        return stall_reason
-    if (pending_change := raft.describe_pending_change()) is not None:
-        return pending_change
-    if not raft.is_verified:
-        return replica.blobs.describe_problem() or "the replica has not caught up yet"
+    if (problem := _describe_raft_problem(replica)) is not None:
+        return problem
     leader_applied_index: int | None = None
     try:
         async with asyncio.timeout(CHECK_TIMEOUT_S):
@@ -36,7 +32,16 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
         if raft.applied_index < leader_applied_index:
             return f"applied_index={raft.applied_index} is behind {leader_applied_index=}"
         return replica.blobs.describe_problem() or "the replica is still deleting blobs"
-    return None
+    # While it caught up, the replica may have found that it was replaced or superseded.
+    return _describe_raft_problem(replica)
+
+
+def _describe_raft_problem(replica: Replica) -> str | None:
+    raft = replica.raft
+    problem = raft.describe_stall() or raft.describe_pending_change()
+    if problem is None and not raft.is_verified:
+        return replica.blobs.describe_problem() or "the replica has not caught up yet"
+    return problem
 
 
 async def _fetch_leader_applied_index(raft: RaftNode, credentials: Credentials) -> int:
