@@ -111,6 +111,7 @@ def _reduce_by_value(cls: type) -> Any:
     reduction = cloudpickle.cloudpickle._dynamic_class_reduce(cls)
     constructor, (*arguments, _tracking_id, extra), state, *remainder = reduction
     state[0].pop("__slotnames__", None)  # A cache that pickling an instance fills.
+    state[0].pop("__annotations_cache__", None)
     # The tracking ID is random, and a load with it overwrites the class of an earlier load.
     reduction = constructor, (*arguments, None, extra), state, *remainder
     return extend_enum_reduction(cls, reduction) if issubclass(cls, enum.Enum) else reduction
@@ -125,7 +126,6 @@ def reduce_class_definition(cls: type) -> tuple[Any, ...]:
     namespace["__qualname__"] = cls.__qualname__
     if type(cls) in (type, abc.ABCMeta) and vars(cls).get("__slots__"):
         namespace["__slots__"] = vars(cls)["__slots__"]
-    state[0].pop("__annotations_cache__", None)
     state[0]["__annotations__"] = get_annotations(cls)
     return create_empty_class, arguments[:4], state, *remainder
 
