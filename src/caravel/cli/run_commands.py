@@ -64,7 +64,12 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def submit_pipeline(
-    target: Annotated[str, typer.Argument(metavar="FILE.py:FUNCTION", help="Returns the graph.")],
+    target: Annotated[
+        str,
+        typer.Argument(
+            metavar="FILE.py:FUNCTION", help="Returns the graph. Or PACKAGE.MODULE:FUNCTION."
+        ),
+    ],
     arguments: Annotated[
         list[str] | None,
         typer.Argument(metavar="ARG", help="Converted to the parameters' annotated types."),
