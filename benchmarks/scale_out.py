@@ -38,9 +38,10 @@ def measure_resources(
     options: argparse.Namespace, list_roles: Callable[[], dict[int, str]]
 ) -> Iterator[dict[str, Any]]:
     """Yield the machine's result, which gets its CPU times and link samples on exit."""
-    result: dict[str, Any] = {"role": min(list_roles().values())}
     sleep_until(options.start_time)
-    cpu_meter = CpuMeter(list_roles())
+    roles = list_roles()
+    result: dict[str, Any] = {"role": min(roles.values())}
+    cpu_meter = CpuMeter(roles)
     with LinkMeter() as link_meter:
         yield result
         sleep_until(options.start_time + options.duration + COMPLETION_PERIOD_S)
