@@ -144,7 +144,7 @@ class PromiseChecker:
 
     def check_blobs(self):
         stored_ids = set().union(
-            *(replica.disk.blob_ids for replica in self._system.shard.replicas)
+            *(replica.disk.blob_ids for replica in self._system.shard.list_member_machines())
         )
         for run_id, blob_ids in self._blob_ids.items():
             assert run_id in self.deleted_run_ids or blob_ids <= stored_ids, "P4: a blob is lost"

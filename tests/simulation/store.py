@@ -179,14 +179,13 @@ class StoreApplication:
 def upload_blob(system, node, process, blob_id, on_receipts):
     """Send a blob to all replicas, repeatedly, until a majority has returned receipts."""
     replicas, receipts = system.shard.replicas, {}
-
-    def has_majority():
-        return len(receipts) > len(replicas) // 2
+    is_finished = False  # It stays so if `replicas` grows.
 
     def receive_receipt(receipt):
-        if not has_majority():
+        nonlocal is_finished
+        if not is_finished:
             receipts[receipt.replica_index] = receipt
-            if has_majority():
+            if is_finished := len(receipts) > len(replicas) // 2:
                 on_receipts(list(receipts.values()))
 
     def store_blob(replica):
@@ -194,7 +193,7 @@ def upload_blob(system, node, process, blob_id, on_receipts):
             system.network.send(replica.index, node, process.run_step, receive_receipt, receipt)
 
     def send_blob():
-        if not has_majority():
+        if not is_finished:
             for replica in replicas:
                 system.network.send(
                     node, replica.index, replica.process.run_step, store_blob, replica
