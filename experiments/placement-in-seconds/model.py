@@ -178,15 +178,21 @@ class Worker:
                 worker.send_chunk()
         for spec, missing in copy.waiters if copy.received_count == copy.chunk_count else ():
             missing.remove(copy)
-            if not missing:
+            if not missing and spec.arguments is not None:
+                self.tasks[spec.run_id][spec.task_index].fetched_at = clock.now
                 self.scheduler.dispatcher.handle_inputs_fetched(spec, [])
 
     def fetch_inputs(self, spec, deadline_s):
         copies = [self.request_copy(spec.run_id, output, deadline_s) for output in spec.inputs]
+        task = self.tasks[spec.run_id][spec.task_index]
+        task.requested_at = task.fetched_at = clock.now
         missing = {copy for copy in copies if copy.received_count < copy.chunk_count}
         for copy in missing:
             copy.waiters.append((spec, missing))
         return not missing
+
+    def release_inputs(self, spec):
+        spec.arguments = None
 
     def prefetch_outputs(self, run_id, outputs, deadline_s):
         for output in outputs:
@@ -194,6 +200,7 @@ class Worker:
 
     def execute_task(self, spec):
         task = self.tasks[spec.run_id][spec.task_index]
+        task.started_at = clock.now
         counts["run_workers"] += spec.run_id not in self.run_ids
         self.run_ids.add(spec.run_id)
         clock.call_later(task.duration_s + EXECUTION_OVERHEAD_S, self.finish_task, spec, task)
@@ -233,6 +240,23 @@ def build_run(arrival, workflow, shard_index):
     return tasks, AddRun(workload.header, plan, 0, [], None)
 
 
+def measure_delays(tasks, bound_s):
+    """Return the delays on the critical path, as shares of `bound_s`."""
+    delays = Counter()
+    task = max(tasks, key=lambda task: task.started_at + task.duration_s)
+    reader_counts = Counter(index for task in tasks for index in task.inputs)
+    while task.inputs:
+        inputs = [tasks[index] for index in task.inputs]
+        last = max(inputs, key=lambda task: task.started_at + task.duration_s)
+        kind = "wide" if len(inputs) > 16 else "join" if len(inputs) > 1 else "chain"
+        kind = "fan_out" if reader_counts[last.index] > 16 else kind
+        delays[f"{kind}_queue"] += (task.requested_at - last.started_at - last.duration_s) / bound_s
+        delays[f"{kind}_fetch"] += (task.fetched_at - task.requested_at) / bound_s
+        delays[f"{kind}_slot"] += (task.started_at - task.fetched_at) / bound_s
+        task = last
+    return delays
+
+
 def simulate_mix(options, variant, seed):
     apply_variant(variant)
     random.seed(seed)
@@ -264,6 +288,7 @@ def simulate_mix(options, variant, seed):
             ideal_s / bound_s,
             arrival.shape_name,
             len(tasks[run_id]),
+            measure_delays(tasks[run_id], bound_s),
         )
         for run_id, arrival, bound_s, ideal_s in zip(
             tasks, arrivals, bounds_s, ideal_latencies_s, strict=True
@@ -297,7 +322,10 @@ def print_report(variant, results, is_verbose):
         for row in rows:
             by_shape[row[2]].append(row)
         print({name: round(compute_quantile(item, 0, 0.5), 2) for name, item in by_shape.items()})
-        print([(round(a, 2), round(b, 2), *rest) for a, b, *rest in sorted(rows)[-12:]])
+        print([(round(a, 2), round(b, 2), *rest) for a, b, *rest, _ in sorted(rows)[-8:]])
+        middle_rows = sorted(rows)[len(rows) * 3 // 10 : len(rows) * 7 // 10]
+        delays = sum((row[-1] for row in middle_rows), Counter())
+        print({name: round(delays[name] / len(middle_rows), 3) for name in sorted(delays)})
 
 
 def main():
