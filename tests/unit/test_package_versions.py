@@ -6,6 +6,7 @@ from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.package_versions import parse_package_versions, select_package_versions
 from caravel.serialization.context.distributions import describe_used_versions
 from caravel.worker.execution import installed_packages
+from tests.run_driver import RunDriver
 
 
 @pytest.mark.parametrize(
@@ -48,3 +49,27 @@ def test_worker_declines_both_versions_after_upgrade_in_place(tmp_path, monkeypa
     (tmp_path / "crop_index-1.0.dist-info").rename(tmp_path / "crop_index-2.0.dist-info")
     for version in ("1.0", "2.0"):
         assert packages.check_versions(f"crop-index=={version}").kind == "declined"
+
+
+def test_worker_reports_its_version_of_an_unpinned_package(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(installed_packages, "RESCAN_INTERVAL_S", 0)
+    packages, required_text = installed_packages.InstalledPackages(), "crop-index==1.0.*"
+    assert packages.describe_unpinned_versions(required_text) == ""
+    (tmp_path / "crop_index-1.0.1.dist-info").mkdir()
+    assert packages.check_versions(required_text) is None
+    assert packages.describe_unpinned_versions(required_text) == "crop-index==1.0.1"
+    (tmp_path / "crop_index-1.0.1.dist-info").rename(tmp_path / "crop_index-1.0.2.dist-info")
+    assert packages.check_versions(required_text).kind == "declined"
+
+
+def test_first_commit_pins_a_package_that_no_worker_had_at_submission():
+    run = RunDriver([[], [], [0, 1]], package_versions="a==2.2.*")
+    run.claim_task("first", 0)
+    run.claim_task("second", 1)
+    run.commit_task("first", 0, package_versions="a==2.2.1")
+    run.restore_snapshot()
+    assert run.commit_task("second", 1, package_versions="a==2.2.3").is_output_rejected
+    assert run.claim_task("second", 1) is None
+    assert run.claim_task("first", 1).template.package_versions == "a==2.2.1"
+    assert [spec.task_index for spec in run.commit_task("first", 1).specs] == [2]

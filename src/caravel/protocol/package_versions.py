@@ -1,7 +1,7 @@
 """The package versions of a client, a worker or a run, and the choice of a run's versions.
 
 Their text form is "numpy==2.4.6 pandas==3.1.2". A run's version "3.1.*" is not pinned: no connected
-worker had the package at submission.
+worker had the package at submission. The first commit of a worker that has it then pins it.
 """
 
 import functools
@@ -24,9 +24,13 @@ def parse_package_versions(text: str) -> Mapping[str, str]:
     return dict(item.partition("==")[::2] for item in text.split())
 
 
+def is_pinned(required_version: str) -> bool:
+    return not required_version.endswith(_WILDCARD_SUFFIX)
+
+
 def satisfies_version(version: str | None, required_version: str) -> bool:
     """`version` is None for a package that is not installed."""
-    if required_version.endswith(_WILDCARD_SUFFIX):
+    if not is_pinned(required_version):
         return version is None or _convert_to_wildcard(version) == required_version
     return version == required_version
 

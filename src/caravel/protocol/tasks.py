@@ -103,6 +103,7 @@ class TaskOutput(Record):
     log_text: str = ""  # Standard output and standard error, bounded.
     fetch_s: float = 0.0
     returned_graph: ReturnedGraph | None = None  # Then `receipts` are those of its stored blobs.
+    package_versions: str = ""  # The worker's, of the packages that the run had not pinned.
 
 
 FailureKind = Literal[

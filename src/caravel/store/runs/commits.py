@@ -1,8 +1,9 @@
 """Decides what a commit is: a first output, an expansion, a restore, a repeat or a stale one."""
 
-from caravel.protocol.worker_messages import CommandResult, CommitTask
+from caravel.protocol.worker_messages import CommandResult, CommitTask, FailAttempt
 from caravel.store.runs import attempts, expansions, restores
 from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.version_pins import pin_package_versions
 
 
 def commit_task(run: ActiveRun, command: CommitTask) -> CommandResult:
@@ -10,6 +11,15 @@ def commit_task(run: ActiveRun, command: CommitTask) -> CommandResult:
     task_index, graph = command.task_index, command.output.returned_graph
     if not run.ownership.is_current_execution(command.worker_id, task_index, command.epoch):
         return answer_outdated_commit(run, command)
+    if command.output.package_versions and (failure := pin_package_versions(run, command)):
+        epoch = run.record.epochs[task_index] if command.epoch is None else command.epoch
+        decline = FailAttempt(
+            command.worker_id, command.request_id, run.run_id, task_index, epoch, failure
+        )
+        attempts.fail_attempt(run, decline)
+        return CommandResult(
+            command.request_id, [], [], is_output_rejected=not _has_committed_digest(run, command)
+        )
     if (output := run.record.outputs[task_index]) is None:
         if graph is None:
             return run.commit_first_output(command)

@@ -237,6 +237,8 @@ class TaskRunner:
         output = TaskOutput(
             result.digest, result.size, None, result.started_at, result.duration_s, None, log_text
         )
+        if required_text := spec.template.package_versions:
+            output.package_versions = self._packages.describe_unpinned_versions(required_text)
         if fetch_durations := self._fetch_durations.get(spec.run_id):
             output.fetch_s = fetch_durations.pop(spec.task_index, 0.0)
         return output

@@ -1,0 +1,31 @@
+"""Pins a package whose exact version was unknown at submission, at the first commit that has it."""
+
+from msgspec.structs import replace
+
+from caravel.protocol.errors import IncompatibleVersionError
+from caravel.protocol.package_versions import (
+    format_package_versions,
+    parse_package_versions,
+    satisfies_version,
+)
+from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.worker_messages import CommitTask
+from caravel.store.runs.run import ActiveRun
+
+
+def pin_package_versions(run: ActiveRun, command: CommitTask) -> TaskFailure | None:
+    """Return a decline if an earlier commit has pinned other versions than those of `command`."""
+    run_versions = parse_package_versions(run.get_template(command.task_index).package_versions)
+    used_versions = parse_package_versions(command.output.package_versions)
+    for name, version in used_versions.items():
+        if not satisfies_version(version, run_versions.get(name, version)):
+            message = (
+                f"the run uses {name} {run_versions[name]}, but worker_id={command.worker_id} has "
+                f"{version=}; install one version on all workers, then retry the run"
+            )
+            return TaskFailure("declined", IncompatibleVersionError.__name__, message)
+    if (versions := {**run_versions, **used_versions}) != run_versions:
+        text = format_package_versions(versions)
+        run.templates[:] = [replace(template, package_versions=text) for template in run.templates]
+        vars(run).pop("template_indices", None)
+    return None
