@@ -18,7 +18,7 @@ The options below were compared by reasoning about programs. Only the chosen one
 | Those named in the shipped code | Misses `load_dotenv()` and computed names. |
 | The union of the last two, and an error for the rest (chosen) | |
 
-A missed name costs an error and never a default: the record holds a checksum of each private name, and the
+A missed name costs an error and never a default: the record holds each private name, and the
 executor's `os.environ` raises when user code asks for one. Libraries must not get that error, since `tempfile`
 asks for `TMPDIR` and `subprocess` for `PATH`, so the check looks at the calling frame.
 
@@ -27,6 +27,11 @@ asks for `TMPDIR` and `subprocess` for `PATH`, so the check looks at the calling
   is the very string object that an iteration produced does not count.
 - rasterio copies `AWS_*` variables into its `Env`, which would have leaked them as library options.
 - `from os import environ` makes the whole environment a global of the function. It now pickles by reference.
+
+A task's copy of `os.environ` first had the worker's variables, so `dict(os.environ).get(name)` silently differed from the
+direct call. Refusing every copy would break `env={**os.environ, ...}`, and accepting a copy only if the task later starts a
+process would miss a task that does both. Now a copy has the client's names, which replaced their checksums in the record,
+with an object that raises in place of each private value. `Popen` and `os.exec*` turn such a copy back into the worker's environment.
 
 ## Which modules are imported
 
@@ -39,8 +44,9 @@ candidates, and `sys.modules` decides.
 
 Refusing the run would refuse every laptop. Staying in the worker's directory lets `glob` return nothing and puts
 files where nobody looks. A deleted directory breaks `os.getcwd`, which libraries call on import. The executor
-enters a directory of `/proc`, and refuses the relative paths of user code. A library that globs a relative pattern
-there still finds nothing without an error; its own probes for optional files look the same.
+enters a directory of `/proc`, and refuses the relative paths of user code. A library's probes for its own optional files
+must still find nothing, so only its listings are refused. fsspec makes a pattern absolute and gives up after one `stat`, before it
+lists anything, so any access to that directory below a function named like `glob` or `walk` counts as a listing.
 
 ## Repeated top levels
 

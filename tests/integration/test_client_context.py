@@ -76,8 +76,47 @@ def test_unused_variable_does_not_travel(run_script):
         subprocess.run("true", env={**os.environ, **os.environ.copy()})
         print(run_task(lambda: dict(environ)))
     """)
-    assert "WORKER_ONLY" in lines[0]
+    assert "'API_TOKEN' is private" in lines[0]
     assert SECRET not in lines[0]
+
+
+def test_copy_of_the_environment_equals_the_clients_or_names_the_remedy(run_script):
+    *comparisons, message = run_script("""
+        NAME = "api_token"
+        def select_names():
+            return sorted(name for name in os.environ if name.lower().endswith(("token", "only")))
+        def restore_environment():
+            saved = os.environ.copy()
+            os.environ.clear()
+            size = len(os.environ)
+            os.environ.update(saved)
+            return size, os.environ["HOME"]
+        for function in (
+            lambda: dict(os.environ).get(NAME.upper(), "default") == "default",
+            lambda: f"{os.environ.copy()[NAME.upper()]}",
+            lambda: [name for name, value in os.environ.items() if "hunter" in value],
+            lambda: len(list(os.environb.values())),
+        ):
+            print("environment_variables={" in str(run_task(function)))
+        for function in (select_names, lambda: {**os.environ}["PATH"], restore_environment):
+            print(run_task(function) == function())
+        print(run_task(lambda: dict(os.environ).get("worker_only".upper(), "unset")))
+    """)
+    assert (comparisons, message) == (["True"] * 7, "unset")
+
+
+def test_child_process_gets_the_workers_variables_through_a_copy(run_script):
+    lines = run_script("""
+        import subprocess
+        def print_variables():
+            variables = {**os.environ, "BAND": "4"}
+            del variables["LOGNAME"]
+            names = "band", "worker_only", "api_token", "logname", "path"
+            command = "echo " + ",".join("$" + name.upper() for name in names)
+            return subprocess.check_output(command, shell=True, env=variables, text=True).strip()
+        print(run_task(print_variables))
+    """)
+    assert lines == [f"4,worker,,,{os.environ['PATH']}"]
 
 
 def test_read_of_private_variable_names_the_remedy(run_script):
@@ -158,7 +197,7 @@ def test_functions_that_name_different_variables_share_an_executor(run_script):
 
 def test_missing_working_directory_refuses_only_relative_paths(run_script):
     absolute_result, *errors = run_script("""
-        import numpy as np
+        import fsspec, numpy as np, xarray
         os.mkdir("laptop"), os.chdir("laptop")
         functions = (
             lambda: os.path.exists("/tmp"),
@@ -167,12 +206,16 @@ def test_missing_working_directory_refuses_only_relative_paths(run_script):
             lambda: open("map.tif", "w").close(),
             lambda: os.path.abspath("maps"),
             lambda: np.save("map.npy", 1),
+            lambda: fsspec.filesystem("file").glob("scenes/*.tif"),
+            lambda: len(fsspec.open_files("*.tif")),
+            lambda: fsspec.filesystem("file").find("scenes"),
+            lambda: xarray.open_mfdataset("scenes/*.nc"),
         )
         nodes = [caravel.task(function, retries=0).bind() for function in functions]
         os.chdir(".."), os.rmdir("laptop")
         print(*map(run_node, nodes), sep="\\n")
     """)
-    assert (absolute_result, len(errors)) == ("True", 5)
+    assert (absolute_result, len(errors)) == ("True", 9)
     for error in errors:
         assert "cannot enter the client's working_directory" in error
 

@@ -59,7 +59,7 @@ class ActiveContext:
             os.umask(umask)
             changes["umask"] = umask
         if self._options.snapshot.list_changed_libraries():
-            options = OptionSnapshot().serialize_options(context.private_variable_checksums or ())
+            options = OptionSnapshot().serialize_options(context.private_variable_names or ())
             changes["library_options"] = tuple(
                 (dict(context.library_options) | dict(options)).items()
             )

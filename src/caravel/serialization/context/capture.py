@@ -68,16 +68,16 @@ class _ContextTracker:
             return capture.context
         self._capture = None
         variables, options = _process_variables.copy(), OptionSnapshot(excluded_name="logging")
-        exported, machine_variables, checksums = self._variables.classify_variables()
+        exported, machine_variables, private_names = self._variables.classify_variables()
         context = ClientContext(
             imported_modules=self._modules.list_installed_modules(),
             variables=tuple(exported.items()),
             machine_variables=tuple(machine_variables.items()),
-            private_variable_checksums=tuple(checksums),
+            private_variable_names=tuple(private_names),
             working_directory=directory,
             umask=umask,
             time_zone=capture_time_zone(),
-            library_options=tuple(options.serialize_options(checksums)),
+            library_options=tuple(options.serialize_options(private_names)),
         )
         if context == (previous_context := self._context):
             context = previous_context

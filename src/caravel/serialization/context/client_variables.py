@@ -4,8 +4,8 @@ import functools
 import os
 import re
 import sys
-import zlib
 
+from caravel.serialization.context.observed_environ import get_process_variables
 from caravel.serialization.context.user_code import is_requested_by_user
 
 # An inherited value of these describes the client's machine, and could break a worker's libraries.
@@ -36,6 +36,15 @@ class ClientVariables:
             self.is_stale = True
         return value
 
+    def list_variables(self) -> list[str]:
+        return list(get_process_variables())
+
+    def copy_variable(self, name: str, value: str | None) -> str | None:
+        return value
+
+    def resolve_copy(self, value: str) -> str:
+        return value
+
     def record_assignment(self, name: str, previous_value: str | None, value: str | None) -> None:
         if not is_requested_by_user():
             self._library_values[os.fsencode(name)] = None if value is None else os.fsencode(value)
@@ -61,15 +70,17 @@ class ClientVariables:
             self._read_names |= names
             self.is_stale = True
 
-    def classify_variables(self) -> tuple[dict[bytes, bytes | None], dict[bytes, bytes], list[int]]:
-        """Return the exported variables, the machine variables and the other names' checksums."""
+    def classify_variables(
+        self,
+    ) -> tuple[dict[bytes, bytes | None], dict[bytes, bytes], list[bytes]]:
+        """Return the exported variables, the machine variables and the other variables' names."""
         self.is_stale = False
         variables = _encode_variables(os.environ.copy())
         initial_variables = _read_initial_variables()
         settings_names = _list_settings_names()
         exported: dict[bytes, bytes | None] = {}
         machine_variables = {}
-        private_checksums = []
+        private_names = []
         for name in sorted(variables.keys() | initial_variables.keys()):
             value = variables.get(name)
             is_changed = value != initial_variables.get(name)
@@ -79,12 +90,12 @@ class ClientVariables:
             elif value is None:
                 continue
             elif not is_read and not _GDAL_SWITCH.fullmatch(b"%s=%s" % (name, value)):
-                private_checksums.append(compute_name_checksum(name))
+                private_names.append(name)
             elif is_changed or _MACHINE_NAME.fullmatch(name):
                 machine_variables[name] = value
             else:
                 exported[name] = value
-        return exported, machine_variables, private_checksums
+        return exported, machine_variables, private_names
 
     def _is_set_by_library(self, name: bytes, value: bytes | None) -> bool:
         return bool(
@@ -93,10 +104,6 @@ class ClientVariables:
             or ("ipykernel" in sys.modules and _KERNEL_NAME.fullmatch(name))
             or (value and b"site-packages" in value)
         )
-
-
-def compute_name_checksum(name: bytes) -> int:
-    return zlib.crc32(name)
 
 
 def _encode_variables(variables: dict[str, str]) -> dict[bytes, bytes]:

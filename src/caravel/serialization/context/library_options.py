@@ -14,7 +14,6 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.context.client_variables import compute_name_checksum
 from caravel.serialization.context.option_table import OPTION_TABLE
 
 
@@ -60,7 +59,7 @@ class OptionSnapshot:
         for name, module in self.list_changed_libraries():
             OPTION_TABLE[name].write(module, _copy_containers(self._options[name]))
 
-    def serialize_options(self, private_checksums: Collection[int]) -> list[tuple[str, bytes]]:
+    def serialize_options(self, private_names: Collection[bytes]) -> list[tuple[str, bytes]]:
         items = []
         for name, _, module, _ in self._entries:
             access, options = OPTION_TABLE[name], self._options[name]
@@ -68,7 +67,7 @@ class OptionSnapshot:
                 options = access.export(module)
             # None is a value of `PIL.Image.MAX_IMAGE_PIXELS`.
             if options != access.default or (options is None and access.export is None):
-                options = _prepare_value(options, name, private_checksums)
+                options = _prepare_value(options, name, private_names)
                 items.append((name, cloudpickle.dumps(options)))
         return items
 
@@ -126,12 +125,12 @@ def _copy_containers(value: Any) -> Any:
     return value.copy() if type(value).__name__ == "SignalDict" else value  # `decimal`'s traps.
 
 
-def _prepare_value(value: Any, option_name: str, private_checksums: Collection[int]) -> Any:
+def _prepare_value(value: Any, option_name: str, private_names: Collection[bytes]) -> Any:
     if type(value) is dict:
         return {
-            key: _prepare_value(item, f"{option_name}.{key}", private_checksums)
+            key: _prepare_value(item, f"{option_name}.{key}", private_names)
             for key, item in value.items()
-            if not _is_private_variable(key, item, private_checksums)
+            if not _is_private_variable(key, item, private_names)
         }
     if value is None or isinstance(value, str | int | float):
         return value
@@ -147,12 +146,12 @@ def _prepare_value(value: Any, option_name: str, private_checksums: Collection[i
     return value
 
 
-def _is_private_variable(name: object, value: object, private_checksums: Collection[int]) -> bool:
+def _is_private_variable(name: object, value: object, private_names: Collection[bytes]) -> bool:
     """Rasterio copies credentials from the environment into its options."""
     return (
         isinstance(name, str)
         and isinstance(value, str)
-        and compute_name_checksum(os.fsencode(name)) in private_checksums
+        and os.fsencode(name) in private_names
         and os.environ.get(name) == value
     )
 

@@ -22,8 +22,8 @@ class ClientContext(FrozenRecord, frozen=True):
     variables: tuple[tuple[bytes, bytes | None], ...] = ()
     # Such as `PATH`. The user's code reads these values, and libraries read the worker's.
     machine_variables: tuple[tuple[bytes, bytes], ...] = ()
-    # Checksums of the names of the client's other variables. None permits every read.
-    private_variable_checksums: tuple[int, ...] | None = None
+    # The names of the client's other variables. None permits every read.
+    private_variable_names: tuple[bytes, ...] | None = None
     working_directory: bytes | None = None
     umask: int | None = None
     time_zone: TimeZone | None = None

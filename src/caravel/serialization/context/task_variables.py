@@ -4,12 +4,22 @@ import os
 import re
 import time
 from collections.abc import Mapping
+from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.context.client_variables import compute_name_checksum
-from caravel.serialization.context.observed_environ import observe_environ
+from caravel.serialization.context.observed_environ import (
+    get_process_variable,
+    get_process_variables,
+    observe_bytes_environ,
+    observe_environ,
+)
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.context.user_code import is_importing_library
+from caravel.serialization.context.variable_copies import (
+    PrivateVariable,
+    convert_exec_environments,
+    convert_subprocess_environments,
+)
 
 # These describe the slot that runs the task, so user code may read the worker's values.
 _SLOT_NAME = re.compile(r"\w+_NUM_THREADS|GDAL_CACHEMAX|CUDA_VISIBLE_DEVICES|CARAVEL_\w+")
@@ -29,28 +39,68 @@ class TaskVariables:
         if home_directory and os.access(home_directory, os.W_OK):
             exported.setdefault("HOME", home_directory)
         assign_variables(exported)
-        self._private_checksums = context.private_variable_checksums
+        self._private_names = context.private_variable_names
         self._assigned_names = set(exported)
         self._values_before_task: dict[str, str | None] = {}
         observe_environ(self)
+        observe_bytes_environ()
+        convert_exec_environments(self._convert_environment)
 
     def read_variable(self, name: str, value: str | None, has_default: bool) -> str | None:
         if (
-            self._private_checksums is None
+            self._private_names is None
             or name in self._assigned_names
             or name in self._values_before_task
         ):
             return value
         if name in self._machine_variables:
             return self._machine_variables[name]
-        if compute_name_checksum(os.fsencode(name)) in self._private_checksums:
-            raise SerializationError(
-                f"the client's environment variable {name!r} is private, because the client's "
-                "code did not set, read or name it; pass "
-                f"environment_variables={{{name!r}: os.environ[{name!r}]}} to submit"
-            )
+        if os.fsencode(name) in self._private_names:
+            PrivateVariable(name).raise_error()
         # The client lacks it. Without a default, the direct call has no result to differ from.
         return None if has_default and not _SLOT_NAME.fullmatch(name) else value
+
+    def list_variables(self) -> list[str]:
+        names = get_process_variables().keys()
+        if self._private_names is None:
+            return list(names)
+        convert_subprocess_environments(self._convert_environment)
+        assigned_names = self._assigned_names | self._values_before_task.keys()
+        client_names = {*self._machine_variables, *map(os.fsdecode, self._private_names)}
+        return sorted((client_names - assigned_names) | (assigned_names & names))
+
+    def copy_variable(self, name: str, value: str | None) -> str | PrivateVariable | None:
+        try:
+            return self.read_variable(name, value, has_default=False)
+        except SerializationError:
+            return PrivateVariable(name)
+
+    def resolve_copy(self, value: str | PrivateVariable) -> str | None:
+        if isinstance(value, PrivateVariable):
+            name = value.variable_name
+            return self._values_before_task.get(name, get_process_variable(name))
+        return value
+
+    def _convert_environment(self, variables: Mapping[Any, Any]) -> Mapping[Any, Any]:
+        """If `variables` is an edited copy of `os.environ`, apply its edits to the worker's."""
+        process_variables = get_process_variables()
+        if variables is os.environ or variables is os.environb:
+            return process_variables
+        copied_names = {
+            name
+            for name, value in variables.items()
+            if value is self._machine_variables.get(name)
+            or (isinstance(value, PrivateVariable) and value.variable_name == name)
+        }
+        visible_names = set(self.list_variables())
+        has_private_value = bool(copied_names - self._machine_variables.keys())
+        if not has_private_value and not visible_names <= variables.keys():
+            return variables
+        return {
+            name: value
+            for name, value in process_variables.items()
+            if name in copied_names or name not in visible_names
+        } | {name: value for name, value in variables.items() if name not in copied_names}
 
     def record_assignment(self, name: str, previous_value: str | None, value: str | None) -> None:
         if is_importing_library():  # The assignment lasts as long as the library stays imported.

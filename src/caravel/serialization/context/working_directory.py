@@ -2,19 +2,26 @@
 
 import functools
 import os
+import re
 import socket
 import sys
 from collections.abc import Callable
+from types import FrameType
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.context.user_code import is_called_by_user
+from caravel.serialization.context.user_code import is_called_by_user, is_user_file
 
 # Not even root can create a file here, so a library's relative path fails too.
 _READ_ONLY_DIRECTORY = "/proc/self/ns"
 _PATH_EVENTS = frozenset({"open", "os.listdir", "os.scandir", "os.mkdir", "os.chdir"})
 _PATH_PACKAGES = frozenset(
     {"bz2", "codecs", "genericpath", "glob", "gzip", "lzma", "os", "pathlib", "posixpath"}
+)
+# A library may probe for an optional file of its own, but it lists files for the user.
+_LISTING_FUNCTION_NAME = re.compile(r"_?([ir]?glob|f?walk|ls|listdir|iterdir|scandir)")
+_IMPORT_PACKAGES = frozenset(
+    {"importlib", "importlib_metadata", "pkg_resources", "pkgutil", "zipimport"}
 )
 
 
@@ -58,7 +65,8 @@ class WorkingDirectory:
 
         def audit_event(event: str, arguments: tuple[Any, ...]) -> None:
             if event in _PATH_EVENTS:
-                self._check_path(os.curdir if arguments[0] is None else arguments[0])
+                path = os.curdir if arguments[0] is None else arguments[0]
+                self._check_path(path, is_listing=event in ("os.listdir", "os.scandir"))
 
         sys.addaudithook(audit_event)
         for name in ("stat", "lstat", "access", "getcwd"):  # These raise no audit event.
@@ -76,13 +84,30 @@ class WorkingDirectory:
                 functions.add(call_with_check)  # `shutil` looks them up.
         return call_with_check
 
-    def _check_path(self, path: object) -> None:
+    def _check_path(self, path: object, is_listing: bool = False) -> None:
+        if not isinstance(path, str | bytes | os.PathLike):
+            return
+        # fsspec first makes a path absolute.
+        relative_path = f"{os.fsdecode(path)}/".removeprefix(f"{self._substitute_path}/")[:-1]
         if (
-            isinstance(path, str | bytes | os.PathLike)
-            and not os.path.isabs(path)
+            not os.path.isabs(relative_path)
             and self._read_current_directory() == self._substitute_path
-            and is_called_by_user(_PATH_PACKAGES)
+            and (is_called_by_user(_PATH_PACKAGES) or _is_library_listing(is_listing))
         ):
             raise SerializationError(
-                f"path={os.fsdecode(path)!r} is relative, but {self.describe_problem()}"
+                f"path={relative_path or os.curdir!r} is relative, but {self.describe_problem()}"
             )
+
+
+def _is_library_listing(is_listing_call: bool) -> bool:
+    """Whether a library lists files, or tests a path in order to, other than during an import."""
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None and not is_user_file(frame.f_code.co_filename):
+        package_name = (frame.f_globals.get("__name__") or "").partition(".")[0]
+        if package_name == "caravel" and frame.f_globals is not globals():
+            break
+        if frame.f_code.co_name == "<module>" or package_name in _IMPORT_PACKAGES:
+            return False
+        is_listing_call |= bool(_LISTING_FUNCTION_NAME.fullmatch(frame.f_code.co_name))
+        frame = frame.f_back
+    return is_listing_call
