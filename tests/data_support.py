@@ -80,17 +80,17 @@ class DataNode:
         await self.store.add_data(build_key(reference), data)
         return reference
 
-    def start_fetch(self, references, deadline_s=1.0):
+    def start_fetch(self, references, deadline_s=1.0, relay=None):
         """Return a future of `(missing, error)`."""
         result = asyncio.get_running_loop().create_future()
         if self.plane.fetcher.fetch_inputs(
-            RUN_ID, references, deadline_s, lambda *outcome: result.set_result(outcome)
+            RUN_ID, references, deadline_s, lambda *outcome: result.set_result(outcome), relay=relay
         ):
             result.set_result(([], None))
         return result
 
-    async def fetch_and_verify(self, references, deadline_s=1.0):
-        assert await self.start_fetch(references, deadline_s) == ([], None)
+    async def fetch_and_verify(self, references, deadline_s=1.0, relay=None):
+        assert await self.start_fetch(references, deadline_s, relay) == ([], None)
         for reference in references:
             assert compute_digest(read_object(self.store, build_key(reference))) == reference.digest
 

@@ -232,3 +232,11 @@ def test_broadcast_survives_the_loss_of_a_relay(tmp_path, signal_number):
         assert run.result(TIMEOUT_S) == [size // 8] * 200
         assert run.list_tasks()[0].restore_count == 0
         assert read_metric(cluster, "sent_bytes_total", [producer])[producer] <= 4 * source.size
+
+
+def test_literals_that_fit_in_memory_are_read_once_in_any_task_order():
+    tiles = [np.full(4 * MIB // 8, index) for index in range(40)]
+    with start_cluster(workers=1, slots=1, memory_limit=GIB) as (cluster, client):
+        nodes = [sum_elements.bind([tile] * count) for count in (1, 2, 3) for tile in tiles]
+        assert sum(client.submit(nodes).result(TIMEOUT_S)) == 6 * sum(map(np.sum, tiles))
+        assert sum_metric(cluster, "evicted_bytes_total") == 0

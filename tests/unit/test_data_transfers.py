@@ -13,7 +13,7 @@ import pytest
 from caravel.protocol.identifiers import build_output_blob_id, generate_worker_id
 from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.transfer_limits import MAX_DIRECT_READER_COUNT, MAX_STORED_OUTPUT_READ_COUNT
-from caravel.worker.data import file_download, pool, sender, sources, wire
+from caravel.worker.data import file_download, sender, sources, wire
 from caravel.worker.data.buffers import Buffer
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
 from tests.support import wait_until_async
@@ -132,9 +132,9 @@ async def test_worker_of_another_cluster_receives_nothing(tmp_path, size):
 
 
 @run_in_event_loop
-async def test_wide_join_keeps_the_pool_bounded(tmp_path, monkeypatch):
-    monkeypatch.setattr(pool, "MAX_IDLE_DATA_CONNECTION_COUNT", 4)
+async def test_wide_join_keeps_the_pool_bounded(tmp_path):
     async with start_nodes(tmp_path, 21) as (reader, *holders):
+        reader.plane.pool.max_idle_count = 4
         references = [
             await holders[index % 20].add_output(index, 1000 + 100 * index) for index in range(1000)
         ]
@@ -424,3 +424,31 @@ async def test_relay_keeps_no_state_of_a_run_released_while_a_reader_waits(tmp_p
         source.send_rest()
         assert await result == ([], None)
         assert [relay.store.memory.used_size for relay in relays] == [0, 0]
+
+
+@pytest.mark.parametrize("size", [15 * KIB, 200 * KIB])
+@run_in_event_loop
+async def test_workers_of_a_fan_out_relay_a_small_input(tmp_path, size):
+    async with start_nodes(tmp_path, 10) as (holder, relay, first, second, *readers):
+        reference = await holder.add_output(0, size, reader_count=5000)
+        relays = dict.fromkeys([relay, *readers], relay) | {first: second, second: first}
+        await asyncio.gather(
+            *(node.fetch_and_verify([reference], relay=relays[node].worker_id) for node in relays)
+        )
+        assert relay.counters.sent_bytes == len(readers) * size
+
+
+@pytest.mark.parametrize(("reader_count", "max_copy_count"), [(100, 1), (4, 2)])
+@run_in_event_loop
+async def test_cyclic_reads_of_inputs_that_fit_in_memory_do_not_fetch_them_each_time(
+    tmp_path, monkeypatch, reader_count, max_copy_count
+):
+    monkeypatch.setattr("caravel.worker.data.memory_manager._MIN_CACHE_LIMIT", MIB)
+    async with start_nodes(tmp_path, 2, memory_limit=32 * MIB) as (holder, reader):
+        references = [await holder.add_output(index, MIB, reader_count) for index in range(20)]
+        for reference in 4 * references:
+            await reader.fetch_and_verify([reference])
+            reader.store.unpin_objects(reader.store.pin_objects([build_key(reference)]))
+        assert reader.counters.received_bytes <= max_copy_count * 20 * MIB
+        await reader.add_output(100, 25 * MIB)
+        assert reader.counters.spilled_bytes == 0

@@ -89,6 +89,7 @@ class TaskSpec(Record):
     collector: WorkerId | None = None  # See `TaskProfile`.
     successor_probability: float = 0.0  # That its commit makes a task ready.
     sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.
+    relay: WorkerId | None = None  # It got tasks of the same fan-out, and so their shared inputs.
 
 
 class TaskOutput(Record):

@@ -3,7 +3,10 @@
 from caravel.protocol.limits import KIB, MIB
 
 MAX_BULK_BODY_SIZE = 1 * MIB
-MAX_IDLE_DATA_CONNECTION_COUNT = 256
+# A worker keeps one idle connection per this much of its memory limit, and per 4 open files.
+MEMORY_PER_IDLE_CONNECTION = 2 * MIB
+MIN_IDLE_CONNECTION_COUNT = 64
+MAX_IDLE_CONNECTION_COUNT = 4096
 # A worker refuses a replayed handshake of this many most recent peers.
 MAX_REMEMBERED_INITIATOR_COUNT = 65_536
 
@@ -11,6 +14,8 @@ MAX_REMEMBERED_INITIATOR_COUNT = 65_536
 MIN_RELAYED_OBJECT_SIZE = 512 * KIB
 MAX_DIRECT_READER_COUNT = 2
 MAX_FAILED_RELAY_COUNT = 4  # The holder itself serves a reader after that.
+# The square of this many workers of one fan-out relay smaller objects to each other.
+MIN_FAN_OUT_RELAY_COUNT = 8
 
 # A window is what one source may have in flight to one reader.
 MIN_WINDOW_SIZE = 512 * KIB

@@ -2,12 +2,14 @@
 
 import dataclasses
 import itertools
+import math
 import random
 from collections import deque
 from collections.abc import Callable
 
-from caravel.protocol.identifiers import RunId
+from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_PENDING_CLAIM_TASK_COUNT
+from caravel.protocol.transfer_limits import MIN_FAN_OUT_RELAY_COUNT
 from caravel.protocol.worker_messages import (
     ClaimTasks,
     CommandResult,
@@ -25,6 +27,7 @@ class _Claim:
     delegation: Delegation
     tasks: list[tuple[int, int]]
     is_pinned: bool
+    relay: WorkerId | None
     is_last: bool = False  # Of its delegation.
 
 
@@ -54,7 +57,10 @@ class DelegationRelay:
     def relay_delegations(self, sender: WorkerSession, message: Delegate) -> None:
         claims = self.pending_runs.setdefault(message.run_id, _RunClaims())
         returned_tasks = []
-        for delegation in message.delegations:
+        # The first recipients pass small shared inputs on, which spares the holder most handshakes.
+        relay_count = math.isqrt(len(message.delegations))
+        for index, delegation in enumerate(message.delegations):
+            relay = message.delegations[index % relay_count].worker_id
             recipient = self._registry.sessions.get(delegation.worker_id)
             if not recipient or recipient.group is not sender.group or not recipient.is_available:
                 returned_tasks += delegation.tasks
@@ -63,7 +69,14 @@ class DelegationRelay:
             for start in range(0, len(delegation.tasks), MAX_CLAIM_TICKET_COUNT):
                 tasks = delegation.tasks[start : start + MAX_CLAIM_TICKET_COUNT]
                 claims.unlogged_claims.append(
-                    _Claim(sender, recipient, delegation, tasks, message.is_pinned)
+                    _Claim(
+                        sender,
+                        recipient,
+                        delegation,
+                        tasks,
+                        message.is_pinned,
+                        relay if relay_count >= MIN_FAN_OUT_RELAY_COUNT else None,
+                    )
                 )
                 sender.delegated_counts[message.run_id] += len(tasks)
             claims.unlogged_claims[-1].is_last = True
@@ -74,6 +87,8 @@ class DelegationRelay:
     def handle_result(self, result: CommandResult) -> None:
         if claim := self._logged_claims.pop(result.request_id, None):
             result.is_pinned = claim.is_pinned
+            for spec in result.specs:
+                spec.relay = claim.relay
             self._finish_claim(result.run_id, claim)
             claims = self.pending_runs[result.run_id]
             claims.logged_task_count -= len(claim.tasks)

@@ -17,6 +17,7 @@ from caravel.worker.data.link_meter import LinkMeter
 from caravel.worker.data.object_fetch import FetchCallback, FetchWaiter, ObjectFetch
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
+from caravel.worker.data.relay_tree import is_relayed_in_fan_out
 from caravel.worker.data.sources import SourceMonitor
 from caravel.worker.data.window import FetchWindow
 
@@ -90,10 +91,12 @@ class Fetcher:
         deadline_s: float,
         on_done: FetchCallback,
         task_index: int | None = None,
+        relay: WorkerId | None = None,
     ) -> bool:
         """Return True if all `references` are local. Otherwise `on_done` is called later.
 
         It receives the references that no source supplied, and an error if storage is full.
+        `relay` is asked first for the small outputs that many workers read.
         """
         waiter = None
         for reference in references:
@@ -101,7 +104,8 @@ class Fetcher:
             if reference.inline_data is None and not self._store.mark_awaited(key):
                 waiter = waiter or FetchWaiter(on_done, task_index)
                 waiter.remaining_count += 1
-                self._request_object(key, reference, deadline_s).waiters.append((waiter, reference))
+                fetch = self._request_object(key, reference, deadline_s, relay)
+                fetch.waiters.append((waiter, reference))
         return waiter is None
 
     def prefetch_outputs(
@@ -112,7 +116,7 @@ class Fetcher:
             key = run_id, reference.task_index, reference.digest
             is_local = reference.inline_data is not None or self._store.mark_prefetched(key)
             if not is_local and self.fetch_count < MAX_QUEUED_PREFETCH_COUNT:
-                self._request_object(key, reference, deadline_s)
+                self._request_object(key, reference, deadline_s, None)
 
     def release_inputs(
         self, run_id: RunId, references: Iterable[OutputReference], task_index: int
@@ -170,9 +174,7 @@ class Fetcher:
         elif type(message) is wire.RedirectTransfer:
             self._counters.redirects += 1
             self._end_transfer(fetch, notifies_source=False)
-            self._set_source(fetch, message.relay)
-            if self.sources.is_suspected(message.relay):
-                self._replace_source(fetch)
+            self._ask_relay(fetch, message.relay)
 
     def handle_data(self, transfer_id: int, size: int) -> None:
         """The download of the open transfer `transfer_id` has received `size` more bytes."""
@@ -206,7 +208,7 @@ class Fetcher:
         self.handle_disconnect(source)
 
     def _request_object(
-        self, key: ObjectKey, reference: OutputReference, deadline_s: float
+        self, key: ObjectKey, reference: OutputReference, deadline_s: float, relay: WorkerId | None
     ) -> ObjectFetch:
         due_at = self._clock.get_time() + wire.compute_slack_s(deadline_s)
         fetch = self.get_fetch(key)
@@ -214,7 +216,10 @@ class Fetcher:
             fetch = ObjectFetch(key, reference, due_at, next(self._numbers), reference.size)
             self._fetches.setdefault(key[0], {})[key] = fetch
             self.fetch_count += 1
-            self._ask_holder(fetch)
+            if relay and relay != self._worker_id and is_relayed_in_fan_out(reference):
+                self._ask_relay(fetch, relay)
+            else:
+                self._ask_holder(fetch)
         elif reference.generation > fetch.reference.generation:
             fetch.reference, fetch.failed_sources = reference, []
             if fetch.source is not None and fetch.unreceived_size:
@@ -226,6 +231,11 @@ class Fetcher:
         assert fetch.source is not None
         fetch.failed_sources.append(fetch.source)
         self._ask_holder(fetch)
+
+    def _ask_relay(self, fetch: ObjectFetch, relay: WorkerId) -> None:
+        self._set_source(fetch, relay)
+        if relay != fetch.reference.holder and self.sources.is_suspected(relay):
+            self._replace_source(fetch)
 
     def _find_holder(self, fetch: ObjectFetch) -> WorkerId | None:
         holder = fetch.reference.holder

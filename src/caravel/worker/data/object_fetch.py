@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference
+from caravel.protocol.transfer_limits import MIN_RELAYED_OBJECT_SIZE
 from caravel.worker.data.download import Download
 from caravel.worker.data.objects import ObjectKey
 
@@ -42,6 +43,11 @@ class ObjectFetch:
     start_offset: int = 0
     granted_size: int = 0
     opened_at: float | None = None  # Until the source's first answer.
+
+    def get_relayable_download(self) -> Download | None:
+        """Outside a relay tree, only a direct reader relays, so that no transfers form a cycle."""
+        has_tree = self.reference.size >= MIN_RELAYED_OBJECT_SIZE
+        return self.download if has_tree or self.source == self.reference.holder else None
 
     def get_received_size(self) -> int:
         return self.reference.size - self.unreceived_size

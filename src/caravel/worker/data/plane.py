@@ -39,7 +39,9 @@ class DataPlane:
         self.fetcher = Fetcher(worker_id, clock, store, storage, counters, is_zero_copy)
         self.sender = Sender(clock, store, self.fetcher, counters, is_zero_copy)
         endpoint = BulkEndpoint(listener, worker_id)
-        self.pool = self.fetcher.network = ConnectionPool(endpoint, self.fetcher, counters)
+        self.pool = self.fetcher.network = ConnectionPool(
+            endpoint, self.fetcher, counters, memory_limit
+        )
         self.server = DataServer(endpoint, self.sender, store.arena.descriptor)
 
     def release_run(self, run_id: RunId) -> None:

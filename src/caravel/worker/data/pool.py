@@ -1,11 +1,16 @@
 """Connects the fetcher to its sources, with one bulk stream for each."""
 
 import logging
+import resource
 
 import msgspec
 
 from caravel.protocol.identifiers import WorkerId, get_worker_address
-from caravel.protocol.transfer_limits import MAX_IDLE_DATA_CONNECTION_COUNT
+from caravel.protocol.transfer_limits import (
+    MAX_IDLE_CONNECTION_COUNT,
+    MEMORY_PER_IDLE_CONNECTION,
+    MIN_IDLE_CONNECTION_COUNT,
+)
 from caravel.transport.bulk_endpoint import BulkEndpoint
 from caravel.transport.bulk_stream import BulkStream
 from caravel.transport.framing import get_decoder
@@ -24,7 +29,14 @@ _decode = get_decoder(wire.SourceMessage).decode
 class ConnectionPool:
     """Implements `FetchNetwork`."""
 
-    def __init__(self, endpoint: BulkEndpoint, fetcher: Fetcher, counters: DataCounters) -> None:
+    def __init__(
+        self, endpoint: BulkEndpoint, fetcher: Fetcher, counters: DataCounters, memory_limit: int
+    ) -> None:
+        self.max_idle_count = min(
+            max(memory_limit // MEMORY_PER_IDLE_CONNECTION, MIN_IDLE_CONNECTION_COUNT),
+            resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4,
+            MAX_IDLE_CONNECTION_COUNT,
+        )
         self.fetcher = fetcher
         self.streams: dict[WorkerId, BulkStream] = {}  # Least recently used first.
         self._endpoint = endpoint
@@ -53,7 +65,7 @@ class ConnectionPool:
 
     def _close_idle_streams(self) -> None:
         busy_sources = self.fetcher.sources.transfer_counts
-        while len(self.streams) - len(busy_sources) > MAX_IDLE_DATA_CONNECTION_COUNT:
+        while len(self.streams) - len(busy_sources) > self.max_idle_count:
             self.disconnect_source(next(item for item in self.streams if item not in busy_sources))
 
 

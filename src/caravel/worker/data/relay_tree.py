@@ -3,7 +3,19 @@
 from collections import Counter, deque
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.transfer_limits import MAX_DIRECT_READER_COUNT, MAX_FAILED_RELAY_COUNT
+from caravel.protocol.tasks import OutputReference
+from caravel.protocol.transfer_limits import (
+    MAX_DIRECT_READER_COUNT,
+    MAX_FAILED_RELAY_COUNT,
+    MIN_FAN_OUT_RELAY_COUNT,
+    MIN_RELAYED_OBJECT_SIZE,
+)
+
+
+def is_relayed_in_fan_out(output: OutputReference) -> bool:
+    """A small output has no tree, because a redirect would cost its holder as much as a copy."""
+    is_small = output.size < MIN_RELAYED_OBJECT_SIZE
+    return is_small and output.reader_count >= MIN_FAN_OUT_RELAY_COUNT**2
 
 
 class RelayTree:

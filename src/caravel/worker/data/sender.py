@@ -146,8 +146,11 @@ class Sender:
                 if relay := tree.select_relay(reader.worker_id, request.failed_relays):
                     reader.link.send_messages([wire.RedirectTransfer(transfer_id, relay)])
                     return
-        elif request.is_redirected and (fetch := self._fetcher.get_fetch(key)) and fetch.download:
-            download = fetch.download
+        elif (
+            request.is_redirected
+            and (fetch := self._fetcher.get_fetch(key))
+            and (download := fetch.get_relayable_download())
+        ):
             content, size = download.buffer, download.buffer.size
             self._fetcher.expedite_fetch(fetch, due_at)
         else:

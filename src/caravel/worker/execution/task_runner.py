@@ -80,12 +80,12 @@ class TaskRunner:
     def fetch_inputs(self, spec: TaskSpec, deadline_s: float) -> bool:
         start = time.monotonic()
         if not self.blobs.has_blobs(spec):
-            fetch = self._start_fetch(spec.run_id, spec.inputs, deadline_s)
+            fetch = self._start_fetch(spec.run_id, spec.inputs, deadline_s, spec.relay)
             self._start_coroutine(spec, self._complete_fetch(spec, fetch, start))
             return False
         on_done = functools.partial(self._handle_fetch_end, spec, start)
         return self.data_plane.fetcher.fetch_inputs(
-            spec.run_id, spec.inputs, deadline_s, on_done, spec.task_index
+            spec.run_id, spec.inputs, deadline_s, on_done, spec.task_index, spec.relay
         )
 
     def prefetch_outputs(
@@ -249,7 +249,11 @@ class TaskRunner:
         return self._coroutines.start_coroutine(spec.run_id, coroutine)
 
     def _start_fetch(
-        self, run_id: RunId, references: list[OutputReference], deadline_s: float
+        self,
+        run_id: RunId,
+        references: list[OutputReference],
+        deadline_s: float,
+        relay: WorkerId | None = None,
     ) -> asyncio.Future[_FetchResult] | None:
         """Return None if all `references` are local."""
 
@@ -257,7 +261,9 @@ class TaskRunner:
             if not fetch.done():
                 fetch.set_result((missing, error))
 
-        if self.data_plane.fetcher.fetch_inputs(run_id, references, deadline_s, set_result):
+        if self.data_plane.fetcher.fetch_inputs(
+            run_id, references, deadline_s, set_result, relay=relay
+        ):
             return None
         fetch: asyncio.Future[_FetchResult] = asyncio.get_running_loop().create_future()
         return fetch
