@@ -32,7 +32,7 @@ class EnvironObserver(Protocol):
         """Called after any code has assigned or deleted `name`."""
 
 
-_observers: list[EnvironObserver] = []  # In an executor, that of its context is the first.
+_observers: list[EnvironObserver] = []  # In an executor, that of its context is the last.
 
 
 class _ObservedEnviron(os._Environ[str]):
@@ -69,7 +69,7 @@ class _ObservedEnviron(os._Environ[str]):
         return self._read_variable(key, True) is not None
 
     def __setitem__(self, key: str, value: str) -> None:
-        resolved_value = _observers[0].resolve_copy(value)
+        resolved_value = _observers[-1].resolve_copy(value)
         if resolved_value is value:
             self.encodevalue(value)  # Raises for anything but a `str`.
         self._assign_variable(key, resolved_value)
@@ -102,7 +102,7 @@ class _ObservedEnviron(os._Environ[str]):
         value = get_process_variable(name)
         if is_called_by_user(_ACCESSOR_PACKAGES):
             if self._listed_names.get(name) is name:
-                return _observers[0].copy_variable(name, value)  # type: ignore[no-any-return]
+                return _observers[-1].copy_variable(name, value)  # type: ignore[no-any-return]
             for observer in _observers:
                 value = observer.read_variable(name, value, has_default)
         return value
@@ -130,12 +130,12 @@ def get_process_variables() -> dict[str, str]:
 
 def _list_visible_names() -> list[str]:
     if is_called_by_user(_ACCESSOR_PACKAGES):
-        return _observers[0].list_variables()
+        return _observers[-1].list_variables()
     return list(os._Environ.__iter__(os.environ))
 
 
-def observe_environ(observer: EnvironObserver) -> None:
-    _observers.append(observer)
+def observe_environ(observer: EnvironObserver, is_task_context: bool = False) -> None:
+    _observers.insert(len(_observers) if is_task_context else 0, observer)
     os.environ.__class__ = _ObservedEnviron
 
 

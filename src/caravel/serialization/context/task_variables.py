@@ -42,7 +42,7 @@ class TaskVariables:
         self._private_names = context.private_variable_names
         self._assigned_names = set(exported)
         self._values_before_task: dict[str, str | None] = {}
-        observe_environ(self)
+        observe_environ(self, is_task_context=True)
         observe_bytes_environ()
         convert_exec_environments(self._convert_environment)
 
