@@ -14,6 +14,8 @@ from caravel.serialization.context.task_variables import TaskVariables
 from caravel.serialization.context.time_zone import apply_time_zone
 from caravel.serialization.context.working_directory import WorkingDirectory
 
+_CapturedOptions = tuple[OptionSnapshot, tuple[tuple[str, bytes], ...]]
+
 
 class ActiveContext:
     """Construct one per process, before user code is loaded. Only process exit undoes it."""
@@ -21,6 +23,8 @@ class ActiveContext:
     def __init__(self, context: ClientContext) -> None:
         self._is_captured = context.working_directory is not None  # Not in runs of Caravel 0.2.
         self._context = context
+        self._bound_options: _CapturedOptions | None = None  # At the running task's last bind.
+        self._bound_module_count = 0
         self._variables = TaskVariables(context)
         if "tempfile" in sys.modules:  # It has cached the template's `TMPDIR`.
             vars(sys.modules["tempfile"])["tempdir"] = None
@@ -45,6 +49,7 @@ class ActiveContext:
         os.umask(self._umask)
         self._variables.restore_variables()
         self._options.snapshot.restore_options()
+        self._bound_options = None
 
     def capture_context(self) -> ClientContext:
         """Return the client's context, with the changes that the running task has made."""
@@ -58,12 +63,25 @@ class ActiveContext:
         if (umask := os.umask(self._umask)) != self._umask:
             os.umask(umask)
             changes["umask"] = umask
-        if self._options.snapshot.list_changed_libraries():
-            options = OptionSnapshot().serialize_options(context.private_variable_names or ())
-            changes["library_options"] = tuple(
-                (dict(context.library_options) | dict(options)).items()
-            )
+        if (
+            self._bound_options is None
+            or self._bound_module_count != len(sys.modules)
+            or self._bound_options[0].list_changed_libraries()
+        ):
+            self._bound_options = self._capture_options()
+            self._bound_module_count = len(sys.modules)
+        if self._bound_options[1] is not context.library_options:
+            changes["library_options"] = self._bound_options[1]
         return msgspec.structs.replace(context, **changes) if changes else context
+
+    def _capture_options(self) -> _CapturedOptions:
+        snapshot, context = self._options.snapshot, self._context
+        if not (names := {name for name, _ in snapshot.list_changed_libraries()}):
+            return snapshot, context.library_options
+        snapshot = OptionSnapshot()
+        options = snapshot.serialize_options(context.private_variable_names or ())
+        kept_options = [item for item in context.library_options if item[0] not in names]
+        return snapshot, (*kept_options, *(item for item in options if item[0] in names))
 
     def keep_changes(self) -> None:
         """Keep those effects of a shipped top level that the context does not record.
