@@ -19,6 +19,14 @@ def cluster():
         yield local_cluster
 
 
+@pytest.fixture(autouse=True)
+def enable_keyboard_interrupt():
+    """A shell's background job inherits an ignored SIGINT."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
 def interrupt_after_send(monkeypatch, request_type, interrupt):
     """Call `interrupt` when a request of `request_type` is sent, and withhold the reply."""
     send_call = ShardConnection._send_call

@@ -9,13 +9,14 @@ import sys
 
 SCRIPT = """
 from caravel.cli import main, output
-main.app = lambda **_: output.print_json(list(range(200_000)))
+main.app.command("print-range")(lambda: output.print_json(list(range(200_000))))
 main.main()
 """
 
 
 def test_unbuffered_output_survives_an_interrupted_write():
-    with subprocess.Popen([sys.executable, "-u", "-c", SCRIPT], stdout=subprocess.PIPE) as process:
+    command = [sys.executable, "-u", "-c", SCRIPT, "print-range"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         select.select([process.stdout], [], [])
         process.send_signal(signal.SIGSTOP)
         os.waitpid(process.pid, os.WUNTRACED)
