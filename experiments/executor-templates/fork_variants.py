@@ -53,4 +53,6 @@ for _ in range(300):
         os._exit(0)
     os.wait()
 parent_ms, child_ms, faults = (read_usage() - initial_usage) / 300
-print(sys.argv[1:], f"mappings={len(list_mappings())} {parent_ms=:.2f} {child_ms=:.2f} {faults=:.0f}")
+print(
+    sys.argv[1:], f"mappings={len(list_mappings())} {parent_ms=:.2f} {child_ms=:.2f} {faults=:.0f}"
+)

@@ -70,7 +70,9 @@ async def measure(server, mode):
 
     async def run_tasks(count):
         while count > 0:
-            batch_count = mode == "batch" and pool.submit_batch(build_execution() for _ in range(16))
+            batch_count = mode == "batch" and pool.submit_batch(
+                build_execution() for _ in range(16)
+            )
             if not batch_count:
                 pool.submit_execution(build_execution())
             for _ in range(batch_count or 1):

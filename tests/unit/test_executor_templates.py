@@ -71,8 +71,10 @@ def test_clients_share_one_import(run_function):
     def get_pids():
         return sys.modules["plain"].IMPORTER_PID, os.getpid()
 
-    first = run_function(get_pids, "plain")
-    second = run_function(get_pids, "plain", "absent.name", variables=((b"SECRET_KEY", b"1"),))
+    first = run_function(get_pids, "fsspec", "plain")
+    second = run_function(
+        get_pids, "fsspec", "plain", "absent.name", variables=((b"SECRET_KEY", b"1"),)
+    )
     assert first[0] == second[0]
     assert len({*first, *second}) == 3
 

@@ -19,7 +19,7 @@ from caravel.executor.package_files import iterate_distributions, map_package_di
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.classes import add_copied_classes, load_classes
 from caravel.serialization.generators import generator_tracker
-from caravel.serialization.modules.locations import SCRIPT_NAMES
+from caravel.serialization.modules.locations import SCRIPT_NAMES, shipped_module_names
 from caravel.serialization.modules.stored_environment import (
     EnvironmentSpec,
     initializing_module_names,
@@ -42,10 +42,12 @@ class Environment:
         self._error: Exception | None = None  # It propagates through the importing modules.
         self._generator_states: list[Any] | None = None
         package_names = {name.partition(".")[0] for name in spec.modules}
-        if not package_names.isdisjoint(sys.modules):
+        # Iterating over `sys.modules` would copy the inherited page of each name.
+        if any(name in sys.modules for name in package_names):
             for name in [name for name in sys.modules if name.partition(".")[0] in package_names]:
                 del sys.modules[name]
         sys.meta_path.insert(0, self)
+        shipped_module_names.update(spec.modules)
         # They serve spawned children. Here a module's file would lack the client's values.
         paths = [path for path in map(os.fsdecode, spec.search_paths) if path not in sys.path]
         sys.path += paths

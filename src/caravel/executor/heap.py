@@ -7,7 +7,7 @@ import os
 import sys
 import time
 
-from caravel.executor.mappings import HUGE_PAGE_SIZE, madvise
+from caravel.executor.mappings import HUGE_PAGE_SIZE, MADV_COLLAPSE, madvise
 from caravel.protocol.limits import (
     GIB,
     KIB,
@@ -29,6 +29,7 @@ TRIM_INTERVAL_S = 3.0
 # Per second of the last task, so faulting the pages in again costs a few percent of it. Other
 # executors then reuse them instead of fresh pages. See journal/fresh-pages.md.
 _RELEASED_SIZE_PER_S = 256 * MIB
+_MIN_COLLAPSED_HEAP_SIZE = 64 * MIB
 _MIN_TRIM_SIZE = 512 * KIB
 # Total size by object size: one entry for malloc, and one for each size class of pymalloc.
 _FILLER_SIZES = {KIB: 2048 * KIB} | dict.fromkeys(range(8, 480, 16), 96 * KIB)
@@ -61,6 +62,22 @@ def occupy_free_blocks() -> list[bytes]:
 
 def release_free_pages() -> None:
     _malloc_trim(ctypes.c_size_t(0))
+
+
+def collapse_heap() -> int:
+    """Copy a large heap into huge pages, whose page tables are cheaper to fork. Return its size."""
+    with open("/proc/self/statm", "rb") as file:
+        if (size := measure_anonymous_size(file.fileno())) < _MIN_COLLAPSED_HEAP_SIZE:
+            return 0
+    with open("/proc/self/maps", "rb") as file:
+        mappings = [line.split() for line in file]
+    for addresses, permissions, _, _, _, *path in mappings:
+        if permissions == b"rw-p" and path in ([], [b"[heap]"]):
+            start, stop = (int(text, 16) for text in addresses.split(b"-"))
+            start += -start % HUGE_PAGE_SIZE
+            for address in range(start, stop - HUGE_PAGE_SIZE + 1, HUGE_PAGE_SIZE):
+                madvise(address, HUGE_PAGE_SIZE, MADV_COLLAPSE)  # A failure leaves base pages.
+    return size
 
 
 def measure_anonymous_size(statm_descriptor: int) -> int:

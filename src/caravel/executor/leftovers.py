@@ -95,7 +95,10 @@ class LeftoverDetector:
         return True
 
     def _list_data_files(self) -> dict[int, str]:
-        data_files = {}
+        data_files: dict[int, str] = {}
+        # From Linux 6.2 on, the size is the number of open descriptors. Before, it is 0.
+        if os.fstat(self._descriptor_directory).st_size == len(self._own_names):
+            return data_files
         for name in os.listdir(self._descriptor_directory):
             if name not in self._own_names and os.path.isfile(descriptor := int(name)):
                 with contextlib.suppress(FileNotFoundError):  # A thread has closed it.

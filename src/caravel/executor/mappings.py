@@ -13,7 +13,7 @@ HUGE_PAGE_SIZE = 2 * MIB
 _MAP_FIXED = 0x10
 _MAP_NORESERVE = 0x4000
 _MADV_POPULATE_READ = 22
-_MADV_COLLAPSE = 25
+MADV_COLLAPSE = 25
 _MFD_CLOEXEC = 1
 
 # Unlike the methods of `mmap.mmap`, these take an address and release the GIL.
@@ -89,7 +89,7 @@ class AlignedMapping:
             for page_offset in page_offsets:
                 madvise(self.address + page_offset, mmap.PAGESIZE, _MADV_POPULATE_READ)
             # On failure (no huge page is free, or Linux is before 6.1), writes fault in base pages.
-            madvise(self.address + start, stop - start, _MADV_COLLAPSE)
+            madvise(self.address + start, stop - start, MADV_COLLAPSE)
 
     def _is_resident(self, offset: int) -> bool:
         offset += self.start

@@ -48,6 +48,9 @@ class TemplateHandle:
     def is_running(self) -> bool:
         return not self.reader.at_eof() and not self.writer.is_closing()
 
+    def get_size(self) -> int:
+        return self.description.added_size + (self.spawner.get_size() if self.spawner else 0)
+
     def list_descendants(self) -> list["TemplateHandle"]:
         """Each template comes before its parent."""
         return [item for child in self.children for item in (*child.list_descendants(), child)]

@@ -57,9 +57,12 @@ class VariableRecorder:
             return iter([listed_names.setdefault(name, name) for name in iterate_names(environ)])
 
         _set_environ_methods(__getitem__=record_lookup, __iter__=record_iteration)
+        # `caravel.task` has installed a subclass, which would be the caller of every iteration.
+        environ_class, os.environ.__class__ = type(os.environ), os._Environ
         try:
             yield
         finally:
+            os.environ.__class__ = environ_class
             _set_environ_methods(__getitem__=get_item, __iter__=iterate_names)
 
 

@@ -95,7 +95,7 @@ class TemplateRegistry:
         self._retry_times = {key: end for key, end in self._retry_times.items() if end > now}
         # A template is used whenever its descendants are, so it follows them in this order.
         templates = sorted(self._root.list_descendants(), key=lambda template: template.used_at)
-        total_size = sum(template.description.added_size for template in templates)
+        total_size = sum(template.get_size() for template in templates)
         count = len(templates)
         for template in templates:
             is_over_limit = (
@@ -108,9 +108,9 @@ class TemplateRegistry:
             else:
                 timeout_s = executor_limits.TEMPLATE_IDLE_TIMEOUT_S
             if now - template.used_at > timeout_s or not template.is_running():
-                template.close()
                 count -= 1
-                total_size -= template.description.added_size
+                total_size -= template.get_size()
+                template.close()
 
     async def _extend_template(
         self, parent: TemplateHandle, requirements: _Requirements, module_names: list[str]

@@ -8,13 +8,19 @@ import os
 import select
 import signal
 import socket
+import time
 import traceback
 from collections.abc import Callable
 from typing import NoReturn
 
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.global_generators import seed_tracker
-from caravel.executor.heap import configure_allocator, occupy_free_blocks, release_free_pages
+from caravel.executor.heap import (
+    collapse_heap,
+    configure_allocator,
+    occupy_free_blocks,
+    release_free_pages,
+)
 from caravel.executor.leftovers import track_user_threads
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.scratch_directories import scratch_directories
@@ -22,11 +28,12 @@ from caravel.executor.templates import fork_handlers
 from caravel.executor.templates.prepared_executor import PreparedExecutor
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
 from caravel.executor.templates.warm_up import warm_up_spawner
-from caravel.protocol.template_messages import ExecutorSettings
+from caravel.protocol.template_messages import ExecutorSettings, TemplateReady, encode_line
 
 # A fork takes 1 to 10 ms, so a spawner with a backlog divides into processes that share its socket.
 _MAX_SPAWNER_COUNT = 16
 _CORES_PER_SPAWNER = 2
+_MAX_BACKLOG_CPU_S = 0.015
 _MAX_EXIT_CODE_COUNT = 4096
 _QUERY_TIMEOUT_S = 1.0
 _EPOLLEXCLUSIVE = 1 << 28  # Missing from `select` in conda-forge's Python.
@@ -56,6 +63,7 @@ class Spawner:
         core_count = len(os.sched_getaffinity(0))
         # The number of processes into which this one may still divide.
         self._process_budget = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT)
+        self._division_time: float | None = None
         self._open_descriptors()
 
     def _open_descriptors(self) -> None:
@@ -104,7 +112,12 @@ class Spawner:
             self._executor_pids.add(pid)
         finally:
             os.close(descriptor)
-        if self._process_budget > 1 and self._backlog_poller.poll(0):
+        if self._process_budget <= 1 or not self._backlog_poller.poll(0):
+            self._division_time = None
+        elif self._division_time is None:
+            self._division_time = time.process_time() + _MAX_BACKLOG_CPU_S
+        elif time.process_time() >= self._division_time:
+            self._division_time = 0.0
             self._process_budget //= 2
             if os.fork() == 0:
                 self._close_descriptors()
@@ -178,4 +191,5 @@ def run_spawner(
     gc.freeze()
     # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
     release_free_pages()
+    registry_connection.sendall(encode_line(TemplateReady(frozenset(), None, collapse_heap())))
     spawner.serve_requests()

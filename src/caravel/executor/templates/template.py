@@ -47,10 +47,10 @@ def run_root_template(listener: socket.socket, connection: socket.socket) -> NoR
             with connection.makefile("rb") as file:
                 request = msgspec.json.decode(file.readline(), type=ForkTemplate)
             listener = open_listener(request.path)
-            connection.sendall(encode_line(_import_modules(request, connection)))
             if request.is_spawner:
                 run_spawner(listener, connection, request.settings)
                 break
+            connection.sendall(encode_line(_import_modules(request, connection)))
     except (ConnectionError, msgspec.DecodeError):
         pass  # The registry has exited.
     except BaseException:

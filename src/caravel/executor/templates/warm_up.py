@@ -4,6 +4,7 @@ The first calls of a function specialize its bytecode in place and fill the inte
 In an executor, each of those writes would copy a page. See journal/cold-cache-cost.md.
 """
 
+import contextvars
 import ctypes
 import pickle
 import socket
@@ -21,6 +22,7 @@ from caravel.executor.secret_exposure import SecretExposure
 from caravel.protocol.executor_messages import ExecuteTask, encode_task
 from caravel.protocol.limits import KIB
 from caravel.serialization.arguments.decoder import DIRECT_FORMAT
+from caravel.serialization.context.library_options import default_options
 from caravel.serialization.values import serialize_value
 
 _REPETITION_COUNT = 16
@@ -43,6 +45,8 @@ def warm_up_spawner() -> None:
     tasks = [_build_sample_task(value) for value in values]
     # Replacing an inherited entry of the type cache would copy the page of its name.
     ctypes.pythonapi.PyType_ClearCache()
+    # Tasks run in empty contexts, which lack the context variables that imports have set.
+    contextvars.Context().run(default_options.record_options)
     for _ in range(_REPETITION_COUNT):
         _run_setup_steps()
         _execute_tasks(tasks)

@@ -59,9 +59,13 @@ class OptionSnapshot:
         for name, module in self.list_changed_libraries():
             OPTION_TABLE[name].write(module, _copy_containers(self._options[name]))
 
-    def serialize_options(self, private_names: Collection[bytes]) -> list[tuple[str, bytes]]:
+    def serialize_options(
+        self, private_names: Collection[bytes], only_name: str | None = None
+    ) -> list[tuple[str, bytes]]:
         items = []
         for name, _, module, _ in self._entries:
+            if only_name not in (None, name):
+                continue
             access, options = OPTION_TABLE[name], self._options[name]
             if access.export is not None:
                 options = access.export(module)
@@ -72,16 +76,46 @@ class OptionSnapshot:
         return items
 
 
+class DefaultOptions:
+    """The options of a template. Most clients have the same, so executors need not apply them."""
+
+    def __init__(self) -> None:
+        self.snapshot: OptionSnapshot | None = None
+        self._serialized_options: dict[str, bytes | None] = {}
+
+    def record_options(self) -> None:
+        self.snapshot = OptionSnapshot()
+        self._serialized_options = dict.fromkeys(OPTION_TABLE.keys() & sys.modules.keys())
+        for name in list(self._serialized_options):
+            try:
+                for _, data in self.snapshot.serialize_options((), name):
+                    pickle.loads(data)  # Caches the compiled patterns of warning filters.
+                    self._serialized_options[name] = data
+            except Exception:  # A library has set an option that cannot travel.
+                del self._serialized_options[name]
+
+    def has_options(self, name: str, data: bytes | None) -> bool:
+        return self._serialized_options.get(name, b"") == data
+
+
+default_options = DefaultOptions()
+
+
 class TaskOptions:
     """Applies the client's options in an executor, to each library as soon as it is imported."""
 
     def __init__(self, serialized_options: Iterable[tuple[str, bytes]]) -> None:
         self._serialized_options = dict(serialized_options)
         self._searched_names: set[str] = set()
+        self.snapshot = default_options.snapshot or OptionSnapshot()
+        changed_names = dict(self.snapshot.list_changed_libraries())
         for name in OPTION_TABLE:
-            if name in sys.modules:
-                self._apply_options(name, sys.modules[name])
-        self.snapshot = OptionSnapshot()
+            if (module := sys.modules.get(name)) is not None and (
+                name in changed_names
+                or not default_options.has_options(name, self._serialized_options.get(name))
+            ):
+                self._apply_options(name, module)
+                self.snapshot.add_library(name, module)
         sys.meta_path.insert(0, self)
 
     def find_spec(

@@ -38,7 +38,7 @@ class TaskVariables:
         # Libraries expand `~` too, but they also create their caches there.
         if home_directory and os.access(home_directory, os.W_OK):
             exported.setdefault("HOME", home_directory)
-        assign_variables(exported)
+        assign_variables({k: v for k, v in exported.items() if get_process_variable(k) != v})
         self._private_names = context.private_variable_names
         self._assigned_names = set(exported)
         self._values_before_task: dict[str, str | None] = {}

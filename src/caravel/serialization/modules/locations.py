@@ -32,6 +32,9 @@ class ModuleKind(enum.Enum):
 
 USER_KINDS = ModuleKind.SCRIPT, ModuleKind.LOCAL
 
+shipped_module_names: set[str] = set()
+"""In an executor, the modules that its client has already found to be local."""
+
 _kinds: dict[str, tuple[object, ModuleKind]] = {}
 
 
@@ -108,6 +111,8 @@ def locate_local_module(name: str) -> Location | None:
     file_path = os.path.abspath(file_path) if file_path else None
     if search_paths is not None:
         search_paths = [os.path.abspath(path) for path in search_paths]
+    if name in shipped_module_names:
+        return file_path, search_paths
     paths = [file_path] if file_path else search_paths
     if not paths or not all(map(is_local_path, paths)) or not (file_path or ".py").endswith(".py"):
         return None
