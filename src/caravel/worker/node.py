@@ -136,6 +136,7 @@ class WorkerNode:
             "worker_runs": len(state.runs),
             "worker_memory_bytes": self._runner.get_memory_size(),
             "worker_tasks_executed_total": dispatcher.executed_task_count,
+            "worker_executors_started_total": self._runner.count_started_executors(),
             "worker_delegations_total": self._scheduler.placer.delegation_count,
             **self._runner.data_plane.get_metrics(),
         }

@@ -122,13 +122,13 @@ def signal_before_output_write():
 def interrupt_output_writes():
     """Delay each write. Kill the executor in the first attempt of every fourth `compute_array`."""
     send_destination, write_indices = ExecutorPool.send_destination, itertools.count()
-    attempted_keys = set()
 
     def send_or_kill(pool, execution, destination):
         spec = execution.spec
-        key = spec.run_id, spec.task_index
-        is_candidate = spec.template.name == "compute_array" and key not in attempted_keys
-        attempted_keys.add(key)
+        # A file, because the next attempt runs on another worker.
+        path = Path(os.environ["FAULT_DIRECTORY"], f"attempted-{spec.run_id}-{spec.task_index}")
+        is_candidate = spec.template.name == "compute_array" and not path.exists()
+        path.touch()
         if execution.executor and is_candidate and next(write_indices) % 4 == 1:
             execution.executor.kill()
         else:

@@ -184,8 +184,9 @@ def run_spawner(
     configure_allocator(settings.memory_share)
     seed_tracker.track_seeds()
     track_user_threads()
-    spawner = Spawner(listener, registry_connection, PreparedExecutor(settings.memory_share))
+    # First, because it runs the fork handler with which `asyncio` removes the wakeup descriptor.
     warm_up_spawner()
+    spawner = Spawner(listener, registry_connection, PreparedExecutor(settings.memory_share))
     _fillers = occupy_free_blocks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()

@@ -173,6 +173,9 @@ class TaskRunner:
     def get_link_rate(self) -> float:
         return self.data_plane.fetcher.meter.rate
 
+    def count_started_executors(self) -> int:
+        return self._pool.started_executor_count
+
     def get_memory_size(self) -> int:
         return self._store.memory.used_size
 
