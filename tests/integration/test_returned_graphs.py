@@ -259,3 +259,18 @@ def test_status_explains_tasks_that_wait_for_their_own_submissions(tmp_path):
         wait_until(lambda: "return the graph" in (run.get_info().stall_reason or ""))
         cluster.add_worker()
         assert run.result(timeout=60) == [9, 9]
+
+
+def test_returned_graph_reuses_an_executor_whose_options_were_reset():
+    def change_options(_):
+        np.seterr(all="ignore")
+
+    with (
+        caravel.LocalCluster(workers=1, slots=1, replicas=1) as cluster,
+        cluster.connect() as client,
+    ):
+        node = call.bind(
+            lambda _: (os.getpid(), call.bind(os.getpid)), call.bind(change_options, 0)
+        )
+        parent_pid, child_pid = client.submit(node).result(timeout=60)
+    assert parent_pid == child_pid

@@ -57,7 +57,10 @@ class OptionSnapshot:
 
     def restore_options(self) -> None:
         for name, module in self.list_changed_libraries():
-            OPTION_TABLE[name].write(module, _copy_containers(self._options[name]))
+            options = self._options[name]
+            OPTION_TABLE[name].write(module, _copy_containers(options))
+            self.add_library(name, module)  # A probe may compare objects that the write replaced.
+            self._options[name] = options
 
     def serialize_options(
         self, private_names: Collection[bytes], only_name: str | None = None
