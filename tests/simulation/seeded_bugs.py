@@ -46,8 +46,9 @@ def decrement_counters_twice():
     answer_outdated_commit = commits.answer_outdated_commit
 
     def answer_and_decrement(run, command):
-        for successor in run.get_successors(command.task_index):
-            run.record.pending_input_counts[successor] -= 1
+        if run.record.outputs[command.task_index] is not None:
+            for successor in run.get_successors(command.task_index):
+                run.record.pending_input_counts[successor] -= 1
         return answer_outdated_commit(run, command)
 
     return patch.object(commits, "answer_outdated_commit", answer_and_decrement)
