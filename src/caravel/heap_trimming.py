@@ -9,6 +9,7 @@ _TRIM_INTERVAL_S = 10.0
 _TRIMS_PER_COLLECTION = 12
 _MMAP_THRESHOLD_SIZE = 256 * 1024
 _TRIM_THRESHOLD_SIZE = 4 * 1024 * 1024
+_MAX_REUSED_BUFFER_SIZE = 8 * 1024 * 1024
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _libc = ctypes.CDLL(None)
 
@@ -21,6 +22,12 @@ def limit_heap_fragmentation() -> None:
     _libc.mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_SIZE)
     # Setting one threshold also ends the dynamic adjustment of the other; see mallopt(3).
     _libc.mallopt(_M_TRIM_THRESHOLD, _TRIM_THRESHOLD_SIZE)
+
+
+def reuse_large_buffers() -> None:
+    """Keep a transfer's buffers on the heap, so that each does not fault in new pages."""
+    _libc.mallopt(_M_MMAP_THRESHOLD, _MAX_REUSED_BUFFER_SIZE)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 8 * _MAX_REUSED_BUFFER_SIZE)
 
 
 def trim_heap_periodically() -> None:

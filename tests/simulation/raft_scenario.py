@@ -57,7 +57,7 @@ class ChecksumApplication:
     def store_blob(self, blob_id):
         """Return a receipt, or None if it would not count."""
         replica, nonce = self._replica, self._replica.core.state.nonce
-        if nonce != self.ledger.get_nonce(replica.replica_index):
+        if nonce != self.ledger.get_logged_nonce(replica.replica_index):
             return None
         self._record_copies({blob_id})
         return BlobReceipt(replica.replica_index, nonce, self.ledger.gc_epoch)

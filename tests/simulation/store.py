@@ -121,7 +121,7 @@ class StoreApplication:
     def store_blob(self, blob_id):
         """Return a receipt, or None while the replica's nonce is not applied."""
         replica, nonce = self._replica, self._replica.core.state.nonce
-        if nonce != self.ledger.get_nonce(replica.replica_index):
+        if nonce != self.ledger.get_logged_nonce(replica.replica_index):
             return None
         replica.disk.blob_ids.add(blob_id)
         return BlobReceipt(replica.replica_index, nonce, replica.disk.swept_epoch)

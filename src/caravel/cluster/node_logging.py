@@ -35,6 +35,13 @@ class _JsonFormatter(logging.Formatter):
 class _LogFileHandler(logging.handlers.RotatingFileHandler):
     """Keeps stdout and stderr on the current log file, so that it also has crash reports."""
 
+    def shouldRollover(self, record: logging.LogRecord) -> int:  # noqa: N802
+        # A replica shares the file with its blob process, which may have rotated it.
+        if self.stream is not None:
+            self.stream.close()
+        self.stream = self._open()
+        return super().shouldRollover(record)
+
     def _open(self) -> TextIOWrapper:
         stream = super()._open()
         os.dup2(stream.fileno(), 1)

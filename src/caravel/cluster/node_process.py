@@ -2,6 +2,7 @@
 
 import logging
 import os
+import signal
 import socket
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import msgspec
 from caravel.cluster.launcher_messages import NodeFailed, NodeReady, StartNode, StoreSpec
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
-from caravel.cluster.process_control import set_process_name
+from caravel.cluster.process_control import set_parent_death_signal, set_process_name
 from caravel.cluster.resources import validate_directory_path, validate_open_file_limit
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.cpu_priority import WORKER_NICENESS, lower_cpu_priority
@@ -56,13 +57,25 @@ def run_node(
         logger.info("ready at address=%s", address)
         report_outcome(NodeReady(spec.name, os.getpid(), address))
 
+    def prepare_blob_process() -> None:
+        parent_socket.close()
+        set_parent_death_signal(signal.SIGKILL)
+        set_process_name(spec.name.replace("store", "blobs"))
+
     try:
         set_process_name(spec.name)
         configure_logging(spec.name, get_log_file(cluster_directory, spec.name))
         if isinstance(spec, StoreSpec):
             validate_directory_path(cluster_directory)
             validate_open_file_limit(worker_count=0, slots=0)
-            run_store_node(config, spec.shard_index, spec.replica_index, directory, report_ready)
+            run_store_node(
+                config,
+                spec.shard_index,
+                spec.replica_index,
+                directory,
+                report_ready,
+                prepare_blob_process,
+            )
         else:
             lower_cpu_priority(WORKER_NICENESS)
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)

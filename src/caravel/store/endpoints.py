@@ -153,7 +153,7 @@ class ReplicaEndpoints:
             is_disk_full=describe_full_disk(replica.directory) is not None,
             membership=raft.membership,
             is_log_verified=raft.is_verified,
-            lost_blob_count=replica.blobs.count_lost_blobs(),
+            lost_blob_count=replica.blobs.status.lost_blob_count,
         )
 
     async def _collect_metrics(self) -> NodeMetrics:
@@ -162,7 +162,7 @@ class ReplicaEndpoints:
             "store_is_leader": int(status.is_leader),
             "store_is_verified": int(status.is_verified),
             "store_lost_blobs": status.lost_blob_count,
-            "store_blob_failures_total": self._replica.blobs.count_storage_failures(),
+            "store_blob_failures_total": self._replica.blobs.status.failure_count,
             "store_term": status.term,
             "store_applied_index": status.applied_index,
             "store_workers": status.worker_count,

@@ -25,13 +25,13 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
             leader_applied_index = await _fetch_leader_applied_index(raft, credentials)
             while raft.applied_index < leader_applied_index:
                 await asyncio.sleep(_POLL_INTERVAL_S)
-            await replica.blobs.wait_until_intact()
+            await replica.blobs.wait_until_complete(includes_audit=True)
     except (NotLeaderError, *CONNECT_ERRORS):
         if leader_applied_index is None:
             return "the replica has no contact with a leader that has a quorum"
         if raft.applied_index < leader_applied_index:
             return f"applied_index={raft.applied_index} is behind {leader_applied_index=}"
-        return replica.blobs.describe_problem() or "the replica is still deleting blobs"
+        return replica.blobs.status.problem or "the replica is checking its blobs"
     # While it caught up, the replica may have found that it was replaced or superseded.
     return _describe_raft_problem(replica)
 
@@ -40,7 +40,7 @@ def _describe_raft_problem(replica: Replica) -> str | None:
     raft = replica.raft
     problem = raft.describe_stall() or raft.describe_pending_change()
     if problem is None and not raft.is_verified:
-        return replica.blobs.describe_problem() or "the replica has not caught up yet"
+        return replica.blobs.status.problem or "the replica has not caught up yet"
     return problem
 
 

@@ -12,6 +12,7 @@ import uvloop
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
 from caravel.raft.directory import initialize_raft_directory
+from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.replica import Replica, build_shard_identity
 from caravel.transport.listener import Listener
@@ -33,17 +34,20 @@ def run_store_node(
     replica_index: int,
     directory: Path,
     on_ready: Callable[[str], None],
+    prepare_blob_process: Callable[[], None],
 ) -> None:
     """Serve until SIGTERM."""
 
     async def run_node() -> Replica:
         stop_request = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_request.set)
+        await blobs.connect_sockets()
         with contextlib.closing(Listener(config.credentials)) as listener:
             await listener.start(config.shards[shard_index][replica_index])
-            replica = Replica(config, shard_index, replica_index, directory, listener)
+            replica = Replica(config, shard_index, replica_index, directory, listener, blobs)
             await replica.start()
             ReplicaEndpoints(replica).add_channels(listener)
+            await blobs.wait_until_started()
             trim_heap_periodically()
             on_ready(listener.address)
             await stop_request.wait()
@@ -51,7 +55,10 @@ def run_store_node(
         return replica
 
     limit_heap_fragmentation()
+    blob_directory = directory / "blobs"
+    blobs = BlobProcess(config, shard_index, replica_index, blob_directory, prepare_blob_process)
     gc.set_threshold(GC_THRESHOLD)
-    stopped_replica = uvloop.run(run_node())
+    with contextlib.closing(blobs):
+        stopped_replica = uvloop.run(run_node())
     # Open connections can read the history for as long as the event loop runs.
     stopped_replica.state.history.close()

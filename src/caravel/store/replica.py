@@ -10,7 +10,8 @@ from caravel.protocol.membership import Role
 from caravel.raft.background import BackgroundTasks
 from caravel.raft.node import RaftNode
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
-from caravel.store.blobs.service import BlobService
+from caravel.store.blobs.process.messages import BlobsReferenced, BlobsReleased, SnapshotLoaded
+from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.commands import ClientCommand, decode_batch
 from caravel.store.history.run_history import RunHistory
 from caravel.store.leader.service import LeaderService
@@ -33,6 +34,7 @@ class Replica:
         replica_index: int,
         directory: Path,
         listener: Listener,
+        blobs: BlobProcess,
     ) -> None:
         self.shard_index = shard_index
         self.replica_index = replica_index
@@ -59,18 +61,16 @@ class Replica:
             self,
             config.address_version,
         )
-        self.blobs = BlobService(
-            config, shard_index, replica_index, directory / "blobs", ledger, _BlobHost(self)
-        )
+        self.blobs = blobs
 
     async def start(self) -> None:
         await self.raft.start()
-        self.blobs.start(self._listener)
+        state = self.state
+        self.blobs.start_service(self._listener, _BlobHost(self), state.ledger, state.is_revoked)
         self._tasks.start(self.state.history.write_periodically())
 
     async def stop(self) -> None:
         await self.raft.stop()
-        self.blobs.close()
         await self._tasks.cancel_all()
 
     def get_shards(self) -> list[list[str]]:
@@ -96,11 +96,11 @@ class Replica:
             effects = self.state.apply_batch(index, batch, is_leader=True)
             self.leader.handle_effects(effects)
         for collection in effects.collections:
-            self.blobs.handle_collection(collection)
+            self.blobs.send_event(collection)
         if effects.referenced_blob_ids:
-            self.blobs.handle_referenced(effects.referenced_blob_ids)
+            self.blobs.send_event(BlobsReferenced(effects.referenced_blob_ids))
         if effects.released_blob_ids:
-            self.blobs.handle_released(effects.released_blob_ids)
+            self.blobs.send_event(BlobsReleased(effects.released_blob_ids))
 
     def apply_membership(self, nonces: dict[int, int], replica_count: int) -> None:
         self.state.ledger.apply_membership(nonces, replica_count)
@@ -130,7 +130,7 @@ class Replica:
 
     def load_snapshot(self, directory: Path) -> None:
         self.state.restore_snapshot(read_snapshot(directory, self.state.history))
-        self.blobs.handle_snapshot()
+        self.blobs.send_event(SnapshotLoaded())
 
     def reset(self) -> None:
         self.state.history.replace_file(None)

@@ -228,21 +228,29 @@ class _ClientHandshake(asyncio.Protocol):
 
 
 async def _authenticate_node(
-    address: str, credentials: Credentials, channel: str, timeout_s: float
+    address: str, credentials: Credentials, channel: str, timeout_s: float, prefix: bytes
 ) -> tuple[asyncio.Transport, bytes]:
     """Return a transport to the verified node at `address`, and the proof to send first."""
     host, port = split_address(address)
     context = get_client_context(credentials)
-    transport = None
+    transport: asyncio.Transport | None = None
     try:
         async with asyncio.timeout(timeout_s):
-            transport, protocol = await asyncio.get_running_loop().create_connection(
-                lambda: _ClientHandshake(credentials, channel),
-                host,
-                port,
-                ssl=context,
-                server_hostname=NODE_SERVER_NAME if context else None,
-            )
+            loop, protocol = asyncio.get_running_loop(), _ClientHandshake(credentials, channel)
+            transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
+            if prefix and not transport.is_closing():
+                transport.write(prefix)
+            if transport.is_closing():
+                raise ConnectionResetError(f"{address=} closed the connection before the handshake")
+            if context is None:
+                transport.set_protocol(protocol)
+            else:
+                transport = await loop.start_tls(
+                    transport, protocol, context, server_hostname=NODE_SERVER_NAME
+                )
+            if transport is None or transport.is_closing():
+                raise ConnectionResetError(f"{address=} closed the connection in the handshake")
+            protocol.connection_made(transport)
             outcome = await protocol.outcome
         if isinstance(outcome, Exception):
             raise type(outcome)(f"cannot connect to address={address}: {outcome}")
@@ -269,12 +277,13 @@ async def open_connection(
     on_message: Callable[[Any], None],
     on_close: Callable[[], None],
     timeout_s: float = HANDSHAKE_TIMEOUT_S,
+    prefix: bytes = b"",
 ) -> Connection:
     """Connect to `channel` at `address`, or raise one of `CONNECT_ERRORS`.
 
     `message_type` is the type of the received messages. No callback runs before this returns.
     """
-    transport, proof = await _authenticate_node(address, credentials, channel, timeout_s)
+    transport, proof = await _authenticate_node(address, credentials, channel, timeout_s, prefix)
     connection = Connection(transport, NODE_PRINCIPAL, message_type, unsent_proof=proof)
     connection.on_message = on_message
     connection.on_close = on_close

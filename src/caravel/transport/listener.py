@@ -62,12 +62,16 @@ class Listener:
 
     async def start(self, address: str) -> None:
         """Listen on `address`. Port 0 selects a free port, which `self.address` then names."""
-        context = create_server_context(self.credentials)
-        server_socket = bind_socket(select_listen_address(address) if context else address)
+        uses_tls = self.credentials.uses_tls
+        server_socket = bind_socket(select_listen_address(address) if uses_tls else address)
         # Accepted sockets inherit this, which releases those of peers that lost power.
         server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
         self.address = join_address(split_address(address)[0], server_socket.getsockname()[1])
+        self.accept_connections(server_socket)
+
+    def accept_connections(self, server_socket: socket.socket) -> None:
+        context = create_server_context(self.credentials)
         self.acceptor = Acceptor(server_socket, lambda: _ServerHandshake(self), context)
 
     def close(self) -> None:

@@ -7,8 +7,19 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.store.blobs.ledger import CollectBlobs
 
 
+class LedgerView(Protocol):
+    """The queries of `BlobLedger`."""
+
+    @property
+    def gc_epoch(self) -> int: ...
+
+    def get_logged_nonce(self, replica_index: int) -> int | None: ...
+
+    def list_tombstones(self, after_epoch: int) -> dict[BlobId, int]: ...
+
+
 class BlobHost(Protocol):
-    """Called on the event loop. Every answer reflects all entries applied so far."""
+    """Called on the event loop. An answer may reflect entries whose events are still to come."""
 
     def find_referenced_blobs(self, blob_ids: Sequence[BlobId]) -> set[BlobId]:
         """Return those of at most `MAX_BLOB_BATCH_COUNT` IDs that any run references."""

@@ -41,7 +41,7 @@ class BlobLedger:
         # The epoch of the newest revocation or discarded tombstone. Older receipts are stale.
         self.min_gc_epoch = 0
 
-    def get_nonce(self, replica_index: int) -> int | None:
+    def get_logged_nonce(self, replica_index: int) -> int | None:
         return self._nonces.get(replica_index)
 
     def apply_membership(self, nonces: dict[int, int], replica_count: int) -> None:

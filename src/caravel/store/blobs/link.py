@@ -6,6 +6,7 @@ import itertools
 from caravel.protocol import limits
 from caravel.protocol.blob_messages import (
     BLOB_CHANNEL,
+    BLOB_CONNECTION_PREFIX,
     BlobReply,
     BlobRequest,
     BlobResult,
@@ -150,6 +151,7 @@ class BlobLink:
                 BlobServerToClient,
                 self._handle_message,
                 self._handle_close,
+                prefix=BLOB_CONNECTION_PREFIX,
             )
         except CONNECT_ERRORS as error:
             return error

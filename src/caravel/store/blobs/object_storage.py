@@ -27,8 +27,7 @@ from caravel.protocol.limits import (
     MIB,
 )
 from caravel.store.blobs.concurrency import run_pipelined
-from caravel.store.blobs.host import BlobHost
-from caravel.store.blobs.ledger import BlobLedger
+from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name
 from caravel.store.blobs.verification import BlobVerifier, check_blob
 
@@ -160,7 +159,7 @@ class ObjectWriter:
 class ObjectStorage:
     """A `BlobStorage`. It needs listings that include every completed write, as S3's do."""
 
-    def __init__(self, bucket: ObjectStore, ledger: BlobLedger, host: BlobHost) -> None:
+    def __init__(self, bucket: ObjectStore, ledger: LedgerView, host: BlobHost) -> None:
         self._bucket = bucket
         self._ledger = ledger
         self._host = host

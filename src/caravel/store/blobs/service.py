@@ -16,8 +16,8 @@ from caravel.store.blobs.collector import BlobCollector
 from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.files import BlobFiles
-from caravel.store.blobs.host import BlobHost
-from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, BlobLedger, CollectBlobs
+from caravel.store.blobs.host import BlobHost, LedgerView
+from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, CollectBlobs
 from caravel.store.blobs.link import BlobLink, LinkPool
 from caravel.store.blobs.queues import split_ids
 from caravel.store.blobs.reader import BlobReader
@@ -44,7 +44,7 @@ class BlobService:
         shard_index: int,
         replica_index: int,
         directory: Path,
-        ledger: BlobLedger,
+        ledger: LedgerView,
         host: BlobHost,
     ) -> None:
         self._shard_index = shard_index
@@ -160,7 +160,7 @@ class BlobService:
             # Object keys contain the epoch, so no deletion of an applied epoch affects new objects.
             return BlobReceipt(OBJECT_STORAGE_INDEX, 0, self._ledger.gc_epoch)
         nonce = self._host.get_nonce()
-        if nonce != self._ledger.get_nonce(self._replica_index):
+        if nonce != self._ledger.get_logged_nonce(self._replica_index):
             raise BlobTransferError(f"replica_index={self._replica_index} is still catching up")
         return BlobReceipt(self._replica_index, nonce, self._sweeper.swept_epoch)
 

@@ -7,9 +7,8 @@ from pathlib import Path
 
 from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId
-from caravel.store.blobs.host import BlobHost
+from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.integer_files import load_integer, save_integer
-from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.blobs.queues import split_ids
 from caravel.store.blobs.storage import BlobStorage
 
@@ -29,7 +28,7 @@ class BlobSweeper:
         self,
         epoch_path: Path,
         storage: BlobStorage,
-        ledger: BlobLedger,
+        ledger: LedgerView,
         host: BlobHost,
         on_deleted: Callable[[list[BlobId]], None],
     ) -> None:
