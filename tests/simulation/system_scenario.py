@@ -8,6 +8,7 @@ from unittest.mock import patch
 
 from caravel.protocol.client_messages import DeleteRun
 from caravel.store.commands import AddRun, CancelActiveRun
+from tests.simulation.data_plane import enlarge_frames
 from tests.simulation.environment import Network, Process
 from tests.simulation.promises import PromiseChecker
 from tests.simulation.replica_faults import ReplicaFaults
@@ -37,6 +38,7 @@ class System:
         self.collection_rate = choose([0, 0.03, 0.3])
         self.fetch_latency_s = choose([0.002, 0.05, 0.4])
         self.validates_workers = True
+        self.is_zero_copy = bool(seed % 2)
         self.is_memory_scarce = self.clock.draw_boolean(0.2)
         self.workloads = {}
         self.workers = {}  # Every incarnation, dead or alive.
@@ -76,7 +78,7 @@ class WorkerFaults:
             system.kill_worker,
             lambda worker: worker.process.pause(self._random.uniform(0, 5)),
             lambda worker: worker.process.run_step(worker.start_drain),
-            lambda worker: worker.runner.objects.clear(),
+            lambda worker: worker.data_plane.discard_objects(),
             self._partition_network,
         ]
         self._weights = [self._random.choice([0.01, 1, 3]) for _ in self._faults]
@@ -195,6 +197,7 @@ def patch_global_state(system, seed):
         patch("time.monotonic", lambda: system.clock.now),
         patch.object(logging.getLogger("caravel.store.leader.worker_gateway"), "disabled", True),
         patch.object(logging.getLogger("caravel.store.leader.sessions"), "disabled", True),
+        enlarge_frames(),
     ):
         yield
 

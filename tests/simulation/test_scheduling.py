@@ -8,9 +8,10 @@ import pytest
 from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, MIB
 from caravel.protocol.worker_messages import Heartbeat, Ownership
 from tests.faults.harness.graphs import build_fan_in, build_reduction
+from tests.simulation.runner import SimulatedRunner
 from tests.simulation.system_scenario import System, patch_global_state
 from tests.simulation.test_fair_sharing import start_fault_free_system, submit_run
-from tests.simulation.worker import FakeRunner, Worker
+from tests.simulation.worker import Worker
 
 SLOT_COUNT = 16
 TIMEOUT_S = 600
@@ -103,7 +104,10 @@ def test_unread_outputs_fit_in_memory_if_a_sequential_run_fits(start_system, sha
 def test_loads_run_in_parallel_if_their_outputs_must_be_spilled_anyway(start_system):
     system = start_system(memory_limit=256 * MIB)
     get_record = submit_run(system, build_fan_in(320), 0.1, "user", output_size=30 * MIB)
-    assert measure_duration_s(system, get_record) < 2 * 320 * 0.1 / SLOT_COUNT
+    assert system.clock.run_until(
+        lambda: all(get_record().outputs[:320]), 2 * 320 * 0.1 / SLOT_COUNT - 0.3
+    )
+    measure_duration_s(system, get_record)
 
 
 @pytest.mark.parametrize("input_count", [12, 200])
@@ -112,13 +116,13 @@ def test_join_finds_its_earlier_inputs_on_its_worker(start_system, monkeypatch, 
     last_index = input_count + 20
     shape = [[]] * input_count + [[index] for index in range(input_count - 1, last_index)]
     shape.append([*range(input_count - 1), last_index])
-    missing_counts, fetch_inputs = [], FakeRunner.fetch_inputs
+    missing_counts, fetch_inputs = [], SimulatedRunner.fetch_inputs
 
     def count_and_fetch(runner, spec, *arguments):
         missing_counts.append(sum(not runner._is_local(spec.run_id, item) for item in spec.inputs))
         return fetch_inputs(runner, spec, *arguments)
 
-    monkeypatch.setattr(FakeRunner, "fetch_inputs", count_and_fetch)
+    monkeypatch.setattr(SimulatedRunner, "fetch_inputs", count_and_fetch)
     system = start_system()
     measure_duration_s(system, submit_run(system, shape, 0.4, "user", output_size=5 * MIB))
     assert missing_counts[-1] <= 1
