@@ -41,7 +41,7 @@ def test_delayed_request_changes_nothing(is_lost):
     ("roles", "change", "expected"),
     [
         (REPLACING, MemberChange(9, "host:9"), "1 at a time"),
-        (REPLACING | {0: Role.LOST}, MemberChange(9, "host:9", True), "1 at a time"),
+        (REPLACING, MemberChange(9, "host:9", True), "1 at a time"),
         (VOTERS, MemberChange(8, "host:1"), "belongs to replica=1"),
         (VOTERS, MemberChange(4, "host:4"), "not the next ID"),
         (VOTERS, MemberChange(-8, "host:4"), "not the next ID"),
@@ -95,3 +95,10 @@ def test_leaving_member_or_its_successor_completes_only_a_unanimous_quorum(trust
     votes = [(Voter(member_id, 7, trust), 1) for member_id, trust in trusts.items()]
     nonces = dict.fromkeys(trusts, 7)
     assert Quorum(build_membership(REPLACING)).compute_value(votes, nonces) == expected
+
+
+@pytest.mark.parametrize(("member_ids", "expected"), [([8, 2], 0), ([0, 2], 1)])
+def test_second_replacement_needs_the_first_leaving_member(member_ids, expected):
+    votes = [(Voter(member_id, 7, Trust.UNVERIFIED), 1) for member_id in member_ids]
+    quorum = Quorum(build_membership(REPLACING | {1: Role.LOST, 9: Role.LEARNER}))
+    assert quorum.compute_value(votes, {}) == expected

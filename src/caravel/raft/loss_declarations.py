@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 from caravel.protocol.errors import ConfigurationError
-from caravel.protocol.membership import MemberChange, Membership, get_replica_index
+from caravel.protocol.membership import MemberChange, Membership, Role, get_replica_index
 from caravel.raft.log import RaftLog
 from caravel.raft.membership import apply_change
 
@@ -33,5 +33,5 @@ class LossDeclarations:
         membership = self._log.membership
         for change in self._changes.values():
             with suppress(ConfigurationError):  # It exceeds the tolerated losses.
-                membership = apply_change(membership, change)
+                membership = apply_change(membership, change, min_limited_role=Role.LOST)
         return membership

@@ -49,8 +49,13 @@ def is_retired(membership: Membership, member_id: int, address: str) -> bool:
     return member.role is Role.LOST or member.address != address
 
 
-def apply_change(membership: Membership, change: MemberChange) -> Membership:
-    """Return `membership` after `change`, which leaves the set of voters as it is."""
+def apply_change(
+    membership: Membership, change: MemberChange, min_limited_role: Role = Role.LEAVING
+) -> Membership:
+    """Return `membership` after `change`, which leaves the set of voters as it is.
+
+    At most a minority of the replica indices may have a role of `min_limited_role` or above.
+    """
     newest_members = membership.list_newest_members()
     replica_index = get_replica_index(change.member_id)
     next_id = len(newest_members)
@@ -72,11 +77,11 @@ def apply_change(membership: Membership, change: MemberChange) -> Membership:
         members.append(Member(change.member_id, change.address, Role.LEARNER))
     changed = replace(membership, members=tuple(sorted(members, key=lambda item: item.member_id)))
     if changed != membership:
-        _validate_change(changed, change)
+        _validate_change(changed, change, min_limited_role)
     return changed
 
 
-def _validate_change(changed: Membership, change: MemberChange) -> None:
+def _validate_change(changed: Membership, change: MemberChange, min_role: Role) -> None:
     replica_index, replica_count = get_replica_index(change.member_id), changed.count_replicas()
     if replica_count == 1:
         # After a restore from a backup, the only member would be a quorum of the old membership.
@@ -89,7 +94,6 @@ def _validate_change(changed: Membership, change: MemberChange) -> None:
                 f"address={change.address} belongs to replica={member.replica_index}; "
                 "choose another address"
             )
-    min_role = Role.LOST if change.is_predecessor_lost else Role.LEAVING
     indices = sorted(
         {member.replica_index for member in changed.members if member.role >= min_role}
     )

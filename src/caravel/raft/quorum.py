@@ -52,7 +52,10 @@ class Quorum:
             for voter in voters
             if voter.role is Role.LEAVING
         }
-        self._unanimous_sets = [self._staying_ids | successor_ids, self._voter_ids]
+        self._unanimous_sets = [self._voter_ids]
+        # If a majority retired without logging it, one empty disk would complete a second quorum.
+        if len(_list_indices([*successor_ids, *self._lost_ids])) <= self._tolerated_loss_count:
+            self._unanimous_sets.insert(0, self._staying_ids | successor_ids)
 
     def compute_value(
         self,
