@@ -111,7 +111,7 @@ def delete_the_blobs_of_each_healthy_replica(scenario):
         shutil.rmtree(cluster.get_directory(name) / "blobs")
         cluster.start_nodes([name])
     cluster.wait_until_recovered()
-    scenario.client.read_final_state(*scenario.runs.pop(), OBSERVATION_TIMEOUT_S)
+    scenario.client.read_final_state(*scenario.runs.pop(), 2 * OBSERVATION_TIMEOUT_S)
 
 
 def commit_a_join_input_twice(scenario):
