@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from caravel.configuration.cluster_file import ObjectStorageConfig
     from caravel.graph.nodes import Node, reduce, task
     from caravel.graph.sequential import run_sequential
-    from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo, TaskLog
+    from caravel.protocol.client_messages import RunFailure, RunInfo, RunStatus, TaskInfo, TaskLog
     from caravel.protocol.errors import (
         AuthenticationError,
         CaravelError,
@@ -37,6 +37,7 @@ if TYPE_CHECKING:
         RunTimeoutError,
         SerializationError,
         SharedGeneratorError,
+        SignatureError,
     )
 
 __all__ = [
@@ -62,6 +63,7 @@ __all__ = [
     "PermissionDeniedError",
     "Run",
     "RunFailedError",
+    "RunFailure",
     "RunInfo",
     "RunNotFoundError",
     "RunStateError",
@@ -69,6 +71,7 @@ __all__ = [
     "RunTimeoutError",
     "SerializationError",
     "SharedGeneratorError",
+    "SignatureError",
     "TaskInfo",
     "TaskLog",
     "connect",
@@ -89,6 +92,7 @@ _MODULE_NAMES = {
     "NodeInfo": "caravel.cluster.local",
     "ObjectStorageConfig": "caravel.configuration.cluster_file",
     "Run": "caravel.client.run",
+    "RunFailure": "caravel.protocol.client_messages",
     "RunInfo": "caravel.protocol.client_messages",
     "RunStatus": "caravel.protocol.client_messages",
     "TaskInfo": "caravel.protocol.client_messages",

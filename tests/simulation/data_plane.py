@@ -131,9 +131,9 @@ class SimulatedDataPlane:
     def create_download(self, key, size, may_spill):
         return (buffer := self._allocate_buffer(size, may_spill)) and FakeDownload(key, buffer)
 
-    def read_stored_output(self, key, size, on_done):
+    def read_stored_output(self, key, reference, on_done):
         def finish_read():  # The checker proves separately that every stored output has a copy.
-            self.add_output(key, size, is_primary=False)
+            self.add_output(key, reference.size, is_primary=False)
             on_done(None)
 
         delay_s = self._system.clock.random.expovariate(1 / self._system.fetch_latency_s)

@@ -45,6 +45,11 @@ def print_json(value: object) -> None:
     typer.echo(json.dumps(convert_to_builtins(value), indent=2))
 
 
+def print_json_line(value: object) -> None:
+    """Print `value` as one line of a JSON Lines stream."""
+    typer.echo(json.dumps(convert_to_builtins(value)))
+
+
 def print_text(text: str, *, is_error: bool = False) -> None:
     typer.echo(escape_control_characters(text), err=is_error)
 

@@ -12,10 +12,12 @@ import typer
 from caravel.cli.output import print_text
 from caravel.client.client import Client, connect
 from caravel.client.deadline import Deadline
+from caravel.client.results import describe_failures
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.protocol.client_messages import RunInfo
 from caravel.protocol.errors import ClusterUnavailableError, RunTimeoutError
+from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 
 TIMEOUT_EXIT_CODE = 3
 # Time to connect and to receive one reply, so that `--timeout 0` works.
@@ -56,3 +58,7 @@ def find_run(client: Client, run_id: str, deadline: Deadline) -> Run[Any]:
 def wait_for_completion(run: Run[Any], deadline: Deadline) -> RunInfo:
     run.wait(round(deadline.remaining_s, 2), progress=sys.stderr.isatty())
     return run.get_info(get_request_timeout(deadline))
+
+
+def describe_run_failures(run: Run[Any], info: RunInfo) -> str:
+    return describe_failures(info, run.list_failures(MAX_DESCRIBED_FAILURE_COUNT))

@@ -22,16 +22,17 @@ from caravel.cli.pipeline_file import build_pipeline_outputs
 from caravel.cli.run_access import (
     RunArgument,
     TimeoutOption,
+    describe_run_failures,
     find_run,
     get_request_timeout,
     open_client,
     wait_for_completion,
 )
-from caravel.cli.run_reports import export_trace, list_runs, show_logs, show_result, show_status
+from caravel.cli.run_debugging import list_failures, replay_task, show_logs
+from caravel.cli.run_reports import export_trace, list_runs, show_result, show_status
 from caravel.client.client import Client
 from caravel.client.deadline import Deadline
 from caravel.client.options import SUBMIT_TIMEOUT_S
-from caravel.client.results import describe_failure
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import RunInfo
@@ -54,6 +55,8 @@ def register_commands(app: typer.Typer) -> None:
         ("wait", wait_for_run),
         ("result", show_result),
         ("logs", show_logs),
+        ("failures", list_failures),
+        ("replay", replay_task),
         ("trace", export_trace),
         ("cancel", cancel_run),
         ("retry", retry_run),
@@ -90,6 +93,9 @@ def submit_pipeline(
     ] = False,
     shared: Annotated[bool, typer.Option("--shared", help="Let every user read the run.")] = False,
     pool: Annotated[str | None, typer.Option(help="Run only on this pool's workers.")] = None,
+    reuse: Annotated[
+        str | None, typer.Option(metavar="RUN", help="Take the outputs of its unchanged tasks.")
+    ] = None,
     wait: WaitOption = False,
     timeout: TimeoutOption = None,
     cluster_file: ClusterOption = None,
@@ -111,6 +117,7 @@ def submit_pipeline(
             finish_branches=finish_branches,
             pool=pool,
             shared=shared,
+            reuse=reuse,
             timeout=get_request_timeout(deadline, SUBMIT_TIMEOUT_S),
         )
         _report_new_run(run, wait, deadline, as_json)
@@ -125,9 +132,10 @@ def wait_for_run(
     """Wait for a run and print its final status. Exit with 1 if it failed."""
     with open_client(cluster_file) as client:
         deadline = Deadline(timeout)
-        info = wait_for_completion(find_run(client, run_id, deadline), deadline)
-    _print_run_status(info, as_json)
-    _exit_if_failed(info)
+        run = find_run(client, run_id, deadline)
+        info = wait_for_completion(run, deadline)
+        _print_run_status(info, as_json)
+        _exit_if_failed(run, info)
 
 
 def cancel_run(
@@ -213,12 +221,12 @@ def _report_new_run(run: Run[Any], wait: bool, deadline: Deadline, as_json: bool
         info = wait_for_completion(run, deadline)
         if as_json:
             print_json(info)
-        _exit_if_failed(info)
+        _exit_if_failed(run, info)
 
 
-def _exit_if_failed(info: RunInfo) -> None:
+def _exit_if_failed(run: Run[Any], info: RunInfo) -> None:
     if info.failure is not None:
-        print_text(describe_failure(info.id, info.failure), is_error=True)
+        print_text(describe_run_failures(run, info), is_error=True)
         raise typer.Exit(FAILED_EXIT_CODE)
 
 

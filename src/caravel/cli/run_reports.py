@@ -2,6 +2,7 @@
 
 import pprint
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
@@ -13,6 +14,7 @@ from caravel.cli.output import (
     ClusterOption,
     JsonOption,
     print_json,
+    print_json_line,
     print_report,
     print_table,
     print_text,
@@ -20,6 +22,7 @@ from caravel.cli.output import (
 from caravel.cli.run_access import (
     RunArgument,
     TimeoutOption,
+    describe_run_failures,
     find_run,
     open_client,
     wait_for_completion,
@@ -27,7 +30,6 @@ from caravel.cli.run_access import (
 from caravel.client.critical_path import find_critical_path
 from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_duration, format_time
-from caravel.client.results import describe_failure
 from caravel.client.trace import build_trace
 from caravel.protocol.client_messages import RunInfo, RunStatus
 from caravel.protocol.errors import InvalidArgumentError, SerializationError
@@ -68,7 +70,9 @@ def show_status(
 ) -> None:
     """Show a run's progress, and why it failed or is not moving."""
     with open_client(cluster_file) as client:
-        info = client.get_run(run_id).get_info()
+        run = client.get_run(run_id)
+        info = run.get_info()
+        failure_text = describe_run_failures(run, info) if info.failure else None
     if as_json:
         print_json(info)
         return
@@ -78,10 +82,12 @@ def show_status(
         ["FUNCTION", "COMMITTED", "TASKS"],
         [(item.name, item.committed_count, item.task_count) for item in info.functions],
     )
+    if info.reused_count:
+        print_text(f"\nTasks with an output from an earlier run: {info.reused_count}")
     if info.stall_reason:
         print_text(f"\nNot moving: {info.stall_reason}")
     if info.failure:
-        print_text(f"\n{describe_failure(info.id, info.failure)}")
+        print_text(f"\n{failure_text}")
 
 
 def show_result(
@@ -92,14 +98,26 @@ def show_result(
     is_partial: Annotated[
         bool, typer.Option("--partial", help="Of a failed run: None for each missing output.")
     ] = False,
+    follow: Annotated[
+        bool, typer.Option("--follow", "-f", help="Print each output as it commits, with its path.")
+    ] = False,
     timeout: TimeoutOption = None,
     cluster_file: ClusterOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Wait for a run, then print or save its outputs."""
+    if follow and (output_file is not None or is_partial):
+        raise typer.BadParameter("excludes --output and --partial", param_hint="--follow")
     with open_client(cluster_file) as client:
         deadline = Deadline(timeout)
         run = find_run(client, run_id, deadline)
+        if follow:
+            for path, value in run.iter_completed(deadline.remaining_s):
+                if as_json:
+                    _print_value_as_json({"path": path, "value": value}, print_json_line)
+                else:
+                    print_text(f"{list(path)}: {value!r}")
+            return
         wait_for_completion(run, deadline)
         timeout_s = deadline.remaining_s
         value = run.get_partial_result(timeout_s) if is_partial else run.result(timeout_s)
@@ -107,36 +125,13 @@ def show_result(
         _write_file(output_file, cloudpickle.dumps(value))
         print_report({"id": run.id, "file": output_file}, f"Wrote {output_file}", as_json)
     elif as_json:
-        try:
-            print_json(value)
-        except (TypeError, ValueError, RecursionError) as error:
-            raise SerializationError(
-                f"the result has no JSON form ({error}); use --output"
-            ) from None
+        _print_value_as_json(value, print_json)
     else:
         print_text(
             value
             if isinstance(value, str)
             else pprint.pformat(value, compact=True, sort_dicts=False)
         )
-
-
-def show_logs(
-    run_id: RunArgument,
-    task: Annotated[str | None, typer.Option(help="Only this function name or task index.")] = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Print what the run's tasks wrote, each line labelled with its task."""
-    with open_client(cluster_file) as client:
-        logs = client.get_run(run_id).get_logs()
-    logs = [log for log in logs if task in (None, log.task_name, str(log.task_index))]
-    if as_json:
-        print_json(logs)
-        return
-    for log in logs:
-        for line in log.text.splitlines():
-            print_text(f"[{log.task_name} #{log.task_index}] {line}")
 
 
 def export_trace(
@@ -167,6 +162,13 @@ def export_trace(
         ],
     )
     print_text(f"Wrote {output_file}; open it at https://ui.perfetto.dev")
+
+
+def _print_value_as_json(value: object, print_value: Callable[[object], None]) -> None:
+    try:
+        print_value(value)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise SerializationError(f"the result has no JSON form ({error}); use --output") from None
 
 
 def _print_runs(runs: list[RunInfo]) -> None:

@@ -10,12 +10,15 @@ from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
 from caravel.client.options import (
     SUBMIT_TIMEOUT_S,
+    RunHandle,
     SubmitOptions,
     split_options,
     validate_integer,
     validate_text,
 )
+from caravel.client.reuse import plan_reuse
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.stored_tasks import StoredTasks
 from caravel.client.submission import submit_compiled_graph
 from caravel.configuration.cluster_file import (
     ClusterConfig,
@@ -27,6 +30,7 @@ from caravel.graph.keyed import convert_keyed_graph
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunStatus
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import parse_run_id
+from caravel.protocol.run_data_messages import RunImports
 
 DEFAULT_RUN_LIMIT = 100
 RUN_PAGE_SIZE = 1000
@@ -71,6 +75,7 @@ class AsyncClient:
         user: str | None = None,
         pool: str | None = None,
         shared: bool = False,
+        reuse: RunHandle | str | None = None,
     ) -> AsyncRun:
         options = SubmitOptions(
             name,
@@ -81,6 +86,7 @@ class AsyncClient:
             user,
             pool=pool,
             shared=shared,
+            reuse=reuse,
         )
         graph = await asyncio.to_thread(compile_outputs, outputs, environment_variables)
         if idempotency_key is not None:
@@ -98,7 +104,18 @@ class AsyncClient:
 
     async def submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> AsyncRun:
         self.router.bind_event_loop()
-        return AsyncRun(self.router, await submit_compiled_graph(self.router, graph, options))
+        deadline = Deadline(options.timeout)
+        imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
+        for run_id in {output.run_id for output in graph.referenced_outputs.values()}:
+            await self.get_run(run_id, deadline.remaining_s)  # Raises if it was deleted.
+        if isinstance(options.reuse, str):
+            await self.router.locate_run(options.reuse, deadline)
+            info = await AsyncRun(self.router, options.reuse).get_info(deadline.remaining_s)
+            source = StoredTasks(self.router, options.reuse, deadline)
+            await source.read_tasks(range(info.task_count))
+            graph, imports = await plan_reuse(graph, source)
+        run_id = await submit_compiled_graph(self.router, graph, options, imports, deadline)
+        return AsyncRun(self.router, run_id)
 
     async def get_run(self, run_id: str, timeout: float | None = REQUEST_TIMEOUT_S) -> AsyncRun:
         deadline = Deadline(timeout)

@@ -1,21 +1,32 @@
 """The asyncio handle of a saved run."""
 
 import asyncio
+import sys
+from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 from caravel.client.deadline import Deadline
-from caravel.client.options import SUBMIT_TIMEOUT_S, validate_idempotency_key
+from caravel.client.log_stream import POLL_INTERVAL_S, LogStream
+from caravel.client.options import SUBMIT_TIMEOUT_S, validate_idempotency_key, validate_integer
+from caravel.client.output_nodes import OutputNodes
+from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import ProgressCallback, open_progress_display
-from caravel.client.results import DownloadedResult
+from caravel.client.replay import TaskReplay
+from caravel.client.results import DownloadedResult, add_upstream_calls
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.stored_tasks import StoredTasks
 from caravel.client.submission import send_until_admitted
+from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import (
     CancelRun,
     DeleteRun,
+    FailurePage,
     GetLogs,
     ListTasks,
+    LogPage,
     RequestBody,
     RetryRun,
+    RunFailure,
     RunInfo,
     RunResult,
     RunStatus,
@@ -26,11 +37,12 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.errors import ClusterUnavailableError, RunTimeoutError
 from caravel.protocol.identifiers import (
     RunId,
-    build_output_blob_id,
     generate_retry_run_id,
     get_shard_index,
 )
-from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_SIZE
+from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_SIZE, MAX_TASK_COUNT
+from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
+from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
 
 WATCH_DURATION_S = 30.0
@@ -47,6 +59,7 @@ class AsyncRun:
         self.id = run_id
         self._router = router
         self._read_tokens: dict[int, bytes] = {}  # By task index.
+        self._output_nodes: OutputNodes | None = None
 
     def __repr__(self) -> str:
         return f"AsyncRun(id={self.id!r})"
@@ -72,6 +85,35 @@ class AsyncRun:
         download = await self.download_result(Deadline(timeout), is_partial=True)
         return await asyncio.to_thread(download.build_partial_value, default)
 
+    async def iter_completed(
+        self, timeout: float | None = None
+    ) -> AsyncIterator[tuple[OutputPath, Any]]:
+        stream = OutputStream(self, Deadline(timeout))
+        while not stream.is_finished:
+            batch = await stream.download_batch()
+            for item in await asyncio.to_thread(stream.load_batch, batch):
+                yield item
+        batch.require_success()
+
+    async def get_output(self, *path: Any) -> Node[Any]:
+        if self._output_nodes is None:
+            self._output_nodes = await self.read_output_nodes()
+        return self._output_nodes.get_node(path)
+
+    async def replay_task(self, index: int, timeout: float | None = None) -> Any:
+        replay = await self.prepare_replay(index, timeout)
+        return await asyncio.to_thread(replay.call_task)
+
+    async def list_failures(self, limit: int | None = None) -> list[RunFailure]:
+        limit = sys.maxsize if limit is None else limit
+        validate_integer("limit", limit, 1, sys.maxsize)
+        failures: list[RunFailure] = []
+        while len(failures) < limit:
+            page = await self._call(ListFailures(self.id, len(failures), limit), FailurePage)
+            failures += await asyncio.to_thread(add_upstream_calls, page)
+            limit = min(limit, page.failure_count)
+        return failures
+
     async def list_tasks(self) -> list[TaskInfo]:
         task_count = (await self.get_info()).task_count
         tasks: list[TaskInfo] = []
@@ -89,6 +131,12 @@ class AsyncRun:
         logs: list[TaskLog] = await self._call(GetLogs(self.id), list[TaskLog])
         return logs
 
+    async def iter_logs(self) -> AsyncIterator[TaskLog]:
+        stream = LogStream()
+        while not stream.is_finished:
+            for log in await self.read_new_logs(stream):
+                yield log
+
     async def cancel(self) -> None:
         await self._call(CancelRun(self.id), None)
 
@@ -103,6 +151,29 @@ class AsyncRun:
     async def delete(self) -> None:
         await self._call(DeleteRun(self.id), None)
 
+    async def read_output_nodes(self) -> OutputNodes:
+        request = WatchRun(self.id, timeout_s=0.0, include_outputs=True)
+        return OutputNodes(self._router, await self._call(request, RunResult))
+
+    async def prepare_replay(self, index: int, timeout: float | None) -> TaskReplay:
+        validate_integer("index", index, 0, MAX_TASK_COUNT)
+        replay = TaskReplay(StoredTasks(self._router, self.id, Deadline(timeout)), index)
+        await replay.download_inputs()
+        return replay
+
+    async def read_new_logs(self, stream: LogStream) -> list[TaskLog]:
+        await asyncio.sleep(stream.poll_delay_s)
+        stream.poll_delay_s = POLL_INTERVAL_S
+        return stream.select_new_logs(
+            await self._call(FollowLogs(self.id, stream.position), LogPage)
+        )
+
+    async def watch_outputs(self, start: int, deadline: Deadline) -> RunResult:
+        """Wait until the run is final, or more than `start` of its outputs have committed."""
+        return await self._watch_run(
+            lambda timeout_s: WatchOutputs(self.id, start, timeout_s), deadline, None
+        )
+
     async def watch_until_final(
         self,
         deadline: Deadline,
@@ -110,10 +181,20 @@ class AsyncRun:
         *,
         include_outputs: bool = False,
     ) -> RunResult:
+        return await self._watch_run(
+            lambda timeout_s: WatchRun(self.id, timeout_s, include_outputs), deadline, on_progress
+        )
+
+    async def _watch_run(
+        self,
+        build_request: Callable[[float], RequestBody],
+        deadline: Deadline,
+        on_progress: ProgressCallback | None,
+    ) -> RunResult:
         interval_s = WATCH_DURATION_S if on_progress is None else PROGRESS_INTERVAL_S
         while True:
             remaining_s = deadline.remaining_s
-            request = WatchRun(self.id, min(remaining_s, interval_s), include_outputs)
+            request = build_request(min(remaining_s, interval_s))
             try:
                 result: RunResult = await self._call(
                     request, RunResult, remaining_s + WATCH_REPLY_TIME_S
@@ -126,7 +207,7 @@ class AsyncRun:
             info = result.info
             if on_progress is not None:
                 on_progress(info)
-            if info.status.is_final:
+            if info.status.is_final or result.outputs:
                 return result
             if deadline.is_expired:
                 detail = info.stall_reason or f"{info.committed_count}/{info.task_count} tasks"
@@ -142,7 +223,14 @@ class AsyncRun:
         """Wait for the run. A failed run's outputs are downloaded only with `is_partial`."""
         result = await self.watch_until_final(deadline, on_progress, include_outputs=True)
         outputs = result.outputs if is_partial or result.info.failure is None else []
-        return DownloadedResult(result, await self.read_outputs(outputs, deadline))
+        return await self.download_outputs(result, outputs, deadline)
+
+    async def download_outputs(
+        self, result: RunResult, outputs: list[OutputReference], deadline: Deadline
+    ) -> DownloadedResult:
+        has_failed = result.info.status is RunStatus.FAILED
+        failures = await self.list_failures(MAX_DESCRIBED_FAILURE_COUNT) if has_failed else []
+        return DownloadedResult(result, await self.read_outputs(outputs, deadline), failures)
 
     async def read_outputs(
         self, outputs: list[OutputReference], deadline: Deadline
@@ -172,7 +260,7 @@ class AsyncRun:
         return serialized_outputs
 
     async def _read_output(self, output: OutputReference, deadline: Deadline) -> memoryview:
-        blob_id = build_output_blob_id(self.id, output.digest)
+        blob_id = output.get_blob_id(self.id)
         timeout_s = REQUEST_TIMEOUT_S
         while True:
             try:

@@ -11,6 +11,7 @@ from caravel.client.deadline import Deadline
 from caravel.client.loop_thread import LoopThread
 from caravel.client.options import (
     SUBMIT_TIMEOUT_S,
+    RunHandle,
     SubmitKeywords,
     SubmitOptions,
     split_options,
@@ -85,6 +86,7 @@ class Client:
         user: str | None = None,
         pool: str | None = None,
         shared: bool = False,
+        reuse: RunHandle | str | None = None,
     ) -> Run[Any]:
         """Save a run that computes `outputs`: a node, or a list, tuple or dict of nodes.
 
@@ -92,7 +94,8 @@ class Client:
         if the graph differs. `timeout` limits the time to save the run, not to compute it. With
         `finish_branches`, a failed task stops only the tasks that depend on it;
         `Run.get_partial_result` reads the other outputs. Only an admin may set `user`. The run
-        executes only on the workers of `pool`. With `shared`, every user may read it.
+        executes only on the workers of `pool`. With `shared`, every user may read it. A task that
+        equals one of the run `reuse` takes its durable output, and does not execute.
         """
         options = SubmitOptions(
             name,
@@ -103,6 +106,7 @@ class Client:
             user,
             pool=pool,
             shared=shared,
+            reuse=reuse,
         )
         graph = compile_outputs(outputs, environment_variables)
         options.bind_key(lambda: outputs)
@@ -233,4 +237,4 @@ async def _wait_for_result(
     if downloads_outputs:
         return await run.download_result(Deadline(None), on_progress)
     result = await run.watch_until_final(Deadline(None), on_progress, include_outputs=True)
-    return DownloadedResult(result, {})
+    return await run.download_outputs(result, [], Deadline(None))

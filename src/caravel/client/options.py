@@ -2,15 +2,22 @@
 
 import dataclasses
 from collections.abc import Callable, Mapping
-from typing import Any, TypedDict
+from typing import Any, Protocol, TypedDict
 
 from caravel.graph.fingerprint import compute_graph_fingerprint
 from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.identifiers import RunId, parse_run_id
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.structs import convert_to_exact_str
 
 SUBMIT_TIMEOUT_S = 60.0
+
+
+class RunHandle(Protocol):
+    """A `Run` or an `AsyncRun`."""
+
+    id: RunId
 
 
 class SubmitKeywords(TypedDict, total=False):
@@ -25,6 +32,7 @@ class SubmitKeywords(TypedDict, total=False):
     user: str | None
     pool: str | None
     shared: bool
+    reuse: RunHandle | str | None
 
 
 @dataclasses.dataclass(slots=True)
@@ -37,6 +45,7 @@ class SubmitOptions:
     user: str | None = None
     pool: str | None = None
     shared: bool = False
+    reuse: RunHandle | str | None = None  # Validation replaces a run with its ID.
     graph_fingerprint: bytes = dataclasses.field(default=b"", init=False)
 
     def __post_init__(self) -> None:
@@ -47,6 +56,10 @@ class SubmitOptions:
         validate_integer("priority", self.priority, -MAX_PRIORITY, MAX_PRIORITY)
         if type(self.shared) is not bool:  # The string "false" must not publish a run.
             raise InvalidArgumentError(f"shared={self.shared!r:.80} must be True or False")
+        if self.reuse is not None:
+            if not isinstance(run_id := getattr(self.reuse, "id", self.reuse), str):
+                raise InvalidArgumentError(f"reuse={self.reuse!r:.80} must be a run or a run ID")
+            self.reuse = parse_run_id(run_id)
 
     def bind_key(self, get_outputs: Callable[[], object]) -> None:
         """Bind the idempotency key, if there is one, to the graph of `get_outputs()`."""

@@ -5,6 +5,7 @@ import dataclasses
 import inspect
 import linecache
 import re
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from caravel.client.formatting import escape_control_characters
@@ -15,10 +16,12 @@ from caravel.graph.metadata import (
     import_run_classes,
     list_leaves,
 )
-from caravel.protocol.client_messages import RunFailure, RunResult
+from caravel.protocol.client_messages import FailurePage, RunFailure, RunInfo, RunResult, TaskCall
 from caravel.protocol.errors import RunFailedError, SerializationError
 from caravel.protocol.identifiers import RunId
+from caravel.protocol.run_data_limits import MAX_REPORTED_CALL_COUNT
 from caravel.protocol.tasks import OutputReference
+from caravel.serialization.arguments.previews import preview_arguments
 from caravel.serialization.values import deserialize_value
 
 _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?!    )', re.MULTILINE)
@@ -28,10 +31,11 @@ _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?! 
 class DownloadedResult:
     result: RunResult
     serialized_outputs: dict[int, bytes | memoryview]  # By task index.
+    failures: list[RunFailure]  # The first few.
 
     def build_value(self) -> Any:
         """Return the outputs in the submitted shape, or raise `RunFailedError`."""
-        self._require_success()
+        self.require_success()
         return build_result(self.result.metadata, list(self._deserialize_outputs().values()))
 
     def build_partial_value(self, default: object) -> Any:
@@ -39,33 +43,57 @@ class DownloadedResult:
 
     def list_outputs(self) -> list[OutputReference]:
         """Return the outputs in the submitted order, or raise `RunFailedError`."""
-        self._require_success()
+        self.require_success()
         return list_leaves(build_result(self.result.metadata, self.result.outputs))
 
-    def _require_success(self) -> None:
-        if (failure := self.result.info.failure) is not None:
-            raise build_run_failed_error(self.result.info.id, failure, self.result.metadata)
+    def require_success(self) -> None:
+        if self.failures:
+            raise build_run_failed_error(self.result, self.failures)
 
     def _deserialize_outputs(self) -> dict[int, Any]:
-        try:
+        with explain_deserialization_error(self.result.info.id):
             import_run_classes(self.result.metadata)
             return {
                 output.task_index: deserialize_value(self.serialized_outputs[output.task_index])
                 for output in self.result.outputs
             }
-        except Exception as error:
-            raise SerializationError(
-                f"cannot deserialize the outputs of run {self.result.info.id}: {error!r}; they "
-                "are still stored, so read them in a process that can import their classes"
-            ) from error
 
 
-def build_run_failed_error(run_id: RunId, failure: RunFailure, metadata: bytes) -> RunFailedError:
+@contextlib.contextmanager
+def explain_deserialization_error(run_id: RunId) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        raise SerializationError(
+            f"cannot deserialize the outputs of run {run_id}: {error!r}; they "
+            "are still stored, so read them in a process that can import their classes"
+        ) from error
+
+
+def add_upstream_calls(page: FailurePage) -> list[RunFailure]:
+    """Return the failures of `page`, with the literals of their nearest and furthest ancestors."""
+    calls = {
+        task_index: TaskCall(task_index, name, text)
+        for task_index, (name, arguments) in page.calls.items()
+        if (text := preview_arguments(arguments))
+    }
+    for failure, task_indices in zip(page.failures, page.traced_indices, strict=True):
+        failure.upstream_calls = [calls[index] for index in task_indices[1:] if index in calls]
+        del failure.upstream_calls[MAX_REPORTED_CALL_COUNT // 2 : -MAX_REPORTED_CALL_COUNT // 2]
+        # An executor that crashed or timed out has not described its arguments.
+        if not failure.failure.arguments_text and failure.task_index in calls:
+            failure.failure.arguments_text = calls[task_indices[0]].arguments_text
+    return page.failures
+
+
+def build_run_failed_error(result: RunResult, failures: Sequence[RunFailure]) -> RunFailedError:
+    failure, metadata = failures[0], result.metadata
     task_key = None
     task_keys = get_task_keys(metadata) or []  # The tasks of a returned graph have none.
     if failure.task_index is not None and failure.task_index < len(task_keys):
         task_key = task_keys[failure.task_index]
-    error = RunFailedError(describe_failure(run_id, failure, task_key), run_id, failure.task_name)
+    message = describe_failures(result.info, failures, task_key)
+    error = RunFailedError(message, result.info.id, failure.task_name)
     if failure.failure.pickled_exception is not None:
         # The message is complete without the cause, whose class may be missing in this process.
         with contextlib.suppress(Exception):
@@ -96,6 +124,27 @@ def combine_errors(error: RunFailedError, cause: BaseException | None) -> RunFai
     return combined_error
 
 
+def describe_failures(
+    info: RunInfo, failures: Sequence[RunFailure], task_key: str | None = None
+) -> str:
+    """Describe the first of `failures` in full, and each other one without its traceback."""
+    lines = []
+    for item in failures[1:]:
+        failure = item.failure
+        lines.append(
+            f"Also failed: {item.task_name}({failure.arguments_text}) "
+            f"(task_index={item.task_index}): {failure.type_name}: {failure.message:.200}"
+        )
+        lines += _describe_upstream_calls(item)
+    if info.failed_count > 1:
+        lines.append(
+            f"{info.failed_count} tasks failed; Run.list_failures() and `caravel failures "
+            f"{info.id}` show each with its traceback"
+        )
+    first_text = describe_failure(info.id, failures[0], task_key)
+    return "\n".join([first_text, *map(escape_control_characters, lines)])
+
+
 def describe_failure(run_id: RunId, run_failure: RunFailure, task_key: str | None = None) -> str:
     failure = run_failure.failure
     if run_failure.task_index is None:
@@ -108,9 +157,17 @@ def describe_failure(run_id: RunId, run_failure: RunFailure, task_key: str | Non
     ]
     if failure.arguments_text:
         lines.append(f"Arguments: {failure.arguments_text}")
+    lines += _describe_upstream_calls(run_failure)
     if failure.traceback_text:
         lines += ["Remote traceback:", _add_source_lines(failure.traceback_text).rstrip()]
     return escape_control_characters("\n".join(lines))
+
+
+def _describe_upstream_calls(failure: RunFailure) -> list[str]:
+    return [
+        f"  Upstream: {call.task_name}({call.arguments_text}) (task_index={call.task_index})"
+        for call in failure.upstream_calls
+    ]
 
 
 def _add_source_lines(traceback_text: str) -> str:

@@ -1,14 +1,18 @@
 """The blocking handle of a saved run."""
 
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from typing import Any, Generic, Protocol, TypeVar, cast
 
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
+from caravel.client.log_stream import LogStream
 from caravel.client.options import SUBMIT_TIMEOUT_S
+from caravel.client.output_nodes import OutputNodes
+from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import open_progress_display, render_run_html
 from caravel.client.router import REQUEST_TIMEOUT_S
-from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo, TaskLog
+from caravel.graph.nodes import Node
+from caravel.protocol.client_messages import RunFailure, RunInfo, RunStatus, TaskInfo, TaskLog
 from caravel.protocol.errors import CaravelError
 
 T = TypeVar("T")
@@ -28,6 +32,7 @@ class Run(Generic[T_co]):
         self.id = async_run.id
         self._async_run = async_run
         self._run_coroutine = run_coroutine
+        self._output_nodes: OutputNodes | None = None
 
     def __repr__(self) -> str:
         return f"Run(id={self.id!r})"
@@ -67,6 +72,38 @@ class Run(Generic[T_co]):
         )
         return download.build_partial_value(default)
 
+    def iter_completed(self, timeout: float | None = None) -> Iterator[tuple[OutputPath, Any]]:
+        """Yield `(path, value)` for each output as it commits.
+
+        `path` is the tuple of keys and indices that leads to the output in the result. A failed run
+        raises `RunFailedError` after its last output. `timeout` limits the whole iteration.
+        """
+        stream = OutputStream(self._async_run, Deadline(timeout))
+        while not stream.is_finished:
+            batch = self._run_coroutine(stream.download_batch())
+            yield from stream.load_batch(batch)
+        batch.require_success()
+
+    def get_output(self, *path: Any) -> Node[Any]:
+        """Return a node for this completed run's result, or for its item at `path`.
+
+        The data stays on the cluster. A submitted run keeps it, also if this run is then deleted.
+        """
+        if self._output_nodes is None:
+            self._output_nodes = self._run_coroutine(self._async_run.read_output_nodes())
+        return self._output_nodes.get_node(path)
+
+    def replay_task(self, index: int, timeout: float | None = None) -> Any:
+        """Call the task `index` in this thread, with the run's code, arguments and inputs.
+
+        Inputs that are not durable are recomputed here. `timeout` limits the downloads.
+        """
+        return self._run_coroutine(self._async_run.prepare_replay(index, timeout)).call_task()
+
+    def list_failures(self, limit: int | None = None) -> list[RunFailure]:
+        """Return each failed task so far, with the literal arguments of its ancestors."""
+        return self._run_coroutine(self._async_run.list_failures(limit))
+
     def list_tasks(self) -> list[TaskInfo]:
         """Return the worker, attempts, times, digest and log indices of each task."""
         return self._run_coroutine(self._async_run.list_tasks())
@@ -74,6 +111,12 @@ class Run(Generic[T_co]):
     def get_logs(self) -> list[TaskLog]:
         """Return what the tasks wrote to standard output and standard error."""
         return self._run_coroutine(self._async_run.get_logs())
+
+    def iter_logs(self) -> Iterator[TaskLog]:
+        """Yield what the tasks write, also while they run, until the run is final."""
+        stream = LogStream()
+        while not stream.is_finished:
+            yield from self._run_coroutine(self._async_run.read_new_logs(stream))
 
     def cancel(self) -> None:
         """Fail the run and stop its tasks. A final run keeps its status."""

@@ -1,6 +1,7 @@
 """Saving a compiled graph as exactly one run."""
 
 import asyncio
+import collections
 import random
 
 from caravel.client.deadline import Deadline
@@ -15,10 +16,12 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import RunId, generate_run_id, get_shard_index
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
+from caravel.store.runs.reports import list_stored_imports
 
 # The only shard on which all clients agree, whichever version of the shard map each has.
 IDEMPOTENCY_SHARD_INDEX = 0
@@ -28,10 +31,14 @@ MIN_REPLY_TIME_S = 0.5
 
 
 async def submit_compiled_graph(
-    router: ShardRouter, graph: CompiledGraph, options: SubmitOptions
+    router: ShardRouter,
+    graph: CompiledGraph,
+    options: SubmitOptions,
+    imports: RunImports | None = None,
+    deadline: Deadline | None = None,
 ) -> RunId:
-    deadline = Deadline(options.timeout)
-    fixed_index = None if options.idempotency_key is None else IDEMPOTENCY_SHARD_INDEX
+    deadline = deadline or Deadline(options.timeout)
+    fixed_index = _select_fixed_shard(options, imports)
     shard_index, receipts = await _prepare_shard(router, graph, fixed_index, deadline)
     # From here on the request may reach a leader, so the shard and the run ID never change.
     request = SubmitRun(
@@ -50,6 +57,7 @@ async def submit_compiled_graph(
         is_shared=options.shared,
         parent_run_id=running_task.run_id,
         graph_fingerprint=options.graph_fingerprint,
+        imports=imports,
     )
     while True:
         try:
@@ -59,6 +67,16 @@ async def submit_compiled_graph(
                 raise _build_unsaved_error(error) from None
         await asyncio.sleep(STALE_RECEIPTS_DELAY_S)
         _, request.receipts = await _prepare_shard(router, graph, shard_index, deadline)
+
+
+def _select_fixed_shard(options: SubmitOptions, imports: RunImports | None) -> int | None:
+    """A run goes to the shard with most bytes of its `imports`, which then need no copy."""
+    if options.idempotency_key is not None:
+        return IDEMPOTENCY_SHARD_INDEX
+    sizes = collections.Counter[int]()
+    for output in list_stored_imports(imports.list_outputs()).values() if imports else ():
+        sizes[get_shard_index(output.run_id)] += output.reference.size
+    return max(sizes, key=sizes.__getitem__, default=None)
 
 
 async def send_until_admitted(

@@ -22,6 +22,7 @@ from caravel.graph.metadata import (
 )
 from caravel.graph.nodes import Binding, Node, task
 from caravel.graph.options import validate_environment_variables
+from caravel.graph.run_outputs import find_output_sources
 from caravel.graph.traversal import (
     OrderedGraph,
     check_limit,
@@ -32,6 +33,7 @@ from caravel.protocol.code_limits import MAX_RESULT_CLASSES_SIZE
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
+from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.serialization.classes import register_class
 from caravel.serialization.context.capture import get_extended_context, override_variables
 from caravel.serialization.context.record import ClientContext
@@ -40,6 +42,7 @@ from caravel.serialization.pickler import is_class_pickled_by_value, serialize_c
 from caravel.serialization.task_state.references import ReferenceCollector
 
 _ARRAY_MODULE_NAME = b"caravel.serialization.arrays"
+_save_output = task(return_value, name="save_output")
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -47,6 +50,9 @@ class CompiledGraph:
     plan: Plan
     stored_blobs: dict[BlobId, bytes]
     module_names: frozenset[str] = frozenset()  # Those that the tasks refer to or import.
+    referenced_outputs: dict[int, ImportedOutput] = dataclasses.field(default_factory=dict)
+    # Compiles the same outputs with the last two arguments of `compile_outputs`.
+    recompile: Callable[[Sequence[int], bool], "CompiledGraph"] | None = None
 
 
 @contextlib.contextmanager
@@ -64,9 +70,15 @@ def pause_garbage_collection() -> Iterator[None]:
 
 @pause_garbage_collection()
 def compile_outputs(
-    outputs: Any, environment_variables: Mapping[str, str] | None = None
+    outputs: Any,
+    environment_variables: Mapping[str, str] | None = None,
+    copied_indices: Sequence[int] = (),
+    computes_call_keys: bool = False,
 ) -> CompiledGraph:
-    """Compile the ancestors of `outputs`: a node, or nested lists, tuples and dicts of nodes."""
+    """Compile the ancestors of `outputs`: a node, or nested lists, tuples and dicts of nodes.
+
+    The output tasks `copied_indices` keep their indices, and each passes its value to a new one.
+    """
     variables = validate_environment_variables(environment_variables)
     if not (output_nodes := list_output_nodes(outputs)):
         # A run has at least one task, so that task returns the empty result.
@@ -74,25 +86,41 @@ def compile_outputs(
         output_nodes = [outputs]
     references = ReferenceCollector()
     graph = OrderedGraph(output_nodes, references)
+    if copies := {
+        graph.nodes[item]: _save_output.bind(graph.nodes[item]) for item in copied_indices
+    }:
+        for node in copies.values():
+            graph.add_ancestors(node)
+        outputs = map_leaves(lambda node: copies.get(node, node), outputs)
+        output_nodes = list_leaves(outputs)
     shape = map_leaves(graph.task_indices.__getitem__, outputs)
     result_shape = serialize_to_bytes(shape, references, "a dict key in outputs")
 
     blobs = BlobTable()
     functions = FunctionTable(graph, references)
     spec = build_environment(functions.data)
+    spec.computes_call_keys = computes_call_keys
 
     @functools.cache
     def add_environment(context: ClientContext) -> BlobId:
         spec.context = override_variables(get_extended_context(context), variables)
         return blobs.add_blob(serialize_environment(spec))
 
-    class_tokens, class_definitions = _serialize_result_classes(functions, references)
-    metadata = RunMetadata(result_shape, class_tokens, class_definitions, _encode_keys(graph))
+    roots = itertools.chain(references.roots, *(item.collector.roots for item in functions.data))
+    classes = [root for root in dict.fromkeys(roots) if isinstance(root, type)]
+    metadata = RunMetadata(result_shape, *_serialize_result_classes(classes), _encode_keys(graph))
+    local_classes = itertools.filterfalse(is_class_pickled_by_value, classes)
+    metadata.local_class_names = [f"{cls.__module__}:{cls.__qualname__}" for cls in local_classes]
     plan = build_plan(
         graph, functions, output_nodes, blobs, add_environment, encode_metadata(metadata)
     )
+    sources = find_output_sources(graph.nodes, functions.distinct_bindings)
     return CompiledGraph(
-        plan, blobs.stored_blobs, module_names=_list_module_names(graph, functions)
+        plan,
+        blobs.stored_blobs,
+        module_names=_list_module_names(graph, functions),
+        referenced_outputs={index: source.output for index, source in sources.items()},
+        recompile=functools.partial(compile_outputs, outputs, variables),
     )
 
 
@@ -195,12 +223,8 @@ def _add_function_literals(
         )
 
 
-def _serialize_result_classes(
-    functions: FunctionTable, references: ReferenceCollector
-) -> tuple[list[str], bytes]:
-    """Return the tokens and definitions of the classes that a reader could not import."""
-    roots = itertools.chain(references.roots, *(item.collector.roots for item in functions.data))
-    classes = [root for root in dict.fromkeys(roots) if isinstance(root, type)]
+def _serialize_result_classes(classes: list[type]) -> tuple[list[str], bytes]:
+    """Return the tokens and definitions of those `classes` that a reader could not import."""
     if not (classes := list(filter(is_class_pickled_by_value, classes))):
         return [], b""
     try:

@@ -1,15 +1,18 @@
 """`Plan.metadata`: what any client needs to turn a run's outputs into its result."""
 
+import contextlib
 import copy
+import pkgutil
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
+from caravel.protocol.errors import SerializationError
 from caravel.protocol.structs import Record
 from caravel.protocol.versions import remove_format_version
-from caravel.serialization.classes import import_classes
+from caravel.serialization.classes import import_classes, resolve_class
 from caravel.serialization.values import deserialize_value
 
 _FORMAT_VERSION = 1
@@ -20,6 +23,7 @@ class RunMetadata(Record):
     class_tokens: list[str]
     class_definitions: bytes
     compressed_task_keys: bytes | None
+    local_class_names: list[str] = []  # Each is "module:qualified_name".
 
 
 def encode_metadata(metadata: RunMetadata) -> bytes:
@@ -42,9 +46,27 @@ def import_run_classes(metadata: bytes) -> None:
     import_classes(decoded.class_tokens, decoded.class_definitions)
 
 
+def list_run_classes(metadata: bytes) -> list[type]:
+    """Return the user's classes that the run's outputs may refer to, as far as they load here."""
+    import_run_classes(metadata)
+    decoded, classes = _decode_metadata(metadata), []
+    for token in decoded.class_tokens:
+        with contextlib.suppress(SerializationError):
+            classes.append(resolve_class(token))
+    for name in decoded.local_class_names:
+        with contextlib.suppress(ImportError, AttributeError):
+            classes.append(pkgutil.resolve_name(name))
+    return classes
+
+
+def load_result_shape(metadata: bytes) -> Any:
+    """Return the submitted outputs, with a task index in place of each node."""
+    return deserialize_value(_decode_metadata(metadata).result_shape)
+
+
 def build_result(metadata: bytes, values: Sequence[Any]) -> Any:
     """Arrange `values`, which are in the order of `Plan.output_indices`, in the submitted shape."""
-    shape = deserialize_value(_decode_metadata(metadata).result_shape)
+    shape = load_result_shape(metadata)
     output_indices = sorted(set(list_leaves(shape)))
     return map_leaves(dict(zip(output_indices, values, strict=True)).__getitem__, shape)
 
@@ -52,7 +74,7 @@ def build_result(metadata: bytes, values: Sequence[Any]) -> Any:
 def build_partial_result(
     metadata: bytes, values_by_task_index: Mapping[int, Any], default: object
 ) -> Any:
-    shape = deserialize_value(_decode_metadata(metadata).result_shape)
+    shape = load_result_shape(metadata)
     return map_leaves(lambda task_index: values_by_task_index.get(task_index, default), shape)
 
 
@@ -73,6 +95,17 @@ def list_leaves(structure: Any) -> list[Any]:
     leaves: list[Any] = []
     map_leaves(leaves.append, structure)
     return leaves
+
+
+def iterate_leaves(
+    structure: Any, path: tuple[Any, ...] = ()
+) -> Iterator[tuple[tuple[Any, ...], Any]]:
+    """Yield each leaf, after the keys and indices that lead to it."""
+    if not isinstance(structure, (dict, list, tuple)):
+        yield path, structure
+        return
+    for key, item in structure.items() if isinstance(structure, dict) else enumerate(structure):
+        yield from iterate_leaves(item, (*path, key))
 
 
 def _decode_metadata(metadata: bytes) -> RunMetadata:

@@ -10,6 +10,7 @@ from collections.abc import Callable, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
 from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
+from caravel.graph.signatures import check_signature
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.structs import convert_to_exact_str
@@ -48,7 +49,8 @@ class Binding:
 class Node(Dependency, Generic[R_co]):
     """One call of a task. As an argument of another call, it stands for this call's output."""
 
-    __slots__ = ("arguments", "binding", "key", "keyword_names", "task")
+    __slots__ = ("arguments", "binding", "key", "keyword_names", "source", "task")
+    source: Any  # The `OutputSource` of a node from `Run.get_output`. Unset in others.
 
     def __init__(
         self,
@@ -93,6 +95,10 @@ _get_output_roots = operator.attrgetter("output_roots")
 class _BindingCache(UntrackedState):
     binding: Binding | None = None
 
+    def __init__(self) -> None:
+        # The argument counts and keyword names that fit the function's signature.
+        self.valid_calls: set[tuple[int, tuple[str, ...]]] = set()
+
 
 class Task(Generic[P, R_co]):
     """A function and its options. Calling a task calls the function in this process."""
@@ -126,6 +132,9 @@ class Task(Generic[P, R_co]):
         if kwargs:
             args += tuple(kwargs.values())
             keyword_names = tuple(map(convert_to_exact_str, kwargs))
+        if (call := (len(args), keyword_names)) not in self._cache.valid_calls:
+            check_signature(self.name, self.function, *call)
+            self._cache.valid_calls.add(call)
         if _IMMUTABLE_TYPES.issuperset(map(type, args)):
             return Node(self, args, keyword_names, None, self.create_binding(()))
         root_sets: dict[Any, None] = {}

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from caravel.graph.call_keys import compute_call_keys
 from caravel.graph.compiler import BlobTable, build_plan, pause_garbage_collection
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import return_value
@@ -13,9 +14,11 @@ from caravel.graph.traversal import OrderedGraph
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import ReturnedGraph
 from caravel.serialization.context.record import ClientContext
+from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, serialize_environment
 from caravel.serialization.task_state.references import ReferenceCollector
 
+_OWN_ENVIRONMENT_ID = b"environment"
 _collect_results = task(return_value, name="collect_results")
 
 
@@ -46,4 +49,9 @@ def serialize_returned_graph(value: object, environment: EnvironmentSpec) -> byt
         graph, FunctionTable(graph, references), [result_node], blobs, add_environment
     )
     positions = {graph.task_indices[node]: position for position, node in input_nodes.items()}
-    return msgspec.msgpack.encode((ReturnedGraph(plan, positions), blobs.stored_blobs))
+    returned_graph = ReturnedGraph(plan, positions)
+    if environment.computes_call_keys:
+        own_blobs = {_OWN_ENVIRONMENT_ID: serialize_environment(environment)}
+        hasher = CallHasher(blobs.inline_blobs | blobs.stored_blobs | own_blobs)
+        returned_graph.call_keys = compute_call_keys(plan, hasher, _OWN_ENVIRONMENT_ID)
+    return msgspec.msgpack.encode((returned_graph, blobs.stored_blobs))

@@ -12,6 +12,7 @@ from caravel.graph.functions import FunctionTable
 from caravel.graph.metadata import map_leaves
 from caravel.graph.nodes import Node
 from caravel.graph.returned_graphs import bind_result
+from caravel.graph.run_outputs import get_output
 from caravel.graph.traversal import OrderedGraph, serialize_to_bytes
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
@@ -74,6 +75,9 @@ class _SequentialGraph(OrderedGraph):
         """Store the task's output, or return the graph that computes it."""
         task_index, node = self.next_index, self.nodes[self.next_index]
         self.next_index += 1
+        if node.task is get_output:
+            self.outputs[task_index] = node.source.download_data()
+            return None
         inputs = []
         for input_index in self.input_indices[task_index]:
             inputs.append(deserialize_value(self.outputs[input_index]))

@@ -36,7 +36,7 @@ class OrderedGraph:
         self.literal_blobs = self._encoder.literal_table.blobs
         for node in output_nodes:
             if node not in self.task_indices:
-                self._add_ancestors(node)
+                self.add_ancestors(node)
         check_limit("task_count", len(self.nodes), MAX_TASK_COUNT)
         check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
 
@@ -48,7 +48,7 @@ class OrderedGraph:
         )
         self.literal_indices[task_index] = tuple(literal_indices)
 
-    def _add_ancestors(self, output_node: Node[Any]) -> None:
+    def add_ancestors(self, output_node: Node[Any]) -> None:
         task_indices = self.task_indices
         stack = [self._enter_node(output_node)]
         while stack:

@@ -8,6 +8,13 @@ from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.membership import MemberChange, Membership
 from caravel.protocol.plan import Plan
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.run_data_messages import (
+    FollowLogs,
+    ListFailures,
+    ReadTasks,
+    RunImports,
+    WatchOutputs,
+)
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
 
@@ -25,11 +32,26 @@ class RunStatus(enum.StrEnum):
         return self in (RunStatus.COMPLETED, RunStatus.FAILED)
 
 
+class TaskCall(Record):
+    task_index: int
+    task_name: str
+    arguments_text: str
+
+
 class RunFailure(Record):
     task_index: int | None  # None for a cancelled run.
     task_name: str | None
     attempt_count: int
     failure: TaskFailure
+    # The ancestors with literal arguments, nearest first. Only `Run.list_failures` sets them.
+    upstream_calls: list[TaskCall] = []
+
+
+class FailurePage(Record):
+    failure_count: int
+    failures: list[RunFailure] = []
+    traced_indices: list[list[int]] = []  # For each failure: its task, then ancestors.
+    calls: dict[int, tuple[str, bytes]] = {}  # By traced task: its name and encoded arguments.
 
 
 class FunctionProgress(Record):
@@ -53,6 +75,8 @@ class RunInfo(Record):
     stall_reason: str | None = None  # Why an unfinished run is not moving.
     pool: str = DEFAULT_POOL
     is_shared: bool = False  # Whether every user may read the run.
+    failed_count: int = 0  # Tasks that have failed for good. With `finish_branches`, several can.
+    reused_count: int = 0  # Committed tasks whose output is from an earlier run.
 
 
 class TaskInfo(Record):
@@ -76,12 +100,19 @@ class TaskInfo(Record):
     restore_count: int  # Recomputations of the committed output.
     parent_index: int | None = None  # The task that returned the graph with this task.
     result_index: int | None = None  # If the task returned a graph: the task with its value.
+    is_reused: bool = False  # Its output is from an earlier run.
 
 
 class TaskLog(Record):
     task_index: int
     task_name: str
     text: str
+
+
+class LogPage(Record):
+    logs: list[TaskLog]  # Of ended attempts.
+    running_logs: list[TaskLog]  # All that each running attempt has written so far.
+    is_final: bool
 
 
 class RunResult(Record):
@@ -157,6 +188,7 @@ class SubmitRun(Message):
     is_shared: bool = False
     graph_fingerprint: bytes = b""  # Must equal that of the first run with `idempotency_key`.
     parent_run_id: RunId | None = None  # Set if a task submits the run.
+    imports: RunImports | None = None
 
 
 class RetryRun(Message):
@@ -269,6 +301,10 @@ RequestBody = (
     | ListRuns
     | ListTasks
     | GetLogs
+    | FollowLogs
+    | ListFailures
+    | ReadTasks
+    | WatchOutputs
     | CancelRun
     | DeleteRun
     | ListWorkers

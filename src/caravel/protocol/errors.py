@@ -29,6 +29,10 @@ class GraphTooLargeError(GraphError):
     """A graph exceeds a limit in `caravel.protocol.limits`."""
 
 
+class SignatureError(GraphError, TypeError):
+    """The arguments of `bind` do not fit the function's parameters."""
+
+
 class SerializationError(CaravelError):
     """A function, argument or output cannot be serialized or deserialized."""
 

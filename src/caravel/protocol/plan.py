@@ -57,6 +57,7 @@ class ReturnedGraph(Record):
     plan: Plan
     # These tasks of `plan` stand for inputs of the returning task, at these positions.
     input_positions: dict[int, int]
+    call_keys: list[bytes] = []  # By task index, in a run that may reuse outputs for them.
 
 
 def pack_indices(values: Iterable[int]) -> bytes:

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_blob_id
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
 from caravel.protocol.placement import InputSummary, TaskEstimate
 from caravel.protocol.plan import ReturnedGraph, TaskTemplate
@@ -30,8 +30,12 @@ class OutputReference(Record):
     holder: WorkerId | None
     generation: int  # Advances whenever `holder` changes.
     inline_data: bytes | None
-    is_stored: bool  # A durable blob under `build_output_blob_id` holds the output.
+    is_stored: bool  # A durable blob under `get_blob_id` holds the output.
     reader_count: int = 1  # The number of successors, or 1 if there is none.
+    source_run_id: RunId | None = None  # The run that stored the output, if that is another one.
+
+    def get_blob_id(self, run_id: RunId) -> BlobId:
+        return build_output_blob_id(self.source_run_id or run_id, self.digest)
 
     @property
     def size_per_reader(self) -> int:

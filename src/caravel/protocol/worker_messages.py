@@ -124,8 +124,17 @@ class AdoptOutputs(TaskCommand):
     outputs: list[tuple[int, int]]  # (task_index, generation)
 
 
+class RunningLogs(Message):
+    """The reply to `ReadRunningLogs`."""
+
+    request_id: int
+    logs: list[tuple[int, int, str]]  # (task_index, epoch, text)
+
+
 AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs
-UnloggedMessage = Register | Heartbeat | Load | Delegate | RequestOffer | CollectInputs | HandOver
+UnloggedMessage = (
+    RunningLogs | Register | Heartbeat | Load | Delegate | RequestOffer | CollectInputs | HandOver
+)
 WorkerToStore = AnyTaskCommand | UnloggedMessage
 
 
@@ -213,6 +222,13 @@ class Membership(Message):
     shards: list[list[str]]
 
 
+class ReadRunningLogs(Message):
+    """Asks what the running tasks of a run have written so far."""
+
+    request_id: int
+    run_id: RunId
+
+
 class DrainRequest(Message):
     """Tells the worker to hand over its tasks and outputs, then exit."""
 
@@ -239,6 +255,7 @@ StoreToWorker = (
     | Ownership
     | Membership
     | DrainRequest
+    | ReadRunningLogs
     | Offer
     | HandOver
     | WideJoinOpened

@@ -70,6 +70,7 @@ class RaftNode:
             self._handle_disconnect,
             lambda connection: self._snapshots.accept_transfer(connection),
         )
+        self.credentials = credentials
         self._network: PeerNetwork = PeerNetwork(identity, credentials, callbacks)
         listener.add_channel(CHANNEL, WireMessage, self._network.accept_connection)
 

@@ -121,15 +121,26 @@ def deserialize_value(data: memoryview | bytes) -> Any:
         raise IncompatibleVersionError(
             f"value_format={bytes(value_format)!r} is unknown; use the cluster's Caravel version"
         )
+    pickle_data, views = _split_buffers(memoryview(data))
+    buffers = [bytearray(view) if view.readonly else view for view in views]
+    return _CanonicalUnpickler(io.BytesIO(pickle_data), buffers=buffers).load()
+
+
+def split_value(data: memoryview | bytes) -> tuple[memoryview, list[memoryview]] | None:
+    """Return the pickle of a value and its buffers, or None if the value is `bytes`."""
     view = memoryview(data)
+    if view[:1] == _BUFFERS_FORMAT:
+        return _split_buffers(view)
+    return (view[1:], []) if view[:1] in (_SCALAR_FORMAT, _PICKLE_FORMAT) else None
+
+
+def _split_buffers(view: memoryview) -> tuple[memoryview, list[memoryview]]:
     _, buffer_count, pickle_size = _BUFFERS_HEADER.unpack_from(view)
     sizes_format = f"<{buffer_count}Q"
     offset = _BUFFERS_HEADER.size + struct.calcsize(sizes_format) + pickle_size
-    stream = io.BytesIO(view[offset - pickle_size : offset])
-    buffers = []
+    pickle_data, buffers = view[offset - pickle_size : offset], []
     for size in struct.unpack_from(sizes_format, view, _BUFFERS_HEADER.size):
         offset += -offset % BUFFER_ALIGNMENT
-        buffer = view[offset : offset + size]
-        buffers.append(bytearray(buffer) if view.readonly else buffer)
+        buffers.append(view[offset : offset + size])
         offset += size
-    return _CanonicalUnpickler(stream, buffers=buffers).load()
+    return pickle_data, buffers

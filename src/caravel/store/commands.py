@@ -4,8 +4,9 @@ import msgspec
 
 from caravel.protocol.client_messages import DeleteRun, PutUser, SetShardAddresses
 from caravel.protocol.errors import CaravelError
-from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan
+from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import remove_format_version
@@ -24,6 +25,8 @@ class AddRun(Message):
     receipts: list[BlobReceipt]
     idempotency_key: str | None
     graph_fingerprint: bytes = b""
+    imports: RunImports | None = None
+    copy_receipts: dict[BlobId, list[BlobReceipt]] = {}  # Of the imports from other shards.
 
 
 class AddRetry(Message):

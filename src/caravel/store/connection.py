@@ -23,6 +23,7 @@ from caravel.protocol.client_messages import (
     SubmitRun,
     WatchRun,
 )
+from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.store.leader_link import LeaderLink
 from caravel.transport.credentials import Credentials
 
@@ -40,7 +41,7 @@ class _PendingCall:
     def build_resent_request(self) -> Request:
         """A new leader would otherwise restart a watch, and reply after the caller's timeout."""
         body = self.request.body
-        if isinstance(body, WatchRun):
+        if isinstance(body, WatchRun | WatchOutputs):
             remaining_s = max(self.started_at + body.timeout_s - time.monotonic(), 0.0)
             body = msgspec.structs.replace(body, timeout_s=remaining_s)
         return Request(self.request.request_id, body)

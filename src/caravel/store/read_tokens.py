@@ -8,7 +8,7 @@ import hmac
 import msgspec
 
 from caravel.protocol.client_messages import RunResult
-from caravel.protocol.identifiers import BlobId, build_output_blob_id
+from caravel.protocol.identifiers import BlobId
 from caravel.transport.credentials import Principal
 
 
@@ -22,7 +22,7 @@ def add_read_tokens(cluster_secret: bytes, principal: Principal, result: RunResu
     """Return a copy of `result`, which `principal` may read, with a token per stored output."""
     read_tokens = {
         output.task_index: create_read_token(
-            cluster_secret, principal, build_output_blob_id(result.info.id, output.digest)
+            cluster_secret, principal, output.get_blob_id(result.info.id)
         )
         for output in result.outputs
         if output.is_stored

@@ -41,7 +41,7 @@ from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.run_capture import RunCapture
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader, decode_record, encode_record
-from caravel.store.runs.reports import build_run_result, list_blob_ids
+from caravel.store.runs.reports import build_run_result, list_blob_ids, list_stored_imports
 from caravel.store.runs.table import RunTable, RunTableSnapshot
 
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
@@ -205,15 +205,25 @@ class ShardState:
 
     def _add_run(self, operation: AddRun) -> Outcome:
         header, plan = operation.header, operation.plan
-        if not self.ledger.are_receipts_current(operation.receipts, plan.stored_blob_ids):
+        if not self._has_all_blobs(operation):
             return StaleReceiptsError(
                 f"run_id={header.run_id} was not saved: its blob receipts are outdated; "
                 "upload the blobs again"
             )
         self._add_key(operation)
-        self.table.add_run(header, plan)
+        self.table.add_run(header, plan, imports=operation.imports)
         self._effects.added_run_ids.append(header.run_id)
         return header.run_id
+
+    def _has_all_blobs(self, operation: AddRun) -> bool:
+        """An imported blob needs no receipts while another run's reference keeps it."""
+        are_current = self.ledger.are_receipts_current
+        if operation.imports is not None:
+            blob_ids = list_stored_imports(operation.imports.list_outputs()).keys()
+            for blob_id in blob_ids - self.find_referenced_blobs(list(blob_ids)):
+                if not are_current(operation.copy_receipts.get(blob_id, []), [blob_id]):
+                    return False
+        return are_current(operation.receipts, operation.plan.stored_blob_ids)
 
     def _add_retry(self, operation: AddRetry) -> Outcome:
         failed_record = decode_record(zlib.decompress(operation.archive))

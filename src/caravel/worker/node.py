@@ -23,6 +23,8 @@ from caravel.protocol.worker_messages import (
     HandOver,
     HoldersSuspected,
     Membership,
+    ReadRunningLogs,
+    RunningLogs,
     StoreToWorker,
 )
 from caravel.store.blobs.client import BlobClient
@@ -105,6 +107,9 @@ class WorkerNode:
             self._runner.data_plane.fetcher.sources.suspect_sources(message.worker_ids)
         elif type(message) is HandOver:
             self._handle_hand_over(message)
+        elif type(message) is ReadRunningLogs:
+            logs = self._runner.list_running_logs(message.run_id)
+            self._network.send_to_store(shard_index, RunningLogs(message.request_id, logs))
         elif type(message) is DrainRequest:
             self._drain_request.set()
         self._scheduler.handle_store_message(shard_index, message)

@@ -52,6 +52,7 @@ class EnvironmentSpec(Record):
     package_data: list[PackageData] = []
     distributions: list[dict[str, str]] = []  # The metadata files of each local distribution.
     version_1: Version1Spec | None = None  # Set by `decode_environment`, and never stored.
+    computes_call_keys: bool = False  # Returned graphs may reuse the outputs of an earlier run.
 
 
 initializing_module_names: set[str] = set()

@@ -109,6 +109,7 @@ class FunctionCapture:
         buffers = self._store_buffers(pickler.buffers)
         blob_ids = [item.blob_id for item in self.literals]
         stored = StoredFunction(order_imports(module_names), data, buffers, blob_ids)
+        stored.submodule_names = list(collector.submodule_names)
         self.data = encode_function(stored)
         self.output_roots = intern_roots(collector.output_roots)
         self.instance_indices = {key: index for index, key in enumerate(collector.instances)}

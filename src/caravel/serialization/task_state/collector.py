@@ -15,7 +15,6 @@ import typing
 from collections.abc import Iterable
 from typing import Any
 
-from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.annotations import get_annotations
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
@@ -76,7 +75,6 @@ from caravel.serialization.task_state.state_reducers import (
     list_cache_entries,
     reduce_function,
 )
-from caravel.serialization.values import deserialize_value, serialize_value
 
 # The import system, `warnings`, pytest and IPython bind these.
 _SYSTEM_NAME = re.compile(
@@ -89,12 +87,6 @@ _IDENTIFIER = re.compile(r"[^\W\d]\w*")
 
 class _Remainder:
     """Pickles as the roots that are pending by then."""
-
-
-@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _serialize_code(code: types.CodeType, file_name: str) -> bytes:
-    """`file_name` is part of the cache key, since the equality of code ignores it."""
-    return b"".join(serialize_value(code))
 
 
 def _is_user_root(root: Root) -> bool:
@@ -112,6 +104,7 @@ class StateCollector(ReferenceCollector):
         self.sources: dict[str, ModuleSource] = {}
         self.closures: list[ImportClosure] = []
         self.module_names: dict[str, None] = {}  # The modules that it uses, of any kind.
+        self.submodule_names: dict[str, None] = {}  # See `StoredFunction`.
         self.code_paths: dict[CodePaths, None] = {}
         self._search = search
         self._pending_roots = collections.deque[Root]()
@@ -248,9 +241,9 @@ class StateCollector(ReferenceCollector):
                 break
             full_name += f".{name}"
         self._add_root(full_name)
-        items: list[object] = [Call(importlib.import_module, full_name)] * (
-            full_name != module_name
-        )
+        if full_name != module_name:
+            self.submodule_names[full_name] = None
+        items: list[object] = []
         namespace = resolve_namespace(full_name)
         for name in names[full_name.count(".") - module_name.count(".") :][:1]:
             value = namespace.get(name)
@@ -425,8 +418,6 @@ class StateCollector(ReferenceCollector):
     def reduce_value(self, value: Any) -> Any:
         if type(value) is _Remainder:
             return self._reduce_remainder()
-        if type(value) is types.CodeType:
-            return deserialize_value, (_serialize_code(value, value.co_filename),)
         if type(value) is UnavailableValue:  # A task binds further tasks.
             return UnavailableValue, (object.__getattribute__(value, "message"),)
         if value is sys.stdout or value is sys.stderr:

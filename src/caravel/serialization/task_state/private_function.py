@@ -90,6 +90,8 @@ class PrivateFunction:
     def _deserialize_function(self) -> Any:
         if self._stored is None:
             return deserialize_value(self._value_data)
+        for name in self._stored.submodule_names:
+            importlib.import_module(name)
         literals = [memoryview(load_buffer()) for load_buffer in self.buffer_loaders]
         buffers = [
             bytearray(item) if isinstance(item, bytes) else literals[item[0]][item[1] : item[2]]

@@ -9,6 +9,7 @@ import types
 import typing
 from typing import Any
 
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import is_native_class, register_class, resolve_class
 from caravel.serialization.generators import compute_generator_key, is_generator, reduce_generator
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
@@ -34,12 +35,19 @@ from caravel.serialization.task_state.state_reducers import (
     reduce_function,
     reduce_instance,
 )
+from caravel.serialization.values import deserialize_value, serialize_value
 
 Root = GlobalPath | type | str
 """A global, a class, or the name of a module that a task may import."""
 
 _HOOK_NAMES = frozenset({"__new__", "__getattr__", "__getattribute__", "__setitem__"})
 _PLAIN_BASE_CLASSES = frozenset({object, dict, abc.ABC, typing.Generic})
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _serialize_code(code: types.CodeType, file_name: str) -> bytes:
+    """`file_name` is part of the cache key, since the equality of code ignores it."""
+    return b"".join(serialize_value(code))
 
 
 class ReferenceCollector:
@@ -71,6 +79,8 @@ class ReferenceCollector:
             return self._reduce_class(value)
         if cls is types.FunctionType:
             return self._reduce_function(value)
+        if cls is types.CodeType:
+            return deserialize_value, (_serialize_code(value, value.co_filename),)
         if cls is types.CellType:
             return reduce_cell(value)
         if issubclass(cls, types.ModuleType):

@@ -18,6 +18,9 @@ class StoredFunction(Record):
     # The random generators of which other tasks have a copy: in arguments, and in the payload.
     shared_generator_keys: list[int] | None = None  # None if there are none of either kind.
     shared_generator_indices: list[int] = []
+    # Installed submodules to import, such as "numpy.random". The pickle omits them, so that it
+    # does not change once the client has imported one lazily.
+    submodule_names: list[str] = []
 
 
 _decode_function = msgspec.msgpack.Decoder(StoredFunction).decode

@@ -1,6 +1,7 @@
 """Dispatches the requests of clients and sends the replies."""
 
 import asyncio
+import functools
 import logging
 import weakref
 from typing import Any
@@ -10,16 +11,19 @@ import msgspec
 from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import WorkerId, get_worker_address
+from caravel.protocol.run_data_messages import FollowLogs, ListFailures, ReadTasks, WatchOutputs
 from caravel.protocol.worker_messages import DrainRequest
 from caravel.raft.node import RaftNode
 from caravel.store.commands import CancelActiveRun
 from caravel.store.leader.batcher import CommandBatcher
-from caravel.store.leader.permissions import require_admin, require_owner
+from caravel.store.leader.permissions import may_read_code, require_admin, require_owner
 from caravel.store.leader.run_queries import RunQueries
+from caravel.store.leader.running_logs import RunningLogReader
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.submissions import RunSubmissions
-from caravel.store.read_tokens import add_read_tokens
+from caravel.store.read_tokens import add_read_tokens, create_read_token
 from caravel.store.runs.reports import list_logs, list_tasks
+from caravel.store.runs.task_reports import list_failures, read_task_definitions
 from caravel.store.state import ShardState
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import Connection
@@ -52,6 +56,7 @@ class ClientGateway:
         batcher: CommandBatcher,
         registry: WorkerRegistry,
         submissions: RunSubmissions,
+        running_logs: RunningLogReader,
     ) -> None:
         self.queries = RunQueries(state, raft, registry)
         self._state = state
@@ -59,6 +64,7 @@ class ClientGateway:
         self._batcher = batcher
         self._registry = registry
         self._submissions = submissions
+        self._running_logs = running_logs
         self._tasks: set[asyncio.Task[None]] = set()
         self._submission_tasks = weakref.WeakValueDictionary[str, asyncio.Task[None]]()
         self._watch_tasks: dict[Connection, set[asyncio.Task[None]]] = {}
@@ -68,7 +74,7 @@ class ClientGateway:
             send_reply(connection, request.request_id, self._state.table.count_outstanding_tasks())
             return
         # Only watches end with their connection: a repeated submission waits for the first one.
-        is_watch = isinstance(request.body, messages.WatchRun)
+        is_watch = isinstance(request.body, messages.WatchRun | WatchOutputs)
         tasks = self._watch_tasks.setdefault(connection, set()) if is_watch else self._tasks
         if len(tasks) >= limits.MAX_PENDING_REQUEST_COUNT:
             logger.warning("closing a connection at pending_request_count=%d", len(tasks))
@@ -91,7 +97,7 @@ class ClientGateway:
 
     async def _answer_request(self, connection: Connection, request: messages.Request) -> None:
         try:
-            value = await self._execute_request(connection.principal, request.body)
+            value = await self._execute_request(connection, request.body)
         except errors.NotLeaderError:
             connection.close()  # The client repeats the request on a new connection.
         except errors.CaravelError as error:
@@ -105,10 +111,12 @@ class ClientGateway:
                 value = add_read_tokens(connection.signing_key, connection.principal, value)
             send_reply(connection, request.request_id, value)
 
-    async def _execute_request(self, principal: Principal, body: messages.RequestBody) -> Any:
+    async def _execute_request(self, connection: Connection, body: messages.RequestBody) -> Any:
+        principal = connection.principal
+        issue_token = functools.partial(create_read_token, connection.signing_key, principal)
         match body:
             case messages.SubmitRun():
-                return await self._submissions.submit_run(principal, body)
+                return await self._submissions.submit_run(principal, body, issue_token)
             case messages.WatchRun():
                 return await self.queries.watch_run(principal, body)
             case messages.ListRuns():
@@ -117,6 +125,16 @@ class ClientGateway:
                 return list_tasks(await self.queries.read_record(principal, run_id), start, stop)
             case messages.GetLogs(run_id):
                 return list_logs(await self.queries.read_record(principal, run_id))
+            case FollowLogs(run_id, start):
+                return await self._follow_logs(principal, run_id, start)
+            case WatchOutputs():
+                return await self.queries.watch_outputs(principal, body)
+            case ListFailures(run_id, start, stop):
+                return list_failures(*await self.queries.read_graph(principal, run_id), start, stop)
+            case ReadTasks(run_id, task_indices):
+                record, graph = await self.queries.read_graph(principal, run_id)
+                has_code = may_read_code(principal, record.header.user)
+                return read_task_definitions(record, graph, task_indices, issue_token, has_code)
             case messages.RetryRun(run_id, new_run_id):
                 if self._state.is_saved(new_run_id):
                     return new_run_id
@@ -152,6 +170,12 @@ class ClientGateway:
                 await self._raft.confirm_read()
                 return list(self._state.users.values())
         return None
+
+    async def _follow_logs(self, principal: Principal, run_id: str, start: int) -> messages.LogPage:
+        record = await self.queries.read_record(principal, run_id)
+        run = self._state.table.runs.get(run_id)
+        running_logs = await self._running_logs.read_logs(run) if run else []
+        return messages.LogPage(list_logs(record)[start:], running_logs, record.status.is_final)
 
     async def _check_owner(self, principal: Principal, run_id: str, verb: str) -> None:
         require_owner(principal, await self.queries.read_owner(run_id), verb)

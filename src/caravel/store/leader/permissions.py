@@ -44,5 +44,10 @@ def redact_run_info(principal: Principal, info: RunInfo) -> RunInfo:
     )
 
 
+def may_read_code(principal: Principal, owner: str) -> bool:
+    """Sharing a run does not share its code, variables and arguments."""
+    return _may_read(principal, owner, is_shared=False)
+
+
 def _may_read(principal: Principal, owner: str, is_shared: bool) -> bool:
     return is_shared or principal.name == owner or principal.role != "user"

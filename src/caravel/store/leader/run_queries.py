@@ -11,6 +11,7 @@ from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, Watch
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_LISTED_RUN_COUNT
+from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.raft.node import RaftNode
 from caravel.store.history.run_history import matches_query
 from caravel.store.leader.permissions import redact_run_info, require_reader
@@ -22,7 +23,8 @@ from caravel.store.leader.stalls import (
     find_deadlocked_pools,
 )
 from caravel.store.runs.record import RunRecord, decode_record
-from caravel.store.runs.reports import build_run_info
+from caravel.store.runs.reports import build_partial_result, build_run_info
+from caravel.store.runs.task_graph import TaskGraph
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
 
@@ -39,13 +41,37 @@ class RunQueries:
         self._deadlocked_pools: set[str] = set()
         self._deadlock_expiry_time = 0.0
         # The last archived record that was read, since a client lists its tasks page by page.
-        self._record_cache: dict[RunId, RunRecord] = {}
+        self._record_cache: dict[RunId, tuple[RunRecord, TaskGraph]] = {}
         self._watches: dict[RunId, set[asyncio.Future[RunResult]]] = {}
+        # By run: its count of committed outputs, and the event that is set when that changes.
+        self._output_watches: dict[RunId, tuple[int, asyncio.Event]] = {}
 
     def complete_watches(self, result: RunResult) -> None:
         for future in self._watches.pop(result.info.id, ()):
             if not future.cancelled():
                 future.set_result(result)
+
+    def complete_output_watches(self) -> None:
+        for run_id, (output_count, event) in list(self._output_watches.items()):
+            run = self._state.table.runs.get(run_id)
+            if run is None or len(run.record.committed_output_indices) > output_count:
+                del self._output_watches[run_id]
+                event.set()
+
+    async def watch_outputs(self, principal: Principal, request: WatchOutputs) -> RunResult:
+        runs, run_id = self._state.table.runs, request.run_id
+        if run := runs.get(run_id):
+            require_reader(principal, run.record.header.user, run.record.header.is_shared)
+            if (output_count := len(run.record.committed_output_indices)) <= request.start:
+                _, event = self._output_watches.setdefault(run_id, (output_count, asyncio.Event()))
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(event.wait(), min(request.timeout_s, MAX_WATCH_S))
+            if run_id in runs:
+                result = build_partial_result(run.record, run.graph, request.start)
+                if not result.outputs:
+                    self._add_stall_reason(result.info)
+                return result
+        return await self.watch_run(principal, WatchRun(run_id, 0.0, include_outputs=True))
 
     async def watch_run(self, principal: Principal, request: WatchRun) -> RunResult:
         result = None
@@ -81,19 +107,23 @@ class RunQueries:
         return msgspec.msgpack.decode(data, type=RunResult)
 
     async def read_record(self, principal: Principal, run_id: RunId) -> RunRecord:
-        record = await self._read_record(run_id)
-        require_reader(principal, record.header.user, record.header.is_shared)
-        return record
+        return (await self.read_graph(principal, run_id))[0]
 
-    async def _read_record(self, run_id: RunId) -> RunRecord:
+    async def read_graph(self, principal: Principal, run_id: RunId) -> tuple[RunRecord, TaskGraph]:
+        record, graph = await self._read_graph(run_id)
+        require_reader(principal, record.header.user, record.header.is_shared)
+        return record, graph
+
+    async def _read_graph(self, run_id: RunId) -> tuple[RunRecord, TaskGraph]:
         await self._raft.confirm_read()
         if run := self._state.table.runs.get(run_id):
-            return run.record
+            return run.record, run.graph
         if run_id in self._record_cache and self._state.get_history_state(run_id) == "finished":
             return self._record_cache[run_id]
         if (archive := await self._state.history.read_detail(run_id, "archive")) is None:
             raise self._state.build_missing_run_error(run_id)
-        self._record_cache = {run_id: decode_record(archive)}
+        record = decode_record(archive)
+        self._record_cache = {run_id: (record, TaskGraph(record.plan, record.expansions))}
         return self._record_cache[run_id]
 
     async def list_runs(self, principal: Principal, query: ListRuns) -> list[RunInfo]:

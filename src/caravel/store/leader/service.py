@@ -6,9 +6,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from caravel.raft.node import RaftNode
+from caravel.store.blobs.client import BlobClient
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.client_gateway import ClientGateway
+from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
 from caravel.store.state import BatchEffects, ShardState
@@ -39,10 +41,15 @@ class LeaderService:
             added_count = len(run.record.outputs) - run.record.plan.task_count
             self.admission.extend_run(run_id, {"task_count": added_count})
         registry = self.workers.registry
-        submissions = RunSubmissions(
-            shard_index, state, raft, self.batcher, registry, self.admission
+        copier = OutputCopier(
+            shard_index, state, lambda: BlobClient(get_shards(), raft.credentials)
         )
-        self.clients = ClientGateway(state, raft, self.batcher, registry, submissions)
+        submissions = RunSubmissions(
+            shard_index, state, raft, self.batcher, registry, self.admission, copier
+        )
+        self.clients = ClientGateway(
+            state, raft, self.batcher, registry, submissions, self.workers.running_logs
+        )
         self._schedule_tick()
 
     def handle_effects(self, effects: BatchEffects) -> None:
@@ -55,6 +62,7 @@ class LeaderService:
         for result in effects.final_results:
             self.admission.release_run(result.info.id)
             self.clients.queries.complete_watches(result)
+        self.clients.queries.complete_output_watches()
 
     def close(self) -> None:
         self._timer.cancel()

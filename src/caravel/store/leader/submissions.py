@@ -18,19 +18,22 @@ from caravel.protocol.errors import (
     RunStateError,
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
-from caravel.protocol.package_versions import select_package_versions
+from caravel.protocol.package_versions import parse_package_versions, select_package_versions
 from caravel.protocol.plan import Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name
+from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.output_imports import OutputCopier, validate_imports
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
 from caravel.store.leader.stalls import check_needs
 from caravel.store.runs.record import RunHeader, RunRecord, encode_record
 from caravel.store.runs.retry_records import checkpoint_mismatched_function
+from caravel.store.runs.task_reports import TokenIssuer
 from caravel.store.runs.validation import validate_plan
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
@@ -38,6 +41,7 @@ from caravel.transport.credentials import Principal
 # Validating a larger plan on the event loop would delay commits and heartbeats.
 MAX_INLINE_VALIDATION_SIZE = 1 * limits.MIB
 MAX_FINGERPRINT_SIZE = 32
+WORKER_POLL_INTERVAL_S = 0.05
 MAX_OPERATION_SIZE = limits.MAX_RAFT_PAYLOAD_SIZE - limits.KIB
 
 
@@ -50,6 +54,7 @@ class RunSubmissions:
         batcher: CommandBatcher,
         registry: WorkerRegistry,
         admission: AdmissionControl,
+        copier: OutputCopier,
     ) -> None:
         self._shard_index = shard_index
         self._state = state
@@ -57,10 +62,13 @@ class RunSubmissions:
         self._batcher = batcher
         self._registry = registry
         self._admission = admission
+        self._copier = copier
         # By run ID, or by user and idempotency key. Set when the submission has an outcome.
         self._in_flight: dict[RunId | tuple[str, str], asyncio.Event] = {}
 
-    async def submit_run(self, principal: Principal, request: SubmitRun) -> RunId:
+    async def submit_run(
+        self, principal: Principal, request: SubmitRun, issue_token: TokenIssuer
+    ) -> RunId:
         user = request.user or principal.name
         require_owner(principal, user, "submit")
         plan, key = request.plan, request.idempotency_key
@@ -77,6 +85,11 @@ class RunSubmissions:
         fingerprint = request.graph_fingerprint
 
         async def prepare_operation() -> AddRun:
+            # After an election, the workers that are still connecting determine the versions.
+            while (
+                request.imports and request.imports.package_versions and not self._has_all_workers()
+            ):
+                await asyncio.sleep(WORKER_POLL_INTERVAL_S)
             self._check_python_version(request.python_version)
             plan.python_version = get_minor_version(request.python_version)
             check_needs(plan, header.pool, self._registry)
@@ -91,6 +104,11 @@ class RunSubmissions:
                 await asyncio.to_thread(validate_plan, plan)
             else:
                 validate_plan(plan)
+            if request.imports is not None:
+                imports = operation.imports = _select_valid_imports(request.imports, plan)
+                await asyncio.to_thread(validate_imports, imports, plan, issue_token)
+                operation.copy_receipts = await self._copier.copy_outputs(imports)
+                _check_operation_size(operation)
             return operation
 
         return await self._save_run(header, plan, key, fingerprint, prepare_operation)
@@ -176,8 +194,11 @@ class RunSubmissions:
             and registration.python_version == plan.python_version
             and not session.heartbeat.is_draining
         )
-        is_complete = len(sessions) >= self._registry.previous_worker_count
-        return select_package_versions(client_versions, worker_versions, is_complete)
+        return select_package_versions(client_versions, worker_versions, self._has_all_workers())
+
+    def _has_all_workers(self) -> bool:
+        """Return False while the workers of the previous leader are still connecting."""
+        return len(self._registry.sessions) >= self._registry.previous_worker_count
 
     def _check_python_version(self, client_version: str) -> None:
         # Until a worker connects, the store's own version is the best evidence.
@@ -187,6 +208,15 @@ class RunSubmissions:
                 f"the client runs Python {client_version:.20} and the cluster runs Python "
                 f"{', '.join(versions)}; pickled code needs the same minor version"
             )
+
+
+def _select_valid_imports(imports: RunImports, plan: Plan) -> RunImports:
+    """Reuse nothing if a package version differs. Equal tasks use packages that both runs list."""
+    versions = parse_package_versions(plan.templates[0].package_versions if plan.templates else "")
+    reused_versions = parse_package_versions(imports.package_versions)
+    if all(versions.get(name, version) == version for name, version in reused_versions.items()):
+        return imports
+    return RunImports(imports.referenced_outputs)
 
 
 def _compute_client_key(principal: Principal, user: str, client_id: bytes) -> bytes:

@@ -20,6 +20,7 @@ from caravel.protocol.worker_messages import (
     Membership,
     Register,
     RequestOffer,
+    RunningLogs,
     TaskCommand,
     UnloggedMessage,
     WorkerToStore,
@@ -33,6 +34,7 @@ from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers
+from caravel.store.leader.running_logs import RunningLogReader
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.leader.silence_limit import (
     ACTIVE_SILENCE_TICK_COUNT,
@@ -71,6 +73,7 @@ class WorkerGateway:
             state.table, self.registry, self.send_offer, batcher.add_command
         )
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
+        self.running_logs = RunningLogReader(self.registry)
         self.suspicion_count = 0
         self.on_activity: Callable[[], None] = lambda: None
         self._state = state
@@ -246,6 +249,8 @@ class WorkerGateway:
             case CollectInputs():
                 if hints := self.hints.get_run_hints(message.run_id):
                     self.send_messages(hints.joins.add_collector(message.task_index, worker_id))
+            case RunningLogs():
+                self.running_logs.handle_reply(message)
             case Register():
                 session.connection.close()
 

@@ -8,6 +8,7 @@ from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.worker_messages import CommandResult, CommitTask
 from caravel.store.runs.record import AddedTask, Expansion
+from caravel.store.runs.reuse import reuse_returned_tasks
 from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.task_graph import TaskGraph
 
@@ -26,12 +27,19 @@ def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) 
         run.fail_task(parent_index, failure)
         return CommandResult(command.request_id, [], [], is_output_rejected=True)
     _add_blobs(run, graph.plan, blob_ids)
-    task_indices = add_expansion(run, _convert_graph(run, parent_index, graph))
+    expansion, run_indices = _convert_graph(run, parent_index, graph)
+    task_indices = list(add_expansion(run, expansion))
     empty_output = OutputReference(parent_index, command.output.digest, 0, None, 0, b"", False)
     run.record_commit(command, empty_output)
+    if record.reuse is not None and parent_index in record.reuse.reusing_indices:
+        reuse_returned_tasks(run, record.reuse, graph, run_indices)
+    if is_result_reused := record.outputs[-1] is not None:
+        task_indices += run.get_successors(task_indices[-1])
     ready_indices = [index for index in task_indices if not record.pending_input_counts[index]]
     for task_index in ready_indices:
         run.mark_ready(task_index, command.worker_id)
+    if is_result_reused:
+        run.finish_if_done()
     result = run.build_result(command.request_id, ready_indices, command.spec_count)
     result.committed_index = parent_index
     return result
@@ -108,8 +116,10 @@ def _add_blobs(run: ActiveRun, plan: Plan, new_blob_ids: list[BlobId]) -> None:
     run.context.new_blob_ids += new_blob_ids
 
 
-def _convert_graph(run: ActiveRun, parent_index: int, graph: ReturnedGraph) -> Expansion:
-    """Translate the indices of the returned plan to those of the run."""
+def _convert_graph(
+    run: ActiveRun, parent_index: int, graph: ReturnedGraph
+) -> tuple[Expansion, list[int]]:
+    """Translate the indices of the returned plan to those of the run, and return those too."""
     plan_graph = TaskGraph(graph.plan)
     parent_inputs, parent_template = run.get_inputs(parent_index), run.get_template(parent_index)
     start_index = len(run.record.outputs)
@@ -127,7 +137,7 @@ def _convert_graph(run: ActiveRun, parent_index: int, graph: ReturnedGraph) -> E
         tasks.append(
             AddedTask(template_indices[key], input_indices, *plan_graph.get_arguments(index))
         )
-    return Expansion(parent_index, tasks)
+    return Expansion(parent_index, tasks), run_indices
 
 
 def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) -> int:

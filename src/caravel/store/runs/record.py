@@ -8,6 +8,7 @@ from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.run_data_messages import ReuseTable
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.versions import remove_format_version
@@ -90,6 +91,15 @@ class Expansion(Record):
     tasks: list[AddedTask]
 
 
+class ReuseState(Record):
+    """The outputs of an earlier run that the tasks of returned graphs may take."""
+
+    table: ReuseTable
+    reusing_indices: dict[int, None]  # The tasks whose inputs are all in `matched_indices`.
+    matched_indices: dict[int, None]  # The tasks that equal one of the earlier run.
+    match_counts: dict[bytes, int] = {}  # By signature.
+
+
 class RunRecord(Record):
     """The lists from `pending_input_counts` to `commits` have one item per task."""
 
@@ -118,6 +128,11 @@ class RunRecord(Record):
     expansions: list[Expansion] = []
     edge_count: int = 0  # As `plan_size`, it includes the expansions, and is set by the first.
     plan_size: int = 0
+    reuse: ReuseState | None = None
+    reused_indices: dict[int, None] = {}
+    committed_output_indices: list[int] = []  # The tasks of the run's outputs, in commit order.
+    task_failures: list[RunFailure] = []  # Without their logs.
+    failure_size: int = 0
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

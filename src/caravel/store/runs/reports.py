@@ -1,11 +1,15 @@
 """Read-only views of a run record, finished or not."""
 
+import itertools
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResult, TaskInfo, TaskLog
-from caravel.protocol.identifiers import BlobId, build_output_blob_id
+from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
+from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.store.runs.record import FaultCounts, RunRecord
 from caravel.store.runs.task_graph import TaskGraph
 
@@ -35,6 +39,8 @@ def build_run_info(
         functions=list(functions.values()),
         is_shared=header.is_shared,
         pool=header.pool,
+        failed_count=len(record.task_failures),
+        reused_count=len(record.reused_indices),
     )
 
 
@@ -56,13 +62,30 @@ def build_run_result(
     return RunResult(info, list(filter(None, outputs)), record.plan.metadata)
 
 
+def build_partial_result(record: RunRecord, graph: TaskGraph, start: int) -> RunResult:
+    """Return the outputs of an unfinished run, without the first `start` that committed."""
+    outputs = [
+        replace(output, task_index=graph.get_origin_index(index))
+        for index in record.committed_output_indices[start:]
+        if (output := record.outputs[index])
+    ]
+    metadata = record.plan.metadata if outputs and not start else b""
+    return RunResult(build_run_info(record), outputs, metadata)
+
+
 def list_blob_ids(record: RunRecord) -> list[BlobId]:
     """Return the durable blobs that the run references."""
-    return record.plan.stored_blob_ids + [
-        build_output_blob_id(record.header.run_id, output.digest)
-        for output in record.outputs
-        if output is not None and output.is_stored
+    run_id, table = record.header.run_id, record.reuse.table if record.reuse else {}
+    return [
+        *record.plan.stored_blob_ids,
+        *[item.get_blob_id(run_id) for item in record.outputs if item and item.is_stored],
+        *list_stored_imports(itertools.chain.from_iterable(table.values())),
     ]
+
+
+def list_stored_imports(outputs: Iterable[ImportedOutput]) -> dict[BlobId, ImportedOutput]:
+    stored_outputs = (output for output in outputs if output.reference.is_stored)
+    return {output.reference.get_blob_id(output.run_id): output for output in stored_outputs}
 
 
 def list_logs(record: RunRecord) -> list[TaskLog]:
@@ -76,13 +99,10 @@ def list_logs(record: RunRecord) -> list[TaskLog]:
 
 def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
     graph = TaskGraph(record.plan, record.expansions)
-    parent_indices: list[int | None] = [None] * record.plan.task_count
-    for expansion in record.expansions:
-        parent_indices += [expansion.parent_index] * len(expansion.tasks)
     no_faults = FaultCounts()
     tasks = []
     for index in range(max(start, 0), min(stop, len(record.outputs))):
-        inputs, parent_index = list(graph.get_inputs(index)), parent_indices[index]
+        inputs, parent_index = list(graph.get_inputs(index)), graph.get_parent_index(index)
         # The first tasks of a returned graph wait only for the task that returned it.
         if (
             parent_index is not None
@@ -91,6 +111,9 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
         ):
             inputs.append(parent_index)
         commit, output = record.commits[index], record.outputs[index]
+        commit_index = commit.log_index if commit else None
+        if commit_index == record.ready_indices[index] and index in record.reused_indices:
+            commit = None  # The run imported the output, and knows no execution.
         assignment = record.assignments.get(index)
         faults = record.fault_counts.get(index, no_faults)
         ready_at, result_index = None, graph.get_result_index(index)
@@ -113,11 +136,12 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 digest=output.digest.hex() if output else None,
                 size=output.size if output else None,
                 ready_index=record.ready_indices[index],
-                commit_index=commit.log_index if commit else None,
+                commit_index=commit_index,
                 loss_count=faults.loss_count,
                 restore_count=faults.restore_count,
                 parent_index=parent_index,
                 result_index=None if result_index == index else result_index,
+                is_reused=index in record.reused_indices,
             )
         )
     return tasks

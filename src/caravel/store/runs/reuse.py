@@ -1,39 +1,102 @@
-"""Carries the durable outputs and the expansions of a failed run over to its retry."""
+"""Commits the outputs of earlier runs in a run: for a retry, `reuse` and `get_output`.
+
+A durable output comes with its ancestors, as outputs without a holder. An ancestor that another
+task reads is restored with its committed digest, so no result combines two outputs of one task.
+"""
 
 from msgspec.structs import replace
 
-from caravel.store.runs.expansions import add_expansion
-from caravel.store.runs.record import RunRecord
+from caravel.protocol.plan import ReturnedGraph
+from caravel.protocol.run_data_messages import ImportedOutput, RunImports
+from caravel.protocol.tasks import OutputReference
+from caravel.store.runs.matching import match_tasks, select_reused_outputs
+from caravel.store.runs.record import Commit, ReuseState, RunRecord
 from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.task_graph import TaskGraph
 
 
 def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
-    """Commit those outputs in `run`, and their ancestors as outputs without a holder.
-
-    An ancestor that another task reads is therefore restored with its committed digest, and the
-    result never combines two different outputs of one task.
-    """
+    """`run` is the retry of `failed_record`, and already has its expansions."""
     record = run.record
-    record.checkpointed_names = failed_record.checkpointed_names
+    record.checkpointed_names, record.reuse = failed_record.checkpointed_names, failed_record.reuse
     record.edge_count, record.plan_size = failed_record.edge_count, failed_record.plan_size
-    for expansion in failed_record.expansions:
-        add_expansion(run, expansion)
+    if record.checkpointed_names:
+        record.reuse = None  # It may have the output whose restore gave other bytes.
     reused_outputs = [output for output in failed_record.outputs if output and output.is_durable]
     for output in reused_outputs:  # The list grows by the ancestors.
         task_index = output.task_index
         if record.outputs[task_index] is not None:
             continue
-        record.outputs[task_index] = replace(output, holder=None)
-        record.commits[task_index] = failed_record.commits[task_index]
+        _commit_reused_output(run, output, failed_record.commits[task_index])
         record.ready_indices[task_index] = failed_record.ready_indices[task_index]
-        record.pending_output_count -= task_index in run.graph.output_indices
-        record.template_commit_counts[run.get_template_index(task_index)] += 1
-        # Its inputs are reused too, so its counter ends at -1 and it never becomes ready.
-        record.pending_input_counts[task_index] -= 1
-        for successor in run.get_successors(task_index):
-            record.pending_input_counts[successor] -= 1
         for input_index in run.get_inputs(task_index):
-            record.pending_reader_counts[input_index] -= 1
             if input_output := failed_record.outputs[input_index]:
                 reused_outputs.append(input_output)
-    run.remaining_task_count = len(record.outputs) - sum(record.template_commit_counts)
+
+
+def import_outputs(run: ActiveRun, imports: RunImports) -> None:
+    for task_index, output in sorted((imports.reused_outputs | imports.referenced_outputs).items()):
+        _import_output(run, task_index, output)
+    if imports.reuse_table:
+        run.record.reuse = ReuseState(
+            imports.reuse_table,
+            dict.fromkeys(imports.reusing_indices),
+            dict.fromkeys(imports.matched_indices),
+        )
+
+
+def reuse_returned_tasks(
+    run: ActiveRun, state: ReuseState, graph: ReturnedGraph, run_indices: list[int]
+) -> None:
+    """`run_indices` has the index in `run` of each task of `graph`, which `run` has just gained."""
+    plan_graph, outputs = TaskGraph(graph.plan), run.record.outputs
+    digests = {
+        index: output.digest
+        for index in graph.input_positions
+        if (output := outputs[run_indices[index]])
+    }
+    call_keys = graph.call_keys[: len(run_indices)]
+    matches = match_tasks(plan_graph, call_keys, digests, state.table, state.match_counts)
+    state.matched_indices.update((run_indices[index], None) for index in matches)
+    new_indices = [index for index in range(len(run_indices)) if index not in digests]
+    for task_index in map(run_indices.__getitem__, new_indices):
+        origin_indices = map(run.graph.get_origin_index, run.get_inputs(task_index))
+        if all(index in state.matched_indices for index in origin_indices):
+            state.reusing_indices[task_index] = None
+    executed_indices = [index for index in new_indices if index not in matches] + new_indices[-1:]
+    for index, item in sorted(select_reused_outputs(plan_graph, matches, executed_indices).items()):
+        _import_output(run, run_indices[index], item)
+        if item.reference.is_stored:
+            run.context.new_blob_ids.append(item.reference.get_blob_id(item.run_id))
+
+
+def _import_output(run: ActiveRun, task_index: int, output: ImportedOutput) -> None:
+    log_index, now = run.context.log_index, run.context.now
+    reference = replace(
+        output.reference,
+        task_index=task_index,
+        generation=0,
+        reader_count=len(run.get_successors(task_index)) or 1,
+    )
+    if reference.is_stored:
+        reference.source_run_id = reference.source_run_id or output.run_id
+    commit = Commit(output.producer_id, log_index, now, now, output.duration_s, 0.0)
+    _commit_reused_output(run, reference, commit)
+    run.record.ready_indices[task_index] = log_index
+
+
+def _commit_reused_output(run: ActiveRun, output: OutputReference, commit: Commit | None) -> None:
+    record, task_index = run.record, output.task_index
+    record.outputs[task_index] = replace(output, holder=None)
+    record.commits[task_index] = commit
+    record.reused_indices[task_index] = None
+    if task_index in run.graph.output_indices:
+        run.count_run_output(task_index)
+    record.template_commit_counts[run.get_template_index(task_index)] += 1
+    run.remaining_task_count -= 1
+    # Its inputs are committed too, so its counter ends at -1 and it never becomes ready.
+    record.pending_input_counts[task_index] -= 1
+    for successor in run.get_successors(task_index):
+        record.pending_input_counts[successor] -= 1
+    for input_index in run.get_inputs(task_index):
+        record.pending_reader_counts[input_index] -= 1

@@ -4,7 +4,7 @@ Each log entry carries the values of its proposer. Log application reads only th
 release computes the same replicated state from one log.
 """
 
-from caravel.protocol import executor_limits, limits
+from caravel.protocol import executor_limits, limits, run_data_limits
 from caravel.protocol.structs import FrozenRecord
 
 
@@ -25,6 +25,8 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_task_count: int = 0  # These three limit a run with its expansions.
     max_edge_count: int = 0
     max_plan_size: int = 0
+    max_total_failure_size: int = 0
+    min_failure_text_length: int = 200
 
 
 CURRENT_RULES = ApplyRules(
@@ -40,6 +42,8 @@ CURRENT_RULES = ApplyRules(
     max_task_count=limits.MAX_TASK_COUNT,
     max_edge_count=limits.MAX_EDGE_COUNT,
     max_plan_size=limits.MAX_PLAN_SIZE,
+    max_total_failure_size=run_data_limits.MAX_TOTAL_FAILURE_SIZE,
+    min_failure_text_length=run_data_limits.MIN_FAILURE_TEXT_LENGTH,
 )
 
 # The constants of 0.2.1 and earlier releases. They are part of log entry format 1.

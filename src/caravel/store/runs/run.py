@@ -161,13 +161,17 @@ class ActiveRun:
         )
         self.record_commit(command, reference)
         ready_indices = self.decrement_successors(task_index, worker_id)
-        is_run_output = task_index in graph.output_indices
-        record.pending_output_count -= is_run_output
+        if is_run_output := task_index in graph.output_indices:
+            self.count_run_output(task_index)
         if is_run_output or record.failure is not None:
             self.finish_if_done()
         result = self.build_result(command.request_id, ready_indices, command.spec_count)
         result.committed_index = task_index
         return result
+
+    def count_run_output(self, task_index: int) -> None:
+        self.record.pending_output_count -= 1
+        self.record.committed_output_indices.append(task_index)
 
     def record_commit(self, command: CommitTask, reference: OutputReference) -> None:
         record, context = self.record, self.context
@@ -232,15 +236,26 @@ class ActiveRun:
         """Fail the run: now or, with `finish_branches`, once no other task can run."""
         record = self.record
         self.ownership.unassign_task(task_index)
-        if record.failure is None:
-            faults = self.get_fault_counts(task_index)
-            attempt_count = faults.failure_count + faults.crash_count + faults.isolated_loss_count
-            name = self.get_template(task_index).name
-            record.failure = RunFailure(task_index, name, max(attempt_count, 1), failure)
+        faults = self.get_fault_counts(task_index)
+        attempt_count = faults.failure_count + faults.crash_count + faults.isolated_loss_count
+        name = self.get_template(task_index).name
+        self._record_failure(RunFailure(task_index, name, max(attempt_count, 1), failure))
         if record.header.finish_branches and record.outputs[task_index] is None:
             self.finish_if_done()
         else:
             self.finish(RunStatus.FAILED)
+
+    def _record_failure(self, run_failure: RunFailure) -> None:
+        record, rules = self.record, self.context.rules
+        record.failure = record.failure or run_failure
+        failure = replace(run_failure.failure, log_text="")
+        if record.task_failures and record.failure_size >= rules.max_total_failure_size:
+            failure.message = failure.message[: rules.min_failure_text_length]
+            failure.arguments_text = failure.arguments_text[: rules.min_failure_text_length]
+            failure.traceback_text, failure.pickled_exception = "", None
+        texts = failure.message, failure.traceback_text, failure.arguments_text
+        record.failure_size += sum(map(len, texts)) + len(failure.pickled_exception or b"")
+        record.task_failures.append(replace(run_failure, failure=failure))
 
     def finish_if_done(self) -> None:
         # The end of the run would kill a restore, and leave the function's side effects half done.

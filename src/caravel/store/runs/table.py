@@ -6,6 +6,7 @@ from caravel.protocol.client_messages import RunFailure, RunStatus
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.placement import Ticket
 from caravel.protocol.plan import Plan
+from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Record
 from caravel.protocol.tasks import TaskFailure
 from caravel.protocol.worker_messages import (
@@ -20,6 +21,7 @@ from caravel.store.runs import attempts, recovery, restores
 from caravel.store.runs.command_validation import has_valid_task_indices
 from caravel.store.runs.commits import commit_task
 from caravel.store.runs.context import ApplyContext
+from caravel.store.runs.expansions import add_expansion
 from caravel.store.runs.record import (
     RunHeader,
     RunRecord,
@@ -28,7 +30,7 @@ from caravel.store.runs.record import (
     encode_record,
 )
 from caravel.store.runs.reports import list_blob_ids
-from caravel.store.runs.reuse import reuse_durable_outputs
+from caravel.store.runs.reuse import import_outputs, reuse_durable_outputs
 from caravel.store.runs.run import ActiveRun
 
 logger = logging.getLogger(__name__)
@@ -62,7 +64,11 @@ class RunTable:
         return RunTableSnapshot(records, sorted(self.worker_ids), self.committed_task_count)
 
     def add_run(
-        self, header: RunHeader, plan: Plan, failed_record: RunRecord | None = None
+        self,
+        header: RunHeader,
+        plan: Plan,
+        failed_record: RunRecord | None = None,
+        imports: RunImports | None = None,
     ) -> None:
         """Save a run with a new ID and a valid `plan`."""
         run = ActiveRun(create_record(header, plan, self.context.now), self.context)
@@ -70,7 +76,11 @@ class RunTable:
         if header.parent_run_id:
             self.nested_run_ids.add(header.run_id)
         if failed_record is not None:
+            for expansion in failed_record.expansions:
+                add_expansion(run, expansion)
             reuse_durable_outputs(run, failed_record)
+        if imports is not None:
+            import_outputs(run, imports)
         self._expected_task_count += run.remaining_task_count
         self.context.new_blob_ids.extend(list_blob_ids(run.record))
         run.start_roots()
@@ -88,10 +98,11 @@ class RunTable:
             self.worker_ids.add(command.worker_id)
             run.ownership.add_participant(command.worker_id)
             if isinstance(command, CommitTask):
-                task_count = len(run.record.outputs)
+                remaining_count = run.remaining_task_count
                 result = commit_task(run, command)
-                self.committed_task_count += result.committed_index is not None
-                self._expected_task_count += len(run.record.outputs) - task_count
+                if result.committed_index is not None:
+                    self.committed_task_count += 1
+                    self._expected_task_count += run.remaining_task_count + 1 - remaining_count
             elif isinstance(command, ClaimTasks):
                 result = run.claim_tasks(command)
             elif isinstance(command, RestoreOutputs):

@@ -29,6 +29,7 @@ class TaskGraph:
         # Between the first task of a series of expansions and the last, which computes its value.
         self._result_indices: dict[int, int] = {}
         self._origin_indices: dict[int, int] = {}
+        self._parent_indices: dict[int, int] = {}
         self.get_template_index: Callable[[int], int] = self._template_indices.__getitem__
         self.output_indices = set(unpack_indices(plan.output_indices))
         self.durable_indices = self.output_indices.copy()  # Besides the tasks of checkpoints.
@@ -69,15 +70,24 @@ class TaskGraph:
             blob_ids = [plan.literal_blob_ids[index] for index in self._literal_indices[start:stop]]
         return plan.arguments[offsets[task_index] : offsets[task_index + 1]], blob_ids
 
+    def get_parent_index(self, task_index: int) -> int | None:
+        """Return the task that returned the graph with `task_index`."""
+        return self._parent_indices.get(task_index)
+
+    def get_origin_index(self, task_index: int) -> int:
+        """Return the first task whose value `task_index` computes."""
+        return self._origin_indices.get(task_index, task_index)
+
     def get_result_index(self, task_index: int) -> int:
         """Return the task that, as far as is known, computes the value of `task_index`."""
-        origin_index = self._origin_indices.get(task_index, task_index)
+        origin_index = self.get_origin_index(task_index)
         return self._result_indices.get(origin_index, origin_index)
 
     def add_expansion(self, expansion: Expansion) -> None:
         for task_index, task in enumerate(expansion.tasks, len(self._template_indices)):
             self._template_indices.append(task.template_index)
             self._added_tasks[task_index] = task
+            self._parent_indices[task_index] = expansion.parent_index
             self._changed_successors[task_index] = []
             for input_index in task.input_indices:
                 if not isinstance(successors := self.get_successors(input_index), list):
@@ -86,7 +96,7 @@ class TaskGraph:
         parent_index, result_index = expansion.parent_index, len(self._template_indices) - 1
         self._changed_successors[result_index] = self.get_successors(parent_index)
         self._changed_successors[parent_index] = ()
-        origin_index = self._origin_indices.get(parent_index, parent_index)
+        origin_index = self.get_origin_index(parent_index)
         self._origin_indices[result_index] = origin_index
         self._result_indices[origin_index] = result_index
         if parent_index in self.output_indices:

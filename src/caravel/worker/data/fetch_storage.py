@@ -7,8 +7,9 @@ from collections.abc import Callable
 from typing import Protocol
 
 from caravel.protocol.errors import CaravelError, StorageFullError
-from caravel.protocol.identifiers import BlobId, RunId, build_output_blob_id
+from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import KIB, MIB
+from caravel.protocol.tasks import OutputReference
 from caravel.protocol.transfer_limits import MAX_STORED_OUTPUT_READ_COUNT
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.download import Download, HeapDownload
@@ -58,13 +59,16 @@ class LocalFetchStorage:
         return FileDownload(key, size, memory, self._store.spill) if may_spill else None
 
     def read_stored_output(
-        self, key: ObjectKey, size: int, on_done: Callable[[StorageFullError | None], None]
+        self,
+        key: ObjectKey,
+        reference: OutputReference,
+        on_done: Callable[[StorageFullError | None], None],
     ) -> Callable[[], object]:
         async def read_and_report() -> None:
             storage_error = None
             try:
                 async with self._read_slots:
-                    await self._read_stored_output(key, size)
+                    await self._read_stored_output(key, reference)
             except StorageFullError as error:
                 storage_error = error
             except (CaravelError, OSError) as error:
@@ -92,10 +96,10 @@ class LocalFetchStorage:
             download.on_change()
         download.buffer.release()
 
-    async def _read_stored_output(self, key: ObjectKey, size: int) -> None:
-        run_id, _, digest = key
+    async def _read_stored_output(self, key: ObjectKey, reference: OutputReference) -> None:
+        run_id, size = key[0], reference.size
         timeout_s = _STORED_READ_TIMEOUT_S + size / _MIN_STORED_READ_SIZE_PER_S
-        blob_id = build_output_blob_id(run_id, digest)
+        blob_id = reference.get_blob_id(run_id)
         if not is_bulk_size(size):
             data = await self._blob_reader.read_blob(run_id, blob_id, timeout_s)
             await self._store.add_data(key, data, is_primary=False)

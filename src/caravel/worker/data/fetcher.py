@@ -44,7 +44,10 @@ class FetchStorage(Protocol):
         """Return None if the object fits only in a spill file and `may_spill` is false."""
 
     def read_stored_output(
-        self, key: ObjectKey, size: int, on_done: Callable[[StorageFullError | None], None]
+        self,
+        key: ObjectKey,
+        reference: OutputReference,
+        on_done: Callable[[StorageFullError | None], None],
     ) -> Callable[[], object]:
         """Try to add the shard's copy to the object store. Return a function that cancels that."""
 
@@ -256,7 +259,7 @@ class Fetcher:
         elif fetch.reference.is_stored and fetch.waiters:
             self._discard_download(fetch)
             fetch.cancel_stored_read = self._storage.read_stored_output(
-                fetch.key, fetch.reference.size, functools.partial(self._finish_fetch, fetch)
+                fetch.key, fetch.reference, functools.partial(self._finish_fetch, fetch)
             )
         else:
             self._finish_fetch(fetch)

@@ -153,6 +153,14 @@ class ExecutorPool(Generic[ExecutionT]):
             execution.abort_failure = failure
             execution.executor.kill()
 
+    def list_running_logs(self, run_id: RunId) -> list[tuple[int, int, str]]:
+        """Return the items of `RunningLogs.logs`."""
+        return [
+            (execution.spec.task_index, execution.spec.epoch, text)
+            for executor, execution in self._executions.items()
+            if execution.spec.run_id == run_id and (text := executor.log.get_text())
+        ]
+
     def cancel_run(self, run_id: RunId) -> None:
         """End each execution of the run in a failure of kind `cancelled`."""
         failure = TaskFailure("cancelled", "CancelledError", "the run was released")

@@ -29,10 +29,15 @@ class TaskLog:
         self._read_pipe()
         if not self._data:
             return ""
-        data, self._data = self._data, bytearray()
+        text = self.get_text()
+        self._data, self._omitted_size = bytearray(), 0
+        return text
+
+    def get_text(self) -> str:
+        """Return the text that has arrived since the last `take_text`."""
+        data = self._data.copy()
         if self._omitted_size:
             data[_HALF_SIZE:_HALF_SIZE] = b"\n[%d bytes omitted]\n" % self._omitted_size
-            self._omitted_size = 0
         return data.decode(errors="replace")
 
     def close(self) -> None:

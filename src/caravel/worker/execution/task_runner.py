@@ -65,6 +65,7 @@ class TaskRunner:
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
             settings, self._store.arena.descriptor, self
         )
+        self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()
         self._coroutines = CoroutineGroups()
         self._fetch_durations: defaultdict[RunId, dict[int, float]] = defaultdict(dict)

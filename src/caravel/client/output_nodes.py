@@ -1,0 +1,98 @@
+"""Builds the nodes of `Run.get_output`."""
+
+import asyncio
+import functools
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from caravel.client.results import build_run_failed_error
+from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.graph.metadata import (
+    import_run_classes,
+    list_run_classes,
+    load_result_shape,
+    map_leaves,
+)
+from caravel.graph.nodes import Node
+from caravel.graph.returned_graphs import bind_result
+from caravel.graph.run_outputs import OutputSource, create_output_nodes
+from caravel.protocol.client_messages import RunResult
+from caravel.protocol.errors import RunStateError, UnknownKeyError
+from caravel.protocol.run_data_limits import MIN_OUTPUT_COPY_SIZE_PER_S
+from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.store.blobs.client import BlobClient
+
+
+class OutputNodes:
+    """One node for each output of a final run."""
+
+    def __init__(self, router: ShardRouter, result: RunResult) -> None:
+        run_id, status = result.info.id, result.info.status
+        if not status.is_final:
+            raise RunStateError(f"{run_id=} is {status}; call wait() before get_output()")
+        self._router = router
+        self._result = result
+
+    @functools.cached_property
+    def _shape(self) -> Any:
+        import_run_classes(self._result.metadata)
+        return load_result_shape(self._result.metadata)
+
+    @functools.cached_property
+    def _nodes(self) -> dict[int, Node[Any]]:
+        """Binding captures the context of the calling thread, so it waits for `get_node`."""
+        router, result, run_id = self._router, self._result, self._result.info.id
+        classes = list_run_classes(result.metadata)
+        outputs = {
+            item.task_index: ImportedOutput(
+                run_id, item, result.read_tokens.get(item.task_index, b"")
+            )
+            for item in result.outputs
+        }
+        sources = [
+            OutputSource(output, functools.partial(_download_output, router, output))
+            for output in outputs.values()
+        ]
+        return dict(zip(outputs, create_output_nodes(sources, classes), strict=True))
+
+    def get_node(self, path: tuple[Any, ...]) -> Node[Any]:
+        shape, keys = self._shape, list(path)
+        while keys and not isinstance(shape, int):
+            try:
+                if isinstance(shape, dict) and keys[0] not in shape:  # It may be a `defaultdict`.
+                    raise KeyError
+                shape = shape[keys[0]]
+            except (LookupError, TypeError):
+                raise UnknownKeyError(
+                    f"the result of run {self._result.info.id} has no item at {path=!r:.200}: "
+                    f"{keys[0]!r:.80} is not in a {type(shape).__name__} of length {len(shape)}"
+                ) from None
+            del keys[0]
+        node = bind_result(map_leaves(self._get_task_node, shape))
+        return functools.reduce(Node.__getitem__, keys, node)
+
+    def _get_task_node(self, task_index: int) -> Node[Any]:
+        if task_index not in self._nodes and (failure := self._result.info.failure):
+            raise build_run_failed_error(self._result, [failure])
+        return self._nodes[task_index]
+
+
+def _download_output(router: ShardRouter, output: ImportedOutput) -> bytes:
+    """It has its own thread and connection, since the caller may block the client's event loop."""
+    reference = output.reference
+
+    async def read_blob() -> bytes:
+        blob_client = BlobClient(router.shards, router.credentials)
+        timeout_s = REQUEST_TIMEOUT_S + reference.size / MIN_OUTPUT_COPY_SIZE_PER_S
+        blob_id, token = reference.get_blob_id(output.run_id), output.read_token
+        try:
+            return bytes(
+                await blob_client.read_blob(output.run_id, blob_id, timeout_s, read_token=token)
+            )
+        finally:
+            blob_client.close()
+
+    if reference.inline_data is not None:
+        return reference.inline_data
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(asyncio.run, read_blob()).result()

@@ -1,0 +1,148 @@
+"""Calls one task of a saved run in this process, with its stored code, arguments and inputs."""
+
+import collections
+import contextlib
+import functools
+import warnings
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from caravel.client.replay_environment import enter_environment
+from caravel.client.stored_tasks import StoredTasks
+from caravel.graph.returned_graphs import bind_result
+from caravel.graph.sequential import run_sequential
+from caravel.protocol.errors import GraphError, PermissionDeniedError, RunStateError
+from caravel.protocol.identifiers import compute_digest, is_content_blob
+from caravel.protocol.run_data_messages import TaskDefinition
+from caravel.protocol.tasks import OutputReference
+from caravel.serialization.arguments.decoder import load_arguments
+from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
+from caravel.serialization.task_state.live_state import isolate_state
+from caravel.serialization.task_state.private_function import PrivateFunction
+from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.values import deserialize_value, serialize_value
+
+
+class TaskReplay:
+    """`download_inputs` runs on the event loop, and `call_task` in the user's thread."""
+
+    def __init__(self, stored: StoredTasks, task_index: int) -> None:
+        self._stored = stored
+        self._task_index = task_index
+        self._executed_inputs: dict[int, list[int]] = {}  # Of the task and each lost ancestor.
+        self._references: dict[int, OutputReference] = {}
+        self._outputs: dict[int, bytes] = {}
+        self._load_function = functools.cache(self._create_function)
+
+    async def download_inputs(self) -> None:
+        """Read the task's ancestors, back to the durable outputs from which its inputs derive."""
+        stored, task_index = self._stored, self._task_index
+        await stored.read_tasks([task_index])
+        if is_content_blob(stored.tasks[task_index].arguments):
+            raise PermissionDeniedError(
+                f"only its owner and admins may read the code of run {stored.run_id}"
+            )
+        executed_indices, blob_ids = [task_index], {}
+        while executed_indices:
+            inputs = {index: stored.tasks[index].input_indices for index in executed_indices}
+            self._executed_inputs |= inputs
+            new_indices = [
+                item for item in set().union(*inputs.values()) if item not in stored.tasks
+            ]
+            await stored.read_tasks(new_indices)
+            executed_indices = []
+            for input_index in new_indices:
+                if (output := stored.tasks[input_index].output) is None:
+                    raise RunStateError(
+                        f"{task_index=} of run {stored.run_id} reads {input_index=}, which has no "
+                        "output; replay that task, or wait for it"
+                    )
+                reference = self._references[input_index] = output.reference
+                if reference.inline_data is not None:
+                    self._outputs[input_index] = reference.inline_data
+                elif reference.is_stored:
+                    blob_ids[input_index] = reference.get_blob_id(stored.run_id)
+                    stored.read_tokens[blob_ids[input_index]] = output.read_token
+                else:
+                    executed_indices.append(input_index)
+        needed_ids = list(blob_ids.values())
+        for task in map(stored.tasks.__getitem__, self._executed_inputs):
+            template = stored.templates[task.template_index]
+            needed_ids += [template.function_blob_id, *task.literal_blob_ids]
+            needed_ids.append(template.environment_blob_id or b"")
+        await stored.read_blobs(needed_ids)
+        self._outputs |= {index: stored.blobs[blob_id] for index, blob_id in blob_ids.items()}
+
+    def call_task(self) -> Any:
+        reader_counts = collections.Counter(
+            index for indices in self._executed_inputs.values() for index in indices
+        )
+        for task_index in self._sort_lost_ancestors():
+            task = self._stored.tasks[task_index]
+            self._outputs[task_index] = self._recompute_output(task)
+            reader_counts.subtract(task.input_indices)
+            for index in task.input_indices:
+                if not reader_counts[index]:
+                    del self._outputs[index]
+        with self._enter_task(self._stored.tasks[self._task_index]) as call:
+            return call()
+
+    def _sort_lost_ancestors(self) -> list[int]:
+        """Return them depth first, so that few outputs are in memory at once."""
+        sorted_indices: dict[int, None] = {}
+        stack = [(self._task_index, False)]
+        while stack:
+            task_index, has_inputs = stack.pop()
+            if has_inputs:
+                sorted_indices[task_index] = None
+            elif task_index in self._executed_inputs and task_index not in sorted_indices:
+                stack.append((task_index, True))
+                stack += [(index, False) for index in reversed(self._executed_inputs[task_index])]
+        return list(sorted_indices)[:-1]
+
+    def _recompute_output(self, task: TaskDefinition) -> bytes:
+        with self._enter_task(task) as call:
+            value = call()
+            try:
+                data = _serialize_as_executor(value)
+            except GraphError:  # The task returned a graph, and this run reused its result.
+                data = _serialize_as_executor(run_sequential(bind_result(value)))
+        if compute_digest(data) != self._references[task.index].digest:
+            name = self._stored.templates[task.template_index].name
+            warnings.warn(
+                f"recomputing {name} (task_index={task.index}) gave other bytes than in the run, "
+                "so the replay has other inputs; give that function checkpoint=True",
+                RuntimeWarning,
+                stacklevel=4,
+            )
+        return data
+
+    @contextlib.contextmanager
+    def _enter_task(self, task: TaskDefinition) -> Iterator[Callable[[], Any]]:
+        blobs = self._stored.blobs
+        function, environment = self._load_function(task.template_index)
+        with isolate_state(), enter_environment(environment):
+            function.import_modules()
+            call = function.prepare_call()
+            inputs = [deserialize_value(self._outputs[index]) for index in task.input_indices]
+            literals = [memoryview(blobs[blob_id]) for blob_id in task.literal_blob_ids]
+            positional, keywords = load_arguments(task.arguments, inputs, literals)
+            yield functools.partial(call, *positional, **keywords)
+
+    def _create_function(self, template_index: int) -> tuple[PrivateFunction, EnvironmentSpec]:
+        blobs, template = self._stored.blobs, self._stored.templates[template_index]
+        environment_id = template.environment_blob_id
+        spec = decode_environment(blobs[environment_id]) if environment_id else EnvironmentSpec()
+        function = PrivateFunction(blobs[template.function_blob_id])
+        function.buffer_loaders = [
+            functools.partial(bytearray, blobs[blob_id]) for blob_id in function.literal_blob_ids
+        ]
+        return function, spec
+
+
+def _serialize_as_executor(value: object) -> bytes:
+    """An executor has copies of a script's classes, which it writes as their tokens."""
+    references = ReferenceCollector()
+    segments = serialize_value(value, references)
+    has_user_code = any(not isinstance(root, str) for root in references.roots)
+    return b"".join(segments if has_user_code else serialize_value(value))

@@ -1,0 +1,1 @@
+"""Digests that are equal for equal calls, whichever process bound them. `reuse` compares them."""

@@ -1,0 +1,120 @@
+"""The key of a call: a digest of its function, globals, modules, context and arguments."""
+
+import functools
+import hashlib
+import marshal
+import sys
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from caravel.protocol.identifiers import BlobId
+from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE
+from caravel.serialization.arguments.decoder import INDIRECT_FORMAT, Location
+from caravel.serialization.arguments.previews import load_without_code
+from caravel.serialization.context.record import ClientContext
+from caravel.serialization.identity.modules import hash_modules
+from caravel.serialization.identity.pickles import PickleHasher
+from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
+from caravel.serialization.task_state.stored_function import decode_function
+
+_MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
+
+
+class CallHasher:
+    """A blob that `blobs` lacks raises `KeyError`. It reads no blob that is one large literal."""
+
+    def __init__(self, blobs: Mapping[BlobId, bytes]) -> None:
+        self._blobs = blobs
+        self._hash_code = functools.cache(self._compute_code_digest)
+        self._load_environment = functools.cache(self._read_environment)
+        self._hash_literal = functools.cache(_compute_literal_digest)
+
+    def compute_call_key(
+        self,
+        function_blob_id: BlobId,
+        environment_blob_id: BlobId | None,
+        arguments: bytes,
+        literal_blob_ids: Sequence[BlobId],
+    ) -> bytes:
+        argument_format, expressions, keyword_names = load_without_code(arguments)
+        if argument_format == INDIRECT_FORMAT:
+            data = self._read_location(expressions, literal_blob_ids)
+            _, expressions, keyword_names = load_without_code(data)
+        for index, item in enumerate(expressions):
+            if type(item) is tuple and type(item[0]) is not int:
+                expressions[index] = self._hash_expression(literal_blob_ids, *item)
+        content = self._hash_code(function_blob_id, environment_blob_id), expressions, keyword_names
+        return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()[:16]
+
+    def _hash_expression(
+        self, blob_ids: Sequence[BlobId], location: Location, references: list[Any] | None = None
+    ) -> object:
+        """The position of a literal in the run's blobs depends on the other tasks."""
+        if isinstance(location, tuple) and location[2] > MAX_PACKED_LITERAL_SIZE:
+            digest = blob_ids[location[0]]
+        else:
+            digest = self._hash_literal(self._read_location(location, blob_ids), references is None)
+        return digest, references and [
+            item if isinstance(item, int) else self._hash_expression(blob_ids, item)
+            for item in references
+        ]
+
+    def _read_location(self, location: Location, blob_ids: Sequence[BlobId]) -> bytes:
+        if isinstance(location, bytes):
+            return location
+        position, offset, size = location
+        return self._blobs[blob_ids[position]][offset : offset + size]
+
+    def _compute_code_digest(self, function_id: BlobId, environment_id: BlobId | None) -> bytes:
+        if environment_id is None or (stored := decode_function(self._blobs[function_id])) is None:
+            return function_id  # It is from before 0.3.0, and equals no later function.
+        environment, environment_digest = self._load_environment(environment_id)
+        hasher = PickleHasher()
+        buffers = [
+            item if isinstance(item, bytes) else self._read_buffer(stored.literal_blob_ids, *item)
+            for item in stored.buffers
+        ]
+        digest = hasher.hash_pickle(stored.pickle, buffers)
+        strings = hasher.strings.union(stored.module_names)
+        digest += hash_modules(environment.modules, hasher.code_names, strings)
+        digest += environment_digest + ascii(stored.module_names).encode()
+        return hashlib.sha256(digest).digest()
+
+    def _read_buffer(self, blob_ids: list[BlobId], position: int, start: int, stop: int) -> bytes:
+        if stop - start > MAX_PACKED_LITERAL_SIZE:
+            return b"%s:%d:%d" % (blob_ids[position], start, stop)
+        return self._blobs[blob_ids[position]][start:stop]
+
+    def _read_environment(self, blob_id: BlobId) -> tuple[EnvironmentSpec, bytes]:
+        """Return the environment, and the digest of all but its modules. New fields count."""
+        spec = decode_environment(self._blobs[blob_id])
+        remainder = msgspec.structs.replace(
+            spec,
+            context=normalize_context(spec.context),
+            modules={},
+            preloaded_modules=(),
+            search_paths=[],
+            computes_call_keys=False,
+        )
+        return spec, hashlib.sha256(msgspec.msgpack.encode(remainder)).digest()
+
+
+def normalize_context(context: ClientContext) -> ClientContext:
+    """Return the form in which two contexts are compared."""
+    package_names = {name.partition(".")[0] for name in context.imported_modules}
+    return msgspec.structs.replace(
+        context,
+        imported_modules=tuple(sorted(package_names - sys.stdlib_module_names - {"caravel"})),
+        # They differ between any two shells, and a task cannot read these variables.
+        private_variable_names=None,
+        library_options=tuple(
+            (name, PickleHasher().hash_pickle(data))
+            for name, data in sorted(context.library_options)
+        ),
+    )
+
+
+def _compute_literal_digest(data: bytes, is_value: bool) -> bytes:
+    return PickleHasher().hash_value(data) if is_value else PickleHasher().hash_pickle(data)

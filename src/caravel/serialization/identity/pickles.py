@@ -1,0 +1,109 @@
+"""Hashes a pickle's instructions, without what differs between equal programs.
+
+That is the file names and line numbers of code, the order of a set of scalars, and which equal
+strings are one object. Every other instruction counts, so equal digests load as equal values.
+"""
+
+import hashlib
+import marshal
+import pickletools
+import re
+import types
+from collections.abc import Iterable
+
+from caravel.serialization.values import deserialize_value, split_value
+
+_MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
+_CODE_PREFIX = re.compile(
+    rb"\x02\x80.{1,64}?caravel\.serialization\.reducers.{1,8}_create_code", re.S
+)
+_OMITTED_OPCODES = frozenset({"FRAME", "PROTO"})
+_CONSTANT_OPCODES = frozenset({"NONE", "NEWTRUE", "NEWFALSE"})
+_CODE_FIELDS = (
+    *("co_code", "co_exceptiontable", "co_flags", "co_name", "co_qualname", "co_names"),
+    *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount"),
+    *("co_varnames", "co_freevars", "co_cellvars"),
+)
+_MAX_NORMALIZED_SIZE = 16_384  # A larger value without code is canonical, or hashed as it is.
+
+_Token = tuple[str, object]
+_MARK: _Token = "MARK", None
+
+
+class PickleHasher:
+    def __init__(self) -> None:
+        self.code_names: set[str] = set()  # The globals, attributes and imports of hashed code.
+        self.strings: set[str] = set()
+
+    def hash_value(self, data: bytes | memoryview) -> bytes:
+        """`data` is from `serialize_value`."""
+        if (parts := split_value(data)) is None:
+            return hashlib.sha256(data).digest()
+        return self.hash_pickle(bytes(parts[0]), parts[1])
+
+    def hash_pickle(self, data: bytes, buffers: Iterable[bytes | memoryview] = ()) -> bytes:
+        is_raw = len(data) > _MAX_NORMALIZED_SIZE and b"create_function" not in data
+        content = data if is_raw else self._list_tokens(data), list(map(self._hash_bytes, buffers))
+        return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()
+
+    def _list_tokens(self, data: bytes) -> list[_Token]:
+        tokens: list[_Token] = []
+        memo: list[_Token] = []
+        object_count = 0
+        for opcode, argument, _ in pickletools.genops(data):
+            name = opcode.name
+            if name == "MEMOIZE":
+                if tokens[-1][0] == "scalar":
+                    memo.append(tokens[-1])
+                    continue
+                memo.append(("object", object_count := object_count + 1))
+            elif name.endswith("BINGET"):
+                tokens.append(memo[argument])  # type: ignore[index]
+                continue
+            elif name in ("ADDITEMS", "FROZENSET"):
+                _sort_trailing_scalars(tokens)
+            elif name in _OMITTED_OPCODES:
+                continue
+            elif name in _CONSTANT_OPCODES:
+                name, argument = "scalar", (name,)
+            elif type(argument) is bytes:
+                name, argument = "scalar", self._hash_bytes(argument)
+            elif type(argument) is str:
+                name = "scalar"
+                self.strings.add(argument)
+            elif name.startswith(("BININT", "LONG", "BINFLOAT")):
+                is_line_number = ("scalar", "__firstlineno__") in tokens[-2:]
+                name, argument = "scalar", 0 if is_line_number else argument
+            tokens.append((name, argument))
+        return tokens
+
+    def _hash_bytes(self, data: bytes | memoryview) -> bytes:
+        if _CODE_PREFIX.match(data):
+            return hashlib.sha256(self._encode_constant(deserialize_value(data))).digest() + b"code"
+        return hashlib.sha256(data).digest()
+
+    def _encode_constant(self, value: object) -> bytes:
+        content: object = value
+        if isinstance(value, types.CodeType):
+            self.code_names.update(value.co_names)
+            content = (
+                [getattr(value, name) for name in _CODE_FIELDS],
+                self._encode_constant(value.co_consts),
+            )
+        elif isinstance(value, tuple):
+            content = list(map(self._encode_constant, value))
+        elif isinstance(value, frozenset):
+            content = sorted(map(self._encode_constant, value))
+        elif isinstance(value, slice):
+            content = self._encode_constant((value.start, value.stop, value.step))
+        elif isinstance(value, str):
+            self.strings.add(value)
+        return marshal.dumps((type(value).__name__, content), _MARSHAL_VERSION)  # type: ignore[arg-type]
+
+
+def _sort_trailing_scalars(tokens: list[_Token]) -> None:
+    start = len(tokens)
+    while tokens[start - 1][0] == "scalar":
+        start -= 1
+    if tokens[start - 1] == _MARK:
+        tokens[start:] = sorted(tokens[start:], key=ascii)

@@ -1,0 +1,123 @@
+"""Checks the outputs that a new run takes from other runs, and copies those of other shards."""
+
+import asyncio
+import contextlib
+import hmac
+import math
+from collections.abc import Callable, Iterator
+
+from caravel.protocol import limits, run_data_limits
+from caravel.protocol.errors import (
+    ClusterUnavailableError,
+    GraphError,
+    GraphTooLargeError,
+    PermissionDeniedError,
+    StaleReceiptsError,
+)
+from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, get_shard_index, parse_run_id
+from caravel.protocol.plan import Plan
+from caravel.protocol.run_data_messages import ImportedOutput, RunImports
+from caravel.protocol.tasks import BlobReceipt
+from caravel.store.blobs.client import BlobClient
+from caravel.store.runs.reports import list_stored_imports
+from caravel.store.runs.task_graph import TaskGraph
+from caravel.store.runs.task_reports import TokenIssuer
+from caravel.store.state import ShardState
+
+_Batch = dict[BlobId, ImportedOutput]
+
+
+def validate_imports(imports: RunImports, plan: Plan, issue_token: TokenIssuer) -> None:
+    """Check that applying `imports` to the valid `plan` can neither fail nor hang."""
+    graph, outputs = TaskGraph(plan), imports.reused_outputs | imports.referenced_outputs
+    for task_index, output in outputs.items():
+        if not (
+            0 <= task_index < plan.task_count
+            and all(index in outputs for index in graph.get_inputs(task_index))
+            and (output.reference.is_durable or task_index not in graph.output_indices)
+        ):
+            raise GraphError(f"the imported output of {task_index=} contradicts the plan")
+    inline_size = 0
+    for output in imports.list_outputs():
+        reference, data = output.reference, output.reference.inline_data
+        inline_size += len(data or b"")
+        if not (
+            all(
+                parse_run_id(item) == item
+                for item in {output.run_id, reference.source_run_id or output.run_id}
+            )
+            and len(reference.digest) == DIGEST_SIZE
+            and 0 <= reference.size <= limits.MAX_TASK_MEMORY_SIZE
+            and 0 <= output.duration_s < math.inf
+            and (data is None or (len(data) == reference.size and not reference.is_stored))
+        ):
+            raise GraphError(f"an imported output of run_id={output.run_id} is malformed")
+    if inline_size > (max_inline_size := limits.MAX_TOTAL_INLINE_OUTPUT_SIZE):
+        raise GraphTooLargeError(
+            f"the small outputs of earlier runs have {inline_size=}, over {max_inline_size=}; "
+            "split the graph into several runs"
+        )
+    for blob_id, output in list_stored_imports(imports.list_outputs()).items():
+        if not hmac.compare_digest(output.read_token, issue_token(blob_id)):
+            raise PermissionDeniedError(
+                f"an output of run_id={output.run_id} was requested by another user; "
+                "call get_output on a run of the client that submits"
+            )
+
+
+class OutputCopier:
+    """A copy lets a run depend on its own shard alone, so no transaction crosses shards."""
+
+    def __init__(
+        self, shard_index: int, state: ShardState, create_blob_client: Callable[[], BlobClient]
+    ) -> None:
+        self._shard_index = shard_index
+        self._state = state
+        self._create_blob_client = create_blob_client
+        self._copy_slots = asyncio.Semaphore(run_data_limits.MAX_CONCURRENT_OUTPUT_COPIES)
+
+    async def copy_outputs(self, imports: RunImports) -> dict[BlobId, list[BlobReceipt]]:
+        """Store the blobs of `imports` that no run of this shard references."""
+        outputs = list_stored_imports(imports.list_outputs())
+        for blob_id in self._state.find_referenced_blobs(list(outputs)):
+            del outputs[blob_id]
+        for output in outputs.values():
+            if get_shard_index(output.run_id) == self._shard_index:
+                raise self._state.build_missing_run_error(output.run_id)
+        copies = [asyncio.create_task(self._copy_batch(item)) for item in _split_outputs(outputs)]
+        try:
+            results = await asyncio.gather(*copies)
+        except ClusterUnavailableError as error:
+            raise StaleReceiptsError(f"cannot copy an output of another shard: {error}") from None
+        finally:
+            for copy in copies:
+                copy.cancel()
+        return {blob_id: receipts for result in results for blob_id, receipts in result.items()}
+
+    async def _copy_batch(self, batch: _Batch) -> dict[BlobId, list[BlobReceipt]]:
+        size = sum(output.reference.size for output in batch.values())
+        timeout_s = run_data_limits.OUTPUT_COPY_TIMEOUT_S
+        timeout_s += size / run_data_limits.MIN_OUTPUT_COPY_SIZE_PER_S
+        async with self._copy_slots, contextlib.AsyncExitStack() as stack:
+            blob_client = stack.enter_context(contextlib.closing(self._create_blob_client()))
+            read_blob = blob_client.read_blob
+            contents = await asyncio.gather(
+                *(read_blob(output.run_id, blob_id, timeout_s) for blob_id, output in batch.items())
+            )
+            blobs = dict(zip(batch, contents, strict=True))
+            receipts = await blob_client.upload_blobs(self._shard_index, blobs, timeout_s)
+        return dict.fromkeys(batch, receipts)
+
+
+def _split_outputs(outputs: _Batch) -> Iterator[_Batch]:
+    while outputs:
+        batch: _Batch = {}
+        size = 0
+        while (
+            outputs
+            and size < run_data_limits.MAX_OUTPUT_COPY_SIZE
+            and len(batch) < limits.MAX_BLOB_BATCH_COUNT
+        ):
+            blob_id, batch[blob_id] = outputs.popitem()
+            size += batch[blob_id].reference.size
+        yield batch

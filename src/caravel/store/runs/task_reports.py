@@ -1,0 +1,103 @@
+"""Read-only views of a run's task definitions and failures."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from caravel.protocol import run_data_limits as limits
+from caravel.protocol.client_messages import FailurePage
+from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.identifiers import BlobId, compute_content_blob_id
+from caravel.protocol.run_data_messages import ImportedOutput, TaskDefinition, TaskDefinitions
+from caravel.store.runs.record import RunRecord
+from caravel.store.runs.task_graph import TaskGraph
+
+TokenIssuer = Callable[[BlobId], bytes]
+
+
+def read_task_definitions(
+    record: RunRecord,
+    graph: TaskGraph,
+    task_indices: list[int],
+    issue_token: TokenIssuer,
+    may_read_code: bool,
+) -> TaskDefinitions:
+    """Code, environment variables and arguments may hold secrets, also in a shared run."""
+    page, page_size = TaskDefinitions(), 0
+    blob_ids: set[BlobId | None] = set()
+    for task_index in task_indices[: limits.MAX_PAGE_TASK_COUNT]:
+        if task_index not in range(task_count := len(record.outputs)):
+            raise InvalidArgumentError(f"{task_index=} is not in a run with {task_count=}")
+        arguments, literal_blob_ids = graph.get_arguments(task_index)
+        task = TaskDefinition(
+            task_index,
+            graph.get_template_index(task_index),
+            list(graph.get_inputs(task_index)),
+            arguments if may_read_code else compute_content_blob_id(arguments),
+            literal_blob_ids,
+            _export_output(record, task_index, graph.get_result_index(task_index), issue_token),
+            task_index >= record.plan.task_count,
+        )
+        page.tasks.append(task)
+        page.templates[task.template_index] = graph.get_template(task_index)
+        blob_ids.update(literal_blob_ids)
+        page_size += len(arguments) + 4 * len(task.input_indices) + sum(map(len, literal_blob_ids))
+        page_size += len(task.output.reference.inline_data or b"") if task.output else 0
+        if page_size >= limits.MAX_PAGE_SIZE:
+            break
+    for template in page.templates.values():
+        blob_ids.update((template.function_blob_id, template.environment_blob_id))
+    for blob_id in filter(None, blob_ids) if may_read_code else ():
+        if blob_id in record.plan.inline_blobs:
+            page.inline_blobs[blob_id] = record.plan.inline_blobs[blob_id]
+        else:
+            page.read_tokens[blob_id] = issue_token(blob_id)
+    return page
+
+
+def _export_output(
+    record: RunRecord, task_index: int, result_index: int, issue_token: TokenIssuer
+) -> ImportedOutput | None:
+    if (reference := record.outputs[result_index]) is None:
+        return None
+    output = ImportedOutput(record.header.run_id, replace(reference, holder=None))
+    if reference.is_stored:
+        output.read_token = issue_token(reference.get_blob_id(output.run_id))
+    elif result_index != task_index and not reference.is_durable:
+        output.reference.size = 0  # See `ImportedOutput.is_readable`.
+    if commit := record.commits[result_index]:
+        output.producer_id, output.duration_s = commit.worker_id, commit.duration_s
+    return output
+
+
+def list_failures(record: RunRecord, graph: TaskGraph, start: int, stop: int) -> FailurePage:
+    failures = record.task_failures
+    if record.failure and (record.failure.task_index is None or not failures):
+        failures = [record.failure, *failures]
+    page, page_size = FailurePage(len(failures)), 0
+    for failure in failures[max(start, 0) : stop][: limits.MAX_PAGE_FAILURE_COUNT]:
+        task_indices = [] if failure.task_index is None else _trace_task(graph, failure.task_index)
+        page.failures.append(failure)
+        page.traced_indices.append(task_indices)
+        for index in task_indices:
+            arguments = graph.get_arguments(index)[0]
+            if index not in page.calls and len(arguments) <= limits.MAX_TRACED_ARGUMENTS_SIZE:
+                page.calls[index] = graph.get_template(index).name, arguments
+                page_size += len(arguments)
+        if page_size >= limits.MAX_PAGE_SIZE:
+            break
+    return page
+
+
+def _trace_task(graph: TaskGraph, task_index: int) -> list[int]:
+    """Return the task and its ancestors, nearest first."""
+    task_indices, visited_indices = [task_index], {task_index}
+    for index in task_indices:
+        input_indices = graph.get_inputs(index)[: limits.MAX_TRACED_INPUT_COUNT]
+        for ancestor_index in (*input_indices, graph.get_parent_index(index)):
+            if ancestor_index is not None and ancestor_index not in visited_indices:
+                visited_indices.add(ancestor_index)
+                task_indices.append(ancestor_index)
+        if len(task_indices) >= limits.MAX_TRACED_TASK_COUNT:
+            break
+    return task_indices

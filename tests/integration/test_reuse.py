@@ -1,0 +1,250 @@
+"""`submit(reuse=...)` runs again what has changed, and nothing else."""
+
+import asyncio
+import functools
+import json
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import caravel
+from tests.integration.edit_loop_tasks import (
+    TILE_SIZE,
+    build_tiles,
+    build_total,
+    build_total_after_barrier,
+    compare_tiles,
+    load_tile,
+    record_call,
+    reverse_tile,
+    sample_noise,
+    take_calls,
+)
+
+HELPERS_SOURCE = """
+import decimal
+import fractions
+
+OFFSET = 1
+UNUSED = 5
+
+def get_unrelated():
+    return 7
+
+def shift_value(value):
+    return value + OFFSET
+
+def get_marker():
+    return 1000
+
+fractions.MARKER = get_marker()
+
+class Weights:
+    def apply(self, value):
+        return value * 1
+"""
+LAZY_SOURCE = """
+def get_bonus():
+    return get_base()
+
+def get_base():
+    return 0
+
+def get_other():
+    return 11
+"""
+STEPS_SOURCE = """
+import decimal, fractions, os
+import caravel
+from helpers import Weights, get_unrelated, shift_value
+
+FACTOR = 2
+BANDS = {"red", "green", "blue", "infrared"}
+
+@caravel.task(checkpoint=True)
+def load(index, options, transform):
+    return transform(index) * FACTOR + len(options["bands"] & BANDS)
+
+@caravel.task(checkpoint=True)
+def shift(value):
+    import lazy
+    return shift_value(value) + lazy.get_bonus() + fractions.MARKER
+
+@caravel.task
+def merge(values):
+    total = Weights().apply(sum(values)) + int(os.environ["EDIT_LOOP_BIAS"])
+    return [total, str(decimal.Decimal(1) / 3)]
+"""
+MAIN_SOURCE = """
+import json, sys
+options = {"bands": {"red", "green", "cyan", "amber"}, "path": __import__("pathlib").Path("a")}
+output = merge.bind([shift.bind(load.bind(index, options, lambda x: x + 0)) for index in (1, 2)])
+with caravel.connect() as client:
+    run = client.submit(output, reuse=sys.argv[1] or None)
+    assert run.result() == caravel.run_sequential(output)
+    print(json.dumps([run.id, [task.name for task in run.list_tasks() if not task.is_reused]]))
+"""
+ALL_TASKS = "load shift load shift merge"
+EDITS = [
+    ("", "", ""),
+    ("FACTOR = 2", "# A comment moves all lines.\nFACTOR = 2", ""),
+    ("return 7", "value = 8\n    return value", ""),
+    ("UNUSED = 5", "UNUSED = 6", ""),
+    ("return 11", "return 12", ""),
+    ("[total,", "[total + 1,", "merge"),
+    ("value * 1", "value * 3", "merge"),
+    ("value + OFFSET", "value - OFFSET", "shift shift merge"),
+    ("OFFSET = 1", "OFFSET = 1.0", "shift shift merge"),
+    ("return 0", "return 4", "shift shift merge"),
+    ("(1, 2)", "(3, 1, 2)", "load shift merge"),
+    ("FACTOR = 2", "FACTOR = 3", ALL_TASKS),
+    ('"cyan"', '"blue"', ALL_TASKS),
+    ("x + 0", "x + 1", ALL_TASKS),
+    ("return 1000", "return 2000", ALL_TASKS),
+    ("options = {", "os.environ['EDIT_LOOP_BIAS'] = '1'\noptions = {", ALL_TASKS),
+    ("options = {", "decimal.getcontext().prec = 5\noptions = {", ALL_TASKS),
+]
+
+
+@pytest.mark.parametrize("has_steps_module", [False, True])
+def test_edit_in_another_process_runs_only_affected_tasks(cluster, tmp_path, has_steps_module):
+    sources = {"helpers": HELPERS_SOURCE, "lazy": LAZY_SOURCE, "main": STEPS_SOURCE + MAIN_SOURCE}
+    if has_steps_module:
+        sources |= {"steps": STEPS_SOURCE, "main": "from steps import *" + MAIN_SOURCE}
+    variables = {"CARAVEL_CLUSTER": str(cluster.cluster_file), "EDIT_LOOP_BIAS": "0"}
+
+    def run_program(old_text, new_text, reused_id):
+        for name, source in sources.items():
+            (tmp_path / f"{name}.py").write_text(source.replace(old_text, new_text))
+        command = [sys.executable, "-B", "main.py", reused_id]
+        run_id, names = json.loads(
+            subprocess.check_output(command, cwd=tmp_path, env=os.environ | variables)
+        )
+        return run_id, " ".join(names)
+
+    first_id, _ = run_program("", "", "")
+    results = [(old, new, run_program(old, new, first_id)[1]) for old, new, _ in EDITS]
+    assert results == EDITS
+
+
+def test_new_parameter_reuses_checkpoints_along_a_chain_of_deleted_runs(client, tmp_path):
+    run = client.submit(build_total(tmp_path, 4))
+    assert run.result() == 6 * TILE_SIZE
+    take_calls(tmp_path)
+    for scale in (2, 3):
+        previous_run, run = run, client.submit(build_total(tmp_path, 4, scale), reuse=run)
+        previous_run.delete()
+        assert run.result() == scale * 6 * TILE_SIZE
+        assert take_calls(tmp_path) == {"sum_tiles": 1}
+        assert run.get_info().reused_count == 8
+
+
+def test_intermediate_value_becomes_an_output(client, tmp_path):
+    run = client.submit(build_tiles(tmp_path, 2))
+    tiles = run.result()
+    take_calls(tmp_path)
+    tile = load_tile.bind(tmp_path, 1)
+    run = client.submit([tile, reverse_tile.bind(tmp_path, tile)], reuse=run.id)
+    assert run.result() == [tiles[1]] * 2
+    assert take_calls(tmp_path) == {"load_tile": 1}
+
+
+def test_equal_random_calls_keep_their_own_values(client, tmp_path):
+    run = client.submit([sample_noise.bind(tmp_path) for _ in range(2)])
+    values = run.result()
+    new_values = client.submit([sample_noise.bind(tmp_path) for _ in range(3)], reuse=run).result()
+    assert new_values[:2] == values and len(set(new_values)) == 3
+
+
+@pytest.mark.parametrize("is_returned", [False, True])
+def test_recomputed_random_value_never_meets_its_old_checkpoint(client, tmp_path, is_returned):
+    source = caravel.task(lambda path: sample_noise.bind(path)) if is_returned else sample_noise
+    noise = source.bind(tmp_path)
+    checkpoint = reverse_tile.bind(tmp_path, noise)
+    (first_run := client.submit(checkpoint)).wait()
+    run = client.submit(compare_tiles.bind(noise, checkpoint), reuse=first_run)
+    if not is_returned:
+        with pytest.raises(caravel.RunFailedError, match=r"sample_noise.*retry the run"):
+            run.result()
+        run = run.retry()
+    assert run.result() is True
+
+
+def test_tasks_of_a_returned_graph_are_reused(client, tmp_path):
+    def submit_total(tile_count, scale, reused_run, function=build_total):
+        node = caravel.task(abs).bind(function.bind(tmp_path, tile_count, scale))
+        run = client.submit(node, reuse=reused_run)
+        assert run.result() == scale * sum(range(tile_count)) * TILE_SIZE
+        return run, take_calls(tmp_path)
+
+    first_run, _ = submit_total(4, 1, None)
+    assert submit_total(4, 1, first_run)[1] == {}
+    run, calls = submit_total(4, 2, first_run)
+    assert calls == {"sum_tiles": 1}
+    first_run.delete()
+    run, calls = submit_total(5, 2, run)
+    assert calls == {"load_tile": 1, "reverse_tile": 1, "sum_tiles": 1}
+    nested_function = caravel.task(functools.partial(build_total_after_barrier, tmp_path))
+    assert submit_total(5, 2, run, nested_function)[1] == {}
+    assert client.submit(nested_function.bind(tmp_path, 5, 2), reuse=run).result() == 20 * TILE_SIZE
+    assert take_calls(tmp_path) == {}
+
+
+@pytest.mark.parametrize("length", [10, 1000, 100_000])
+def test_array_literals_are_compared_by_content(client, tmp_path, length):
+    @caravel.task
+    def sum_array(options):
+        record_call(tmp_path, "sum_array")
+        return options["array"].sum()
+
+    def build_sums(*values):
+        return [sum_array.bind({"array": np.full(length, value)}) for value in values]
+
+    (run := client.submit(build_sums(1, 2))).wait()
+    take_calls(tmp_path)
+    assert client.submit(build_sums(3, 1), reuse=run).result() == [3 * length, length]
+    assert take_calls(tmp_path) == {"sum_array": 1}
+
+
+def test_failed_run_is_reused_by_the_async_client(cluster, tmp_path):
+    async def fix_and_submit():
+        async with caravel.connect_async(cluster.cluster_file) as client:
+            run = await client.submit(build_total(tmp_path, 3, scale=None))
+            assert await run.wait() == "failed"
+            take_calls(tmp_path)
+            return await (await client.submit(build_total(tmp_path, 3), reuse=run)).result()
+
+    assert asyncio.run(fix_and_submit()) == 3 * TILE_SIZE
+    assert take_calls(tmp_path) == {"sum_tiles": 1}
+
+
+def test_only_a_shared_run_of_another_user_is_reused(cluster):
+    node = caravel.task(os.urandom).bind(TILE_SIZE)
+    with cluster.connect("reuse-owner") as owner, cluster.connect("reuse-reader") as reader:
+        private_run, shared_run = owner.submit(node), owner.submit(node, shared=True)
+        assert shared_run.result() == reader.submit(node, reuse=shared_run).result()
+        private_run.wait()
+        with pytest.raises(caravel.PermissionDeniedError):
+            reader.submit(node, reuse=private_run)
+        with pytest.raises(caravel.PermissionDeniedError):
+            reader.submit(private_run.get_output())
+        with pytest.raises(caravel.PermissionDeniedError, match="code"):
+            reader.get_run(shared_run.id).replay_task(0)
+        with pytest.raises(caravel.InvalidArgumentError, match="reuse=True"):
+            reader.submit(node, reuse=True)
+
+
+def test_nothing_is_reused_after_a_package_upgrade(client, monkeypatch):
+    node = caravel.task(os.urandom).bind(16)
+
+    def submit_with_versions(versions, run=None):
+        monkeypatch.setattr("caravel.client.submission.describe_used_versions", lambda _: versions)
+        (run := client.submit(node, reuse=run)).wait()
+        return run
+
+    run = submit_with_versions("tiles==1.0")
+    assert submit_with_versions("plots==2.0 tiles==1.0", run).result() == run.result()
+    assert submit_with_versions("tiles==1.1", run).result() != run.result()
