@@ -47,3 +47,22 @@ gaps. The retry then drops every expansion. That repeats more work than necessar
 
 In the simulator's `dynamic` scenario each execution of a returning task draws another graph. The checker rebuilds
 the run from the committed digests alone. 1,500 seeds, with 19,562 expansions and 162 replaced outputs, had no violation.
+
+## Timings
+
+`python -m benchmarks.returned_graphs --workers 1000 --repeats 2`, three times on an idle 32-core machine.
+The ranges are those of the three medians.
+
+| Case | Per step or round |
+|---|---|
+| A static chain | 2.0 to 2.7 ms |
+| A loop, rounds 100 to 200 | 3.1 to 3.7 ms |
+| A loop, rounds 2,900 to 3,000 | 2.3 to 2.8 ms |
+| A loop that passes on 1 MB | 2.2 to 3.2 ms |
+| A loop that passes on 60 MB | 7.1 to 8.9 ms |
+
+The last leaf of a returned 5,000-way fan-out started 1.9 to 3.7 s after its root did, and one of the three trials
+exceeded its 85 s. A static one took 0.17 to 3.0 s. One cause: after an executor's first option reset, NumPy's options always
+compared as changed. Each `bind` serialized them (1.2 s in all, instead of 0.11), and the new tasks got another context,
+and so new executors. With that fixed, a loaded machine spends 80 to 130 ms on the binds, and 90 to 105 ms from
+the return to the first leaf. The time to the last leaf on 1,000 workers has not been measured again.
