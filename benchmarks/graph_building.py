@@ -1,5 +1,7 @@
 """Times building and submitting a graph whose function reads several kinds of state.
 
+The sweep and the path list have a sixth of the tasks.
+
 Usage: python -m benchmarks.graph_building
 """
 
@@ -59,6 +61,10 @@ class Workloads:
 
     def build_with_large_dict(self, count):
         return list(map(caravel.task(self.tasks.read_dict).bind, range(count)))
+
+    def build_sweep(self, count):
+        read_settings = caravel.task(self.tasks.read_settings)
+        return [read_settings.bind(1) for self.settings.SCALE in range(count // 6)]
 
     def build_with_path_list(self, count):
         paths = [Path(f"{index}.tif") for index in range(count // 6)]
