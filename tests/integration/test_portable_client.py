@@ -16,6 +16,7 @@ SITE_SOURCE = """
 import asyncio, ctypes, mmap, os, platform, re, select, shutil, signal, socket, sys, tempfile, time
 import psutil  # So does psutil.
 
+os.process_cpu_count = os.cpu_count
 for name in ("fcntl", "grp", "pwd", "resource", "uvloop"):
     sys.modules[name] = None
 for module, pattern in {
