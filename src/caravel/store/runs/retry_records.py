@@ -34,7 +34,9 @@ def _discard_expansions(record: RunRecord) -> None:
     del record.outputs[record.plan.task_count :]
     for expansion in record.expansions:
         if expansion.parent_index < record.plan.task_count:
-            _discard_output(record, graph, expansion.parent_index)
+            # The parent may be discarded already: in the expanded graph it has no successors.
+            for index in (expansion.parent_index, *graph.get_successors(expansion.parent_index)):
+                _discard_output(record, graph, index)
     record.expansions = []
 
 
