@@ -23,6 +23,7 @@ from tests.integration.edit_loop_tasks import (
     sample_noise,
     take_calls,
 )
+from tests.support import run_caravel
 
 HELPERS_SOURCE = """
 import decimal
@@ -52,9 +53,6 @@ def get_bonus():
 
 def get_base():
     return 0
-
-def get_other():
-    return 11
 """
 STEPS_SOURCE = """
 import decimal, fractions, os
@@ -80,12 +78,23 @@ def merge(values):
 """
 MAIN_SOURCE = """
 import json, sys
+def create_transform():
+    def transform(x):
+        import late
+        return late.get_start() + x + 0
+    return transform
 options = {"bands": {"red", "green", "cyan", "amber"}, "path": __import__("pathlib").Path("a")}
-output = merge.bind([shift.bind(load.bind(index, options, lambda x: x + 0)) for index in (1, 2)])
+output = merge.bind([shift.bind(load.bind(index, options, create_transform())) for index in (1, 2)])
 with caravel.connect() as client:
     run = client.submit(output, reuse=sys.argv[1] or None)
     assert run.result() == caravel.run_sequential(output)
     print(json.dumps([run.id, [task.name for task in run.list_tasks() if not task.is_reused]]))
+"""
+VARIABLE_SOURCE = """
+import os, caravel
+
+def build():
+    return caravel.task(lambda name: os.getenv(name.upper(), "unset")).bind("edit_loop_mode")
 """
 ALL_TASKS = "load shift load shift merge"
 EDITS = [
@@ -93,7 +102,7 @@ EDITS = [
     ("FACTOR = 2", "# A comment moves all lines.\nFACTOR = 2", ""),
     ("return 7", "value = 8\n    return value", ""),
     ("UNUSED = 5", "UNUSED = 6", ""),
-    ("return 11", "return 12", ""),
+    ("return 11", "return 12", ALL_TASKS),
     ("[total,", "[total + 1,", "merge"),
     ("value * 1", "value * 3", "merge"),
     ("value + OFFSET", "value - OFFSET", "shift shift merge"),
@@ -112,6 +121,7 @@ EDITS = [
 @pytest.mark.parametrize("has_steps_module", [False, True])
 def test_edit_in_another_process_runs_only_affected_tasks(cluster, tmp_path, has_steps_module):
     sources = {"helpers": HELPERS_SOURCE, "lazy": LAZY_SOURCE, "main": STEPS_SOURCE + MAIN_SOURCE}
+    sources["late"] = "def get_start():\n    return 11"
     if has_steps_module:
         sources |= {"steps": STEPS_SOURCE, "main": "from steps import *" + MAIN_SOURCE}
     variables = {"CARAVEL_CLUSTER": str(cluster.cluster_file), "EDIT_LOOP_BIAS": "0"}
@@ -248,3 +258,12 @@ def test_nothing_is_reused_after_a_package_upgrade(client, monkeypatch):
     run = submit_with_versions("tiles==1.0")
     assert submit_with_versions("plots==2.0 tiles==1.0", run).result() == run.result()
     assert submit_with_versions("tiles==1.1", run).result() != run.result()
+
+
+def test_new_variable_with_a_computed_name_prevents_reuse(cluster, tmp_path):
+    (tmp_path / "pipeline.py").write_text(VARIABLE_SOURCE)
+    arguments = "submit", "pipeline.py:build", "--wait", "--cluster", str(cluster.cluster_file)
+    run_id = run_caravel(*arguments, cwd=tmp_path).stdout.strip()
+    assert run_caravel("replay", run_id, "0", *arguments[3:]).stdout == "'unset'\n"
+    options = {"cwd": tmp_path, "env": os.environ | {"EDIT_LOOP_MODE": "fast"}, "exit_code": 1}
+    assert "EDIT_LOOP_MODE" in run_caravel(*arguments, "--reuse", run_id, **options).stderr

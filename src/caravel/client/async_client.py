@@ -112,7 +112,8 @@ class AsyncClient:
             await self.router.locate_run(options.reuse, deadline)
             info = await AsyncRun(self.router, options.reuse).get_info(deadline.remaining_s)
             source = StoredTasks(self.router, options.reuse, deadline)
-            await source.read_tasks(range(info.task_count))
+            # Readers come first: an active run may replace an output until one has read it.
+            await source.read_tasks(range(info.task_count)[::-1])
             graph, imports = await plan_reuse(graph, source)
         run_id = await submit_compiled_graph(self.router, graph, options, imports, deadline)
         return AsyncRun(self.router, run_id)

@@ -1,6 +1,7 @@
 """The asyncio handle of a saved run."""
 
 import asyncio
+import contextlib
 import sys
 from collections.abc import AsyncIterator, Callable
 from typing import Any
@@ -34,7 +35,7 @@ from caravel.protocol.client_messages import (
     TaskLog,
     WatchRun,
 )
-from caravel.protocol.errors import ClusterUnavailableError, RunTimeoutError
+from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunTimeoutError
 from caravel.protocol.identifiers import (
     RunId,
     generate_retry_run_id,
@@ -228,8 +229,14 @@ class AsyncRun:
     async def download_outputs(
         self, result: RunResult, outputs: list[OutputReference], deadline: Deadline
     ) -> DownloadedResult:
-        has_failed = result.info.status is RunStatus.FAILED
-        failures = await self.list_failures(MAX_DESCRIBED_FAILURE_COUNT) if has_failed else []
+        failures = (
+            [result.info.failure] if result.info.failure and result.info.status.is_final else []
+        )
+        if failures:
+            # An outage of the store must not hide the failure that is already known.
+            with contextlib.suppress(CaravelError, TimeoutError):
+                async with asyncio.timeout(deadline.remaining_s + WATCH_REPLY_TIME_S):
+                    failures = await self.list_failures(MAX_DESCRIBED_FAILURE_COUNT)
         return DownloadedResult(result, await self.read_outputs(outputs, deadline), failures)
 
     async def read_outputs(

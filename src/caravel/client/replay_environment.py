@@ -7,12 +7,14 @@ import os
 import pickle
 import sys
 import time
+import types
 import zlib
 from collections.abc import Iterator, Mapping
 
 from caravel.serialization.context.library_options import OptionSnapshot
 from caravel.serialization.context.option_table import OPTION_TABLE
 from caravel.serialization.context.time_zone import apply_time_zone, capture_time_zone
+from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, ShippedModule
 
 # A write through `os.environ` would count as the user's own, and travel with later runs.
@@ -25,6 +27,9 @@ def enter_environment(spec: EnvironmentSpec) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         sys.meta_path.append(finder := _ShippedModuleFinder(spec.modules))
         stack.callback(sys.meta_path.remove, finder)
+        for name in set(SCRIPT_NAMES) - sys.modules.keys():
+            sys.modules[name] = types.ModuleType(name)
+            stack.callback(sys.modules.pop, name)
         if os.name == "posix":  # A run's paths and variables are those of Linux workers.
             stack.callback(_replace_variables, _process_variables.copy())
             _replace_variables({**_process_variables, **dict(context.variables)})

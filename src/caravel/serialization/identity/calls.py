@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import marshal
+import re
 import sys
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -20,6 +21,8 @@ from caravel.serialization.modules.stored_environment import EnvironmentSpec, de
 from caravel.serialization.task_state.stored_function import decode_function
 
 _MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
+_VARIABLE_ACCESS_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
+_TOOL_VARIABLE = re.compile(rb"_$|OLDPWD$|PYTEST_|PYTHON")
 
 
 class CallHasher:
@@ -42,10 +45,12 @@ class CallHasher:
         if argument_format == INDIRECT_FORMAT:
             data = self._read_location(expressions, literal_blob_ids)
             _, expressions, keyword_names = load_without_code(data)
+        self._argument_names = frozenset[str]()  # Those that the code in the arguments mentions.
         for index, item in enumerate(expressions):
             if type(item) is tuple and type(item[0]) is not int:
                 expressions[index] = self._hash_expression(literal_blob_ids, *item)
-        content = self._hash_code(function_blob_id, environment_blob_id), expressions, keyword_names
+        code_digest = self._hash_code(function_blob_id, environment_blob_id, self._argument_names)
+        content = code_digest, expressions, keyword_names
         return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()[:16]
 
     def _hash_expression(
@@ -55,7 +60,9 @@ class CallHasher:
         if isinstance(location, tuple) and location[2] > MAX_PACKED_LITERAL_SIZE:
             digest = blob_ids[location[0]]
         else:
-            digest = self._hash_literal(self._read_location(location, blob_ids), references is None)
+            data = self._read_location(location, blob_ids)
+            digest, code_names = self._hash_literal(data, references is None)
+            self._argument_names |= code_names
         return digest, references and [
             item if isinstance(item, int) else self._hash_expression(blob_ids, item)
             for item in references
@@ -67,7 +74,9 @@ class CallHasher:
         position, offset, size = location
         return self._blobs[blob_ids[position]][offset : offset + size]
 
-    def _compute_code_digest(self, function_id: BlobId, environment_id: BlobId | None) -> bytes:
+    def _compute_code_digest(
+        self, function_id: BlobId, environment_id: BlobId | None, argument_names: frozenset[str]
+    ) -> bytes:
         if environment_id is None or (stored := decode_function(self._blobs[function_id])) is None:
             return function_id  # It is from before 0.3.0, and equals no later function.
         environment, environment_digest = self._load_environment(environment_id)
@@ -77,8 +86,16 @@ class CallHasher:
             for item in stored.buffers
         ]
         digest = hasher.hash_pickle(stored.pickle, buffers)
-        strings = hasher.strings.union(stored.module_names)
-        digest += hash_modules(environment.modules, hasher.code_names, strings)
+        modules = {
+            key: item for key, item in environment.modules.items() if key in stored.source_names
+        }
+        code_names = hasher.code_names | argument_names
+        code = hash_modules(modules, stored.unimported_names, code_names, hasher.strings)
+        digest += code.digest
+        if not code.used_names.isdisjoint(_VARIABLE_ACCESS_NAMES):
+            # It may compute the name of a variable that has been set since, and did not travel.
+            names = environment.context.private_variable_names or ()
+            digest += ascii([name for name in names if not _TOOL_VARIABLE.match(name)]).encode()
         digest += environment_digest + ascii(stored.module_names).encode()
         return hashlib.sha256(digest).digest()
 
@@ -107,7 +124,7 @@ def normalize_context(context: ClientContext) -> ClientContext:
     return msgspec.structs.replace(
         context,
         imported_modules=tuple(sorted(package_names - sys.stdlib_module_names - {"caravel"})),
-        # They differ between any two shells, and a task cannot read these variables.
+        # They differ between shells, so they count only for code that reads variables.
         private_variable_names=None,
         library_options=tuple(
             (name, PickleHasher().hash_pickle(data))
@@ -116,5 +133,6 @@ def normalize_context(context: ClientContext) -> ClientContext:
     )
 
 
-def _compute_literal_digest(data: bytes, is_value: bool) -> bytes:
-    return PickleHasher().hash_value(data) if is_value else PickleHasher().hash_pickle(data)
+def _compute_literal_digest(data: bytes, is_value: bool) -> tuple[bytes, set[str]]:
+    hasher = PickleHasher()
+    return hasher.hash_value(data) if is_value else hasher.hash_pickle(data), hasher.code_names

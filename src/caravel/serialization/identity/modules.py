@@ -9,6 +9,7 @@ import ast
 import collections
 import functools
 import hashlib
+import itertools
 import re
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
@@ -39,55 +40,52 @@ _SCRIPT_CONDITION = "__name__ == '__main__'"
 
 class _Statement(NamedTuple):
     digest: bytes
-    defined_name: str | None  # Set if binding this name is the statement's only effect.
+    defined_name: str  # Empty unless binding this name is the statement's only effect.
     names: frozenset[str]  # With the identifiers in its strings.
     is_reflective: bool
+    passed_names: frozenset[str]  # Those that it passes to a call, which may inspect a module.
+
+
+class ModuleDigest(NamedTuple):
+    digest: bytes
+    used_names: set[str]
 
 
 def hash_modules(
-    modules: Mapping[str, ShippedModule], code_names: set[str], strings: Iterable[str]
-) -> bytes:
-    """`code_names` and `strings` are those of the function's pickle, with its module names."""
+    modules: Mapping[str, ShippedModule],
+    unimported_names: Iterable[str],
+    code_names: set[str],
+    strings: Iterable[str],
+) -> ModuleDigest:
+    """`code_names` and `strings` are those of the function's pickle.
+
+    That pickle has nothing of the modules `unimported_names`, so all of their source counts.
+    """
     statements = {name: _parse_module(item.compressed_source) for name, item in modules.items()}
-    names = _find_used_names(statements, code_names, strings) if modules else None
-    digest = hashlib.sha256()
-    for name, module in sorted(modules.items()):
-        if names is None or _build_import_key(name) in names:
-            digest.update(ascii((name, module.file_path, module.search_paths)).encode())
-            for item in statements[name]:
-                if names is None or item.defined_name is None or item.defined_name in names:
-                    digest.update(item.digest)
-    return digest.digest()
-
-
-def _find_used_names(
-    statements: Mapping[str, list[_Statement]], code_names: set[str], strings: Iterable[str]
-) -> set[str] | None:
-    """Return None if any name may be used."""
+    last_names = {name.rpartition(".")[2] for name in modules}
+    statements_by_name = collections.defaultdict(list)
+    for item in itertools.chain.from_iterable(statements.values()):
+        statements_by_name[item.defined_name].append(item)
     pending_names = _IDENTIFIER.findall(" ".join(code_names))
     if not _REFLECTIVE_NAMES.isdisjoint(pending_names):
-        return None
-    pending_names += _IDENTIFIER.findall(" ".join(strings))
-    statements_by_name = collections.defaultdict(list)
-    for module_name, items in statements.items():
-        import_key = _build_import_key(module_name)
-        if not module_name.rpartition(".")[2].isidentifier():
-            pending_names.append(import_key)
-        for item in items:
-            statements_by_name[item.defined_name or import_key].append(item)
-    names: set[str] = set()
+        pending_names += statements_by_name
+    pending_names += ["", *_IDENTIFIER.findall(" ".join(strings))]
+    pending_names += [
+        item.defined_name for name in unimported_names for item in statements.get(name, ())
+    ]
+    used_names = set()
     while pending_names:
-        names.update(keys := {name := pending_names.pop(), _build_import_key(name)})
-        for statement in [item for key in keys for item in statements_by_name.pop(key, ())]:
-            if statement.is_reflective:
-                return None
-            pending_names += statement.names
-    return names
-
-
-def _build_import_key(module_name: str) -> str:
-    """A relative import mentions only the last part of a module's name."""
-    return "." + module_name.rpartition(".")[2]
+        used_names.add(name := pending_names.pop())
+        for item in statements_by_name.pop(name, ()):
+            pending_names += item.names
+            if item.is_reflective or not item.passed_names.isdisjoint(last_names):
+                pending_names += statements_by_name
+    digest = hashlib.sha256()
+    for name, module in sorted(modules.items()):
+        digest.update(ascii((name, module.file_path, module.search_paths)).encode())
+        for item in statements[name]:
+            digest.update(item.digest if item.defined_name in used_names else b"")
+    return ModuleDigest(digest.digest(), used_names)
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -102,7 +100,7 @@ def _parse_module(compressed_source: bytes) -> list[_Statement]:
             for node in (statement.orelse if _is_script_block(statement) else [statement])  # type: ignore[attr-defined]
         ]
     except (SyntaxError, ValueError, RecursionError):
-        return [_Statement(hashlib.sha256(source).digest(), None, frozenset(), True)]
+        return [_Statement(hashlib.sha256(source).digest(), "", frozenset(), True, frozenset())]
 
 
 def _is_script_block(statement: ast.stmt) -> bool:
@@ -110,12 +108,13 @@ def _is_script_block(statement: ast.stmt) -> bool:
 
 
 def _list_imports(tree: ast.Module) -> dict[str, str]:
-    """Return the full name behind each `from` import. A name with other bindings maps to ""."""
+    """Return the full name behind each import. A name with other bindings maps to ""."""
     imports: dict[str, str] = {}
     for node in ast.walk(tree):
-        if isinstance(node, ast.ImportFrom):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            prefix = "" if isinstance(node, ast.Import) else f"{'.' * node.level}{node.module}."
             for item in node.names:
-                full_name = f"{'.' * node.level}{node.module}.{item.name}"
+                full_name = prefix + item.name
                 if imports.setdefault(item.asname or item.name, full_name) != full_name:
                     imports[item.asname or item.name] = ""
     for statement in tree.body:
@@ -133,16 +132,17 @@ def _list_imports(tree: ast.Module) -> dict[str, str]:
 def _describe_statement(statement: ast.stmt, imports: dict[str, str]) -> _Statement:
     names = code_names = set(_IDENTIFIER.findall(" ".join(_iterate_names(statement))))
     if isinstance(statement, ast.ImportFrom):
-        # Importing a definition under its own name does not use it, but runs a submodule.
-        aliased_names = {item.name for item in statement.names if item.asname}
-        names = aliased_names.union(map(_build_import_key, code_names))
+        # Importing a definition under its own name does not use it.
+        names = {item.name for item in statement.names if item.asname}
+    passed_names = frozenset(_iterate_passed_names(statement, imports))
     constants = [node.value for node in ast.walk(statement) if isinstance(node, ast.Constant)]
     text = " ".join(item for item in constants if isinstance(item, str))
     return _Statement(
         hashlib.sha256(ascii(ast.dump(statement)).encode()).digest(),
-        _get_defined_name(statement, imports),
+        _get_defined_name(statement, imports) or "",
         frozenset(names.union(_IDENTIFIER.findall(text))),
-        not _REFLECTIVE_NAMES.isdisjoint(code_names),
+        "__name__" in passed_names or not _REFLECTIVE_NAMES.isdisjoint(code_names),
+        passed_names,
     )
 
 
@@ -157,6 +157,18 @@ def _iterate_names(statement: ast.stmt) -> Iterator[str]:
                 | ast.keyword(arg=str(name))
             ):
                 yield name
+
+
+def _iterate_passed_names(statement: ast.stmt, imports: dict[str, str]) -> Iterator[str]:
+    nodes = list(ast.walk(statement))
+    local_names = {node.arg for node in nodes if isinstance(node, ast.arg)}
+    for call in nodes:
+        if isinstance(call, ast.Call) and not ast.unparse(call.func).endswith("getLogger"):
+            for argument in (*call.args, *(keyword.value for keyword in call.keywords)):
+                match argument:
+                    case ast.Name(id=name) | ast.Attribute(attr=name) | ast.Constant(str(name)):
+                        if name not in local_names:
+                            yield (imports.get(name) or name).rpartition(".")[2]
 
 
 def _get_defined_name(statement: ast.stmt, imports: dict[str, str]) -> str | None:

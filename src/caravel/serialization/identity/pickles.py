@@ -24,7 +24,6 @@ _CODE_FIELDS = (
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount"),
     *("co_varnames", "co_freevars", "co_cellvars"),
 )
-_MAX_NORMALIZED_SIZE = 16_384  # A larger value without code is canonical, or hashed as it is.
 
 _Token = tuple[str, object]
 _MARK: _Token = "MARK", None
@@ -35,15 +34,15 @@ class PickleHasher:
         self.code_names: set[str] = set()  # The globals, attributes and imports of hashed code.
         self.strings: set[str] = set()
 
-    def hash_value(self, data: bytes | memoryview) -> bytes:
+    def hash_value(self, data: bytes) -> bytes:
         """`data` is from `serialize_value`."""
-        if (parts := split_value(data)) is None:
+        parts = split_value(data)
+        if parts is None or b"_create_code" not in data:  # Without code, its bytes are canonical.
             return hashlib.sha256(data).digest()
         return self.hash_pickle(bytes(parts[0]), parts[1])
 
     def hash_pickle(self, data: bytes, buffers: Iterable[bytes | memoryview] = ()) -> bytes:
-        is_raw = len(data) > _MAX_NORMALIZED_SIZE and b"create_function" not in data
-        content = data if is_raw else self._list_tokens(data), list(map(self._hash_bytes, buffers))
+        content = self._list_tokens(data), list(map(self._hash_bytes, buffers))
         return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()
 
     def _list_tokens(self, data: bytes) -> list[_Token]:

@@ -110,6 +110,12 @@ class FunctionCapture:
         blob_ids = [item.blob_id for item in self.literals]
         stored = StoredFunction(order_imports(module_names), data, buffers, blob_ids)
         stored.submodule_names = list(collector.submodule_names)
+        stored.source_names = sorted(collector.sources)
+        has_wildcard = any(name.endswith("*") for name in module_names)
+        called_names = collector.sources.keys() & (
+            collector.sources if has_wildcard else module_names
+        )
+        stored.unimported_names = sorted(name for name in called_names if name not in sys.modules)
         self.data = encode_function(stored)
         self.output_roots = intern_roots(collector.output_roots)
         self.instance_indices = {key: index for index, key in enumerate(collector.instances)}

@@ -21,6 +21,8 @@ class StoredFunction(Record):
     # Installed submodules to import, such as "numpy.random". The pickle omits them, so that it
     # does not change once the client has imported one lazily.
     submodule_names: list[str] = []
+    source_names: list[str] = []  # The local modules in the import closure.
+    unimported_names: list[str] = []  # Those that a call may import, and the client had not.
 
 
 _decode_function = msgspec.msgpack.Decoder(StoredFunction).decode
