@@ -10,6 +10,7 @@ import uvloop
 
 from caravel.protocol.identifiers import build_output_blob_id, generate_run_id, is_blob_intact
 from caravel.protocol.limits import MAX_CACHED_FUNCTION_COUNT, MIB
+from caravel.protocol.placement import TaskEstimate
 from tests.runner_harness import open_harness
 from tests.support import wait_until_async
 
@@ -138,3 +139,22 @@ def test_pause_of_the_worker_does_not_count_toward_a_timeout(run_scenario, tmp_p
         assert (await harness.events.get())[0] == "success"
 
     run_scenario(check_pause)
+
+
+@pytest.mark.parametrize(("size", "request_count"), [(1000, 0), (150_000, 0), (900_000, 1)])
+def test_output_within_its_estimate_needs_no_request_and_no_extra_memory(
+    run_scenario, mocker, size, request_count
+):
+    async def check_output(harness):
+        allocate_output = mocker.spy(harness.runner, "allocate_output")
+        spec = harness.build_spec(lambda: b"x" * size)
+        spec.estimate = TaskEstimate(output_size=200_000)
+        reference = await harness.produce_output(spec)
+        assert allocate_output.call_count == request_count
+        assert size <= harness.runner.get_memory_size() < size + 8192
+        reader = harness.build_spec(lambda data: data == b"x" * size or 1 / 0, [reference])
+        await harness.produce_output(reader)
+        harness.runner.release_run(harness.run_id)
+        harness.runner.data_plane.store.memory.try_allocate(8 * MIB).release()
+
+    run_scenario(check_output)

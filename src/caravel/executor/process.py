@@ -190,7 +190,11 @@ class Executor:
                 )
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
-            digest = self._writer.write_output(segments, self._allocate_output(size))
+            destination = task.destination
+            if destination is None or destination.size < size:
+                destination = self._allocate_output(size)
+            destination.size = size
+            digest = self._writer.write_output(segments, destination)
             return TaskSucceeded(digest, size, None, started_at, duration_s, False, is_graph)
         except BaseException as error:
             if os.getpid() != self.pid:

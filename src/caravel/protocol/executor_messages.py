@@ -58,6 +58,7 @@ class ExecuteTask(Message):
     run_id: RunId = ""
     requires_isolation: bool = False
     input_digests: list[bytes] = []  # They show whether an input that the task passes on changed.
+    destination: FileRange | None = None  # A larger output needs `AllocateOutput`.
 
 
 class ExecuteBatch(Message):

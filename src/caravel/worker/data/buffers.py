@@ -46,6 +46,11 @@ class Buffer:
         if not self._reference_count:
             self._on_free(self)
 
+    def truncate(self, size: int) -> None:
+        """Only for an arena extent, whose allocator frees the remainder."""
+        assert self._view is not None and size <= self.size
+        self.size, self._view = size, self._view[:size]
+
     def map_view(self) -> memoryview:
         """Return a shared, writable view. A spill file stays mapped until the view is dropped."""
         if self._view is not None:

@@ -116,6 +116,17 @@ class MemoryManager:
         view = self._arena.get_view(offset, size)
         return Buffer(size, self._free_extent, offset=offset, view=view)
 
+    def truncate_extent(self, buffer: Buffer, size: int) -> None:
+        kept_size = round_to_pages(size)
+        if freed_size := round_to_pages(buffer.size) - kept_size:
+            self.used_size -= freed_size
+            self._arena.free(buffer.offset + kept_size, freed_size)
+        buffer.truncate(size)
+
+    def has_unused_memory(self, size: int) -> bool:
+        """Return whether `size` more bytes would cause neither an eviction nor a shortage."""
+        return self.used_size + size <= _SCARCE_SHARE * self._limit
+
     def create_file(
         self, size: int, data: bytes | memoryview | None, on_done: FileCallback
     ) -> Buffer:

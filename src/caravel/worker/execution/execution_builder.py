@@ -17,6 +17,11 @@ class PinnedExecution(Execution):
     pinned_objects: Sequence[StoredObject] = ()
     output_buffer: Buffer | None = None
 
+    def release_output_buffer(self) -> None:
+        if self.output_buffer is not None:
+            self.output_buffer.release()
+            self.output_buffer = None
+
 
 class ExecutionBuilder:
     def __init__(self, store: ObjectStore, blobs: BlobCache) -> None:

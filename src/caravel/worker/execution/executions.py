@@ -7,6 +7,7 @@ import msgspec
 
 from caravel.protocol.executor_messages import (
     DataSource,
+    FileRange,
     FunctionKey,
     TaskSucceeded,
 )
@@ -23,6 +24,7 @@ class Execution(msgspec.Struct, eq=False):
     environment: DataSource | None
     inputs: Sequence[DataSource]  # The outputs of other tasks, then the literals.
     executor: ExecutorConnection | None = None
+    destination: FileRange | None = None  # Allocated in advance for its output.
     timer: TaskTimer | None = None
     abort_failure: TaskFailure | None = None  # Why the worker killed the executor.
     function_key: FunctionKey = (b"", None)

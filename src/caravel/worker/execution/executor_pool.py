@@ -207,7 +207,9 @@ class ExecutorPool(Generic[ExecutionT]):
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
         execution.executor = executor
         self._executions[executor] = execution
-        executor.send(self._build_request(executor, execution))
+        request = self._build_request(executor, execution)
+        request.destination = execution.destination
+        executor.send(request)
         template = execution.spec.template
         if template.timeout_s is not None:
             # A timeout replaces the executor, so imports that counted would fail every attempt.

@@ -1,6 +1,9 @@
 """Declines the tasks of runs that are pinned to other package versions than this worker's."""
 
+import contextlib
+import os
 import socket
+import sys
 import time
 
 from caravel.protocol.errors import IncompatibleVersionError
@@ -20,6 +23,7 @@ class InstalledPackages:
     """After an upgrade in place, an executor may have either version, so both must match."""
 
     def __init__(self) -> None:
+        self._modification_times = _read_modification_times()
         self._initial_versions = self._current_versions = read_installed_versions()
         self._scanned_at = time.monotonic()
         self._mismatches: dict[str, str | None] = {}
@@ -29,15 +33,22 @@ class InstalledPackages:
         if not required_text:
             return None
         if (now := time.monotonic()) - self._scanned_at >= RESCAN_INTERVAL_S:
-            self._current_versions, self._scanned_at = read_installed_versions(), now
-            self._initial_versions = {**self._current_versions, **self._initial_versions}
-            self._mismatches.clear()
-            self._unpinned_texts.clear()
+            self._scanned_at = now
+            self._rescan_versions()
         if required_text not in self._mismatches:
             self._mismatches[required_text] = self._describe_mismatch(required_text)
         if message := self._mismatches[required_text]:
             return TaskFailure("declined", IncompatibleVersionError.__name__, message)
         return None
+
+    def _rescan_versions(self) -> None:
+        """A scan costs as much as several tasks, so it is skipped if no directory has changed."""
+        if (modification_times := _read_modification_times()) != self._modification_times:
+            self._modification_times = modification_times
+            self._current_versions = read_installed_versions()
+            self._initial_versions = {**self._current_versions, **self._initial_versions}
+        self._mismatches.clear()
+        self._unpinned_texts.clear()
 
     def describe_unpinned_versions(self, required_text: str) -> str:
         if required_text not in self._unpinned_texts:
@@ -61,3 +72,14 @@ class InstalledPackages:
                     )
                 required_version = version or required_version
         return None
+
+
+def _read_modification_times() -> list[object]:
+    times: list[object] = []
+    for directory in sys.path:
+        with contextlib.suppress(OSError):
+            modified_at = os.stat(directory).st_ctime
+            # A second change within the timestamps' resolution would not show.
+            is_recent = abs(time.time() - modified_at) < RESCAN_INTERVAL_S
+            times.append(object() if is_recent else modified_at)
+    return times

@@ -15,7 +15,12 @@ from caravel.protocol.identifiers import (
     RunId,
     WorkerId,
 )
-from caravel.protocol.limits import MAX_TASK_BATCH_COUNT, MAX_TASK_BATCH_SIZE
+from caravel.protocol.limits import (
+    MAX_HEAP_OBJECT_SIZE,
+    MAX_TASK_BATCH_COUNT,
+    MAX_TASK_BATCH_SIZE,
+    MIB,
+)
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
@@ -38,6 +43,10 @@ from caravel.worker.scheduling.runner import RunnerListener
 
 # No task waits for the outputs of a draining worker, so they rank with a large run's inputs.
 HAND_OVER_DEADLINE_S = 1.0
+# Outputs vary around their mean size. The unused part is never touched, so it needs no pages.
+_PREALLOCATION_FACTOR = 2
+# Beside the copy of a larger output, the round trip of `AllocateOutput` is negligible.
+_MAX_PREALLOCATED_SIZE = 8 * MIB
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 
@@ -110,7 +119,19 @@ class TaskRunner:
         ):
             self._verify_and_submit(execution)
         else:
+            if spec.estimate.output_size > MAX_HEAP_OBJECT_SIZE:
+                self._preallocate_output(execution)
             self._pool.submit_execution(execution)
+
+    def _preallocate_output(self, execution: PinnedExecution) -> None:
+        memory = self._store.memory
+        size = int(execution.spec.estimate.output_size * _PREALLOCATION_FACTOR)
+        if (
+            size <= _MAX_PREALLOCATED_SIZE
+            and memory.has_unused_memory(size)
+            and (buffer := memory.try_allocate(size))
+        ):
+            execution.output_buffer, execution.destination = buffer, get_file_range(buffer)
 
     def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
         def build_executions() -> Iterator[PinnedExecution]:
@@ -181,6 +202,7 @@ class TaskRunner:
         return self._store.memory.used_size
 
     def allocate_output(self, execution: PinnedExecution, size: int) -> None:
+        execution.release_output_buffer()
         if buffer := self._store.memory.try_allocate(size):
             self._assign_output_buffer(execution, buffer)
         else:
@@ -192,6 +214,11 @@ class TaskRunner:
         if execution.pinned_objects:
             self._store.unpin_objects(execution.pinned_objects)
         spec, data = execution.spec, reply.data
+        if (buffer := execution.output_buffer) is not None:
+            if data is not None:
+                execution.release_output_buffer()
+            elif reply.size < buffer.size:
+                self._store.memory.truncate_extent(buffer, reply.size)
         output = self._build_output(spec, reply, log_text)
         if reply.is_graph:
             if not self._read_returned_graph(execution, output, data):
@@ -232,8 +259,7 @@ class TaskRunner:
 
     def handle_execution_failure(self, execution: PinnedExecution, failure: TaskFailure) -> None:
         self._store.unpin_objects(execution.pinned_objects)
-        if execution.output_buffer is not None:
-            execution.output_buffer.release()
+        execution.release_output_buffer()
         if failure.kind != "cancelled":
             self.events.handle_task_failure(execution.spec, failure)
 
