@@ -5,6 +5,7 @@ import sys
 import types
 import weakref
 from collections.abc import Hashable, Iterable
+from fnmatch import fnmatchcase
 from typing import Any
 
 from caravel.protocol.errors import GraphError, SerializationError
@@ -111,11 +112,11 @@ class FunctionCapture:
         stored = StoredFunction(order_imports(module_names), data, buffers, blob_ids)
         stored.submodule_names = list(collector.submodule_names)
         stored.source_names = sorted(collector.sources)
-        has_wildcard = any(name.endswith("*") for name in module_names)
-        called_names = collector.sources.keys() & (
-            collector.sources if has_wildcard else module_names
-        )
-        stored.unimported_names = sorted(name for name in called_names if name not in sys.modules)
+        stored.unimported_names = [
+            name
+            for name in stored.source_names
+            if name not in sys.modules and any(fnmatchcase(name, item) for item in module_names)
+        ]
         self.data = encode_function(stored)
         self.output_roots = intern_roots(collector.output_roots)
         self.instance_indices = {key: index for index, key in enumerate(collector.instances)}
