@@ -102,3 +102,10 @@ def test_second_replacement_needs_the_first_leaving_member(member_ids, expected)
     votes = [(Voter(member_id, 7, Trust.UNVERIFIED), 1) for member_id in member_ids]
     quorum = Quorum(build_membership(REPLACING | {1: Role.LOST, 9: Role.LEARNER}))
     assert quorum.compute_value(votes, {}) == expected
+
+
+def test_stall_after_a_second_loss_names_the_old_machine_and_not_its_running_successor():
+    quorum = Quorum(build_membership(REPLACING | {1: Role.LOST, 9: Role.LEARNER}))
+    reason = quorum.describe_absence([Voter(2, 2, Trust.VERIFIED), Voter(8, 8, Trust.DAMAGED)])
+    assert "address=host:0" in reason
+    assert "shard replace" not in reason

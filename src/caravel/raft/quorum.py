@@ -47,10 +47,9 @@ class Quorum:
         self._staying_ids = {voter.member_id for voter in voters if voter.role is Role.VOTER}
         self._voter_ids = {voter.member_id for voter in voters if voter.role is not Role.LOST}
         self._lost_ids = [voter.member_id for voter in voters if voter.role is Role.LOST]
+        self._leaving_members = [voter for voter in voters if voter.role is Role.LEAVING]
         successor_ids = {
-            newest_members[voter.replica_index].member_id
-            for voter in voters
-            if voter.role is Role.LEAVING
+            newest_members[member.replica_index].member_id for member in self._leaving_members
         }
         self._unanimous_sets = [self._voter_ids]
         # If a majority retired without logging it, one empty disk would complete a second quorum.
@@ -109,9 +108,18 @@ class Quorum:
                 "unverified replica with the newest data and run "
                 "`caravel shard force-verify --shard S --replica R --accept-data-loss`"
             )
+        for member in self._leaving_members:
+            if member.member_id in member_ids - reachable_ids:
+                return (
+                    f"the replacement of replica={member.replica_index} is unfinished, so the "
+                    f"shard needs its old machine at address={member.address} to give up replicas "
+                    f"{_list_indices(self._lost_ids)}; start that machine, or start an empty "
+                    "replica at each lost one's address"
+                )
         if unreachable and len(voters) - len(unverified_ids) < self._majority:
+            prefix = f"replicas {unverified} are unverified and " if unverified else ""
             return (
-                f"replicas {unverified} are unverified and replicas {unreachable} are unreachable; "
+                f"{prefix}replicas {unreachable} are unreachable; "
                 "start every replica, or run `caravel shard replace` for one that is lost; "
                 "the last resort is `caravel shard force-verify`"
             )
