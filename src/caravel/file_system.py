@@ -1,6 +1,8 @@
 """Complete and durable writes. Every function blocks."""
 
 import os
+from collections.abc import Mapping
+from pathlib import Path
 
 
 def write_fully(descriptor: int, data: bytes | memoryview, offset: int) -> None:
@@ -22,3 +24,14 @@ def sync_path(path: os.PathLike[str]) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def find_unlinked_file(open_files: Mapping[Path, os.stat_result]) -> Path | None:
+    """Return a path that no longer names its open file. Writes to that file still succeed."""
+    for path, status in open_files.items():
+        try:
+            if not os.path.samestat(status, path.stat()):
+                return path
+        except OSError:
+            return path
+    return None

@@ -1,5 +1,6 @@
 """A replica that is reported as healthy holds every blob, so the next one can be taken away."""
 
+import itertools
 import json
 import os
 import shutil
@@ -14,6 +15,7 @@ import caravel
 from caravel.cluster.inspection import probe_metrics, probe_replicas
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.identifiers import is_blob_intact
+from tests.faults.harness import patches
 from tests.faults.test_blob_cluster import (
     build_output,
     kill_replica,
@@ -104,6 +106,41 @@ def test_outputs_survive_damage_to_each_healthy_replica_in_turn(
     assert run.result(timeout=60) == expected_result
     later_run, expected_result = save_outputs(client)
     assert later_run.result(timeout=60) == expected_result
+
+
+def test_replica_whose_files_are_deleted_while_it_runs_is_healthy_only_after_a_restart(
+    start_scenario,
+):
+    scenario = start_scenario(workers=1, patches=[patches.take_frequent_snapshots])
+    cluster = scenario.cluster
+    names = itertools.cycle(cluster.list_replicas())
+    with scenario.apply_load():
+        for pattern in ("wal.1", "history.sqlite", "history.sqlite-wal", "wal.0"):
+            name = next(names)
+            path = cluster.get_directory(name) / pattern
+            backup = path.rename(scenario.directory / "backup")
+            if pattern == "wal.0":
+                shutil.copy(backup, path)
+            wait_until(lambda name=name, path=path: str(path) in get_health_problem(scenario, name))
+            cluster.stop_nodes([name])
+            cluster.start_nodes([name])
+            cluster.wait_until_recovered()
+    name = next(names)
+    directory = cluster.get_directory(name) / "snapshots"
+    wait_until(lambda: list(directory.glob("[0-9]*")))
+
+    def is_snapshot_loss_reported():
+        for path in directory.glob("[0-9]*/state.msgpack"):
+            path.unlink(missing_ok=True)
+        return "state.msgpack" in get_health_problem(scenario, name)
+
+    wait_until(is_snapshot_loss_reported)
+    scenario.assert_promises()
+
+
+def get_health_problem(scenario, name):
+    status = scenario.get_replica_status(name)
+    return status.health_problem or "" if status and not status.is_verified else ""
 
 
 def test_replica_that_missed_uploads_is_healthy_only_with_them(cluster, client):

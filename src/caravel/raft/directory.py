@@ -19,11 +19,11 @@ MARKER_DIRECTORY = Path("/dev/shm")
 
 class WalFile:
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
         self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
 
     def read(self) -> bytes:
-        return self._path.read_bytes()
+        return self.path.read_bytes()
 
     def write(self, offset: int, data: bytes) -> None:
         write_fully(self.descriptor, data, offset)
@@ -77,6 +77,7 @@ class RaftDirectory:
         self.snapshot_root = path / "snapshots"
         self.snapshot_root.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._files = [WalFile(path / f"wal.{index}") for index in range(2)]
+        self.open_files = {file.path: os.fstat(file.descriptor) for file in self._files}
         self.wal = WriteAheadLog(self._files)
         try:
             self._acquire_lock(path)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import time
 import zlib
 from functools import partial
@@ -80,7 +81,7 @@ class RaftNode:
         self._directory = RaftDirectory(self._path, self._identity)
         claim_directory(self._path)
         self._marker = TmpfsMarker(self._identity, self._replica_index, self._path)
-        store = SnapshotStore(self._directory.snapshot_root)
+        store = self._snapshot_store = SnapshotStore(self._directory.snapshot_root)
         storage = RaftStorage(self._directory.wal, self._marker, Random())
         recovered = storage.recover(partial(restore_state_machine, self._state_machine, store))
         logger.info("recovered directory=%s with %r", self._path, recovered.hard_state)
@@ -175,6 +176,15 @@ class RaftNode:
     @property
     def durable_snapshot_index(self) -> int:
         return self._snapshots.durable_index
+
+    @property
+    def snapshot_directory(self) -> Path | None:
+        index = self._core.log.snapshot.index
+        return self._snapshot_store.get_path(index) if index else None
+
+    @property
+    def open_files(self) -> dict[Path, os.stat_result]:
+        return self._directory.open_files
 
     @property
     def membership(self) -> Membership:

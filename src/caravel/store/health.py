@@ -1,11 +1,16 @@
 """Whether a replica holds everything that its shard has confirmed."""
 
 import asyncio
+import os
+from pathlib import Path
 
+from caravel.file_system import find_unlinked_file
 from caravel.protocol.errors import NotLeaderError
 from caravel.raft.node import RaftNode
+from caravel.raft.snapshots import MANIFEST_NAME
 from caravel.store.probe import probe_replica
 from caravel.store.replica import Replica
+from caravel.store.snapshot_files import STATE_FILE_NAME
 from caravel.transport.connection import CONNECT_ERRORS
 from caravel.transport.credentials import Credentials
 
@@ -38,10 +43,21 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
 
 def _describe_raft_problem(replica: Replica) -> str | None:
     raft = replica.raft
+    if (path := _find_lost_file(replica)) is not None:
+        return f"file={path} was deleted or replaced; restart this replica before any other"
     problem = raft.describe_stall() or raft.describe_pending_change()
     if problem is None and not raft.is_verified:
         return replica.blobs.status.problem or "the replica has not caught up yet"
     return problem
+
+
+def _find_lost_file(replica: Replica) -> Path | None:
+    """A running replica does not notice the loss of a file that its next start needs."""
+    if (directory := replica.raft.snapshot_directory) is not None:
+        for path in (directory / STATE_FILE_NAME, directory / MANIFEST_NAME):
+            if not os.path.exists(path):
+                return path
+    return find_unlinked_file(replica.raft.open_files | replica.state.history.open_files)
 
 
 async def _fetch_leader_applied_index(raft: RaftNode, credentials: Credentials) -> int:

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import os
 import sqlite3
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -56,6 +57,7 @@ class RunHistory:
     """
 
     def __init__(self, path: Path) -> None:
+        self.open_files: dict[Path, os.stat_result] = {}
         self._path = path
         self._changes: deque[ChangeSet] = deque([ChangeSet()])  # Only the last one is mutable.
         self._written_index = 0
@@ -85,6 +87,7 @@ class RunHistory:
             self._resources.enter_context(contextlib.closing(database.connect_database(self._path)))
             for _ in range(3)
         )
+        self.open_files = {path: path.stat() for path in (self._path, Path(f"{self._path}-wal"))}
         self._reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-reader"))
         self._writer = self._resources.enter_context(ThreadPoolExecutor(1, "history-writer"))
 
