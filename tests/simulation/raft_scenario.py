@@ -142,12 +142,9 @@ def simulate_raft(seed):
     def has_converged():
         return shard.has_converged(target_index) and shard.counters["reads"] > read_count
 
-    # Each step of a membership change waits for a replica to catch up, so each has the timeout.
-    while not has_converged():
-        assert clock.run_until(
-            lambda previous=shard.membership: shard.membership != previous or has_converged(),
-            CONVERGENCE_TIMEOUT_S,
-        ), f"liveness: no convergence: {shard.membership}"
+    assert clock.run_until(has_converged, CONVERGENCE_TIMEOUT_S), (
+        f"liveness: no convergence: {shard.membership}"
+    )
     assert all(replica.application.fetch_blobs() for replica in shard.replicas), (
         "safety: a blob is lost"
     )
