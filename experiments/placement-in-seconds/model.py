@@ -5,6 +5,7 @@ A variant is a name from variants.py, or MODULE.CONSTANT=VALUE. The model has no
 """
 
 import argparse
+import gc
 import heapq
 import itertools
 import math
@@ -37,7 +38,7 @@ MESSAGE_S = 0.001
 ROUND_S = 0.006
 CONNECT_S = 0.008
 EXECUTION_OVERHEAD_S = 0.003
-CHUNK_S = 0.004
+CHUNK_S = 0.008
 
 
 class Clock:
@@ -143,6 +144,9 @@ class Worker:
         copy.source, delay_s = source, 0.0
         counts["kB"] += output.size / 1000
         counts["fetches"] += 1
+        counts[f"kB_{min(output.reader_count, 2) + (output.reader_count > 16)}"] += (
+            output.size / 1000
+        )
         for worker_id in {output.holder, source.worker.worker_id}:
             delay_s += 2 * MESSAGE_S + CONNECT_S * (worker_id not in self.connected_ids)
             self.connected_ids.add(worker_id)
@@ -258,6 +262,7 @@ def measure_delays(tasks, bound_s):
 
 
 def simulate_mix(options, variant, seed):
+    gc.disable()
     apply_variant(variant)
     random.seed(seed)
     time.time = time.monotonic = lambda: clock.now
@@ -307,9 +312,15 @@ def print_report(variant, results, is_verbose):
         compute_quantile(seed_rows, 0, 0.99) / compute_quantile(seed_rows, 1, 0.99)
         for _, seed_rows in results
     ]
-    names = totals if is_verbose else ["kB", "fetches", "Delegate", "run_workers"]
+    middle_rows = sorted(rows)[len(rows) // 5 : len(rows) * 3 // 5]
+    names = (
+        totals
+        if is_verbose
+        else ["kB", "kB_1", "kB_2", "kB_3", "fetches", "Delegate", "run_workers"]
+    )
     print(
         *(f"p{q}={compute_quantile(rows, 0, q / 100):.3f}" for q in (50, 90, 99)),
+        f"p20_to_p60={statistics.mean(row[0] for row in middle_rows):.3f}",
         f"mean={statistics.mean(row[0] for row in rows):.3f}",
         "p99/ideal=" + ",".join(f"{ratio:.2f}" for ratio in ratios),
         *(f"{name}={totals[name] / totals['tasks']:.3g}" for name in names),
@@ -323,7 +334,6 @@ def print_report(variant, results, is_verbose):
             by_shape[row[2]].append(row)
         print({name: round(compute_quantile(item, 0, 0.5), 2) for name, item in by_shape.items()})
         print([(round(a, 2), round(b, 2), *rest) for a, b, *rest, _ in sorted(rows)[-8:]])
-        middle_rows = sorted(rows)[len(rows) * 3 // 10 : len(rows) * 7 // 10]
         delays = sum((row[-1] for row in middle_rows), Counter())
         print({name: round(delays[name] / len(middle_rows), 3) for name in sorted(delays)})
 

@@ -12,7 +12,21 @@ def ignore_call(*_):
     return False
 
 
+def space_slot_times_evenly(state, now, *_):
+    """The earlier estimate: only the sum of the remaining times is known."""
+    total_s = 0.0
+    for task in state.slot_holders:
+        elapsed_s = 0.0 if task.state.name == "RESERVING" else now - task.started_at
+        total_s += max(task.estimate.duration_s - elapsed_s, 0.3 * elapsed_s)
+    count = min(len(state.slot_holders), state.slot_count)
+    times_s = [2 * total_s * rank / (count * (count + 1)) for rank in range(1, count + 1)]
+    return [0.0] * (state.slot_count - count) + times_s
+
+
 VARIANTS = {
+    "even-slot-times": {WORKER + "loads._measure_slot_times": space_slot_times_evenly},
+    "no-alignment": {WORKER + "policy.MAX_CUT_SHIFT": 0},
+    "first-input-collects": {HINTS + "joins.MAX_NARROW_JOIN_INPUT_COUNT": 3},
     "default": {},
     "no-sibling-collection": {WORKER + "inputs.InputRequests.collect_siblings": ignore_call},
     "no-wide-collection": {WORKER + "inputs.InputRequests.handle_wide_join": ignore_call},

@@ -15,11 +15,15 @@ class TaskEstimate(Record):
     duration_s: float = 0.0
     output_size: float = 0.0
     sample_count: int = 0  # With 0, the values come from other runs.
+    deviation_s: float = 0.0  # The mean distance of a duration from `duration_s`.
 
     def add_sample(self, duration_s: float, output_size: int) -> None:
         if self.sample_count < MAX_AVERAGED_SAMPLE_COUNT:
             self.sample_count += 1
         self.duration_s += (duration_s - self.duration_s) / self.sample_count
+        self.deviation_s += (
+            abs(duration_s - self.duration_s) - self.deviation_s
+        ) / self.sample_count
         self.output_size += (output_size - self.output_size) / self.sample_count
 
 
@@ -29,6 +33,8 @@ class RunSummary(Record):
     priority: int  # Orders the runs of `user` only.
     # Seconds from now, so that shards need no common clock. Queues serve the lowest first.
     deadline_s: float
+    wave_count: float = 0.0  # The run's uncommitted tasks per slot of its pool.
+    mean_duration_s: float = 0.0  # Of those tasks.
 
 
 class InputSummary(Record):
@@ -76,11 +82,13 @@ class Load(Message):
     worker_id: WorkerId
     slot_count: int
     memory_limit: int
-    free_slot_count: int
-    running_s: float = 0.0  # The slot time that its running tasks still need.
+    slot_times_s: list[float]  # Per slot, ascending: the time that its running task still needs.
     backlogs: list[Backlog] = []
     transfer_s: float = 0.0  # The time that its requested inputs still need on its link.
     stored_size: int = 0  # Outputs that a task has yet to read.
+    # (deadline_s, item of `slot_times_s`, duration_s) of the successors that will take over a slot.
+    successors: list[tuple[float, float, float]] = []
+    age_s: float = 0.0  # Since the leader received the report.
 
 
 def list_task_epochs(tickets: Iterable[Ticket]) -> list[tuple[int, int]]:

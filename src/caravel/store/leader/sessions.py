@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 import logging
 import random
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
@@ -35,6 +36,7 @@ class WorkerSession:
     heartbeat: Heartbeat = dataclasses.field(default_factory=lambda: Heartbeat([], 0, 0, 0))
     heartbeat_at: float = 0.0
     silent_tick_count: int = 0
+    load_at: float = 0.0
     taskless_tick_count: int = 0  # The start of that silence, in which it owned no task.
     is_available: bool = True  # Connected, and not draining.
     is_suspected: bool = False  # The leader closed the connection, because the worker was silent.
@@ -58,10 +60,11 @@ class WorkerSession:
             )
 
     def is_idle(self) -> bool:
-        return self.load.free_slot_count == self.load.slot_count and not self.load.backlogs
+        return not self.load.slot_times_s[-1] and not self.load.backlogs
 
     def set_load(self, load: Load) -> None:
         self.load, self.needs_sample = load, bool(load.backlogs)
+        self.load_at = time.monotonic()
         if self.incoming.slot_count:
             self._extend_load(self.incoming)
 
@@ -85,12 +88,14 @@ class WorkerSession:
         backlogs[-1].work_s += backlog.work_s
 
     def list_peer_loads(self, peers: Iterable["WorkerSession"]) -> list[Load]:
-        return [
-            peer.load
-            for peer in dict.fromkeys(peers)
-            if peer is not self
-            and (peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT or peer.is_idle())
-        ]
+        loads, now = [], time.monotonic()
+        for peer in dict.fromkeys(peers):
+            if peer is not self and (
+                peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT or peer.is_idle()
+            ):
+                peer.load.age_s = now - peer.load_at
+                loads.append(peer.load)
+        return loads
 
     def send_code(self, template: TaskTemplate, inline_blobs: dict[BlobId, bytes]) -> None:
         """Send the inline code that is new to the worker, which reads any other code itself."""
@@ -179,7 +184,7 @@ class WorkerRegistry:
     def add_session(self, connection: Connection, registration: Register) -> WorkerSession:
         worker_id, slot_count = registration.worker_id, registration.slot_count
         group = self.groups[registration.pool][registration.python_version]
-        load = Load(worker_id, slot_count, registration.memory_limit, slot_count)
+        load = Load(worker_id, slot_count, registration.memory_limit, [0.0] * slot_count)
         session = self.sessions[worker_id] = WorkerSession(connection, registration, group, load)
         group.sessions.insert(random.randint(0, len(group.sessions)), session)
         group.slot_count += slot_count

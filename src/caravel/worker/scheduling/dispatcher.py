@@ -34,8 +34,14 @@ PREFETCHED_TASKS_PER_SLOT = 0.5
 MAX_SCANNED_TASK_COUNT = 16
 COMMIT_LATENCY_S = 0.005
 MAX_RESERVATION_S = 0.1
+# The last input of a narrow join on this worker is probably the last of all.
+MIN_JOIN_PROBABILITY = 1 / 16
+LAST_SIBLING_PROBABILITY = 0.6
 # A later run does not get the slot of a task whose inputs are due, or overdue, by less than this.
 FETCH_RESERVATION_S = 0.03
+# A run with few tasks per slot of the pool keeps few slots idle, so it may keep them for longer.
+NARROW_WAVE_COUNT = 0.25
+NARROW_FETCH_RESERVATION_S = 0.4
 
 
 class Dispatcher:
@@ -119,7 +125,11 @@ class Dispatcher:
                     return True
                 free_count = 0  # Smaller tasks that passed this one could starve it.
             elif free_count:
-                due_count += abs(task.inputs_due_at - self._host.get_time()) < FETCH_RESERVATION_S
+                due_count += abs(task.inputs_due_at - self._host.get_time()) < (
+                    NARROW_FETCH_RESERVATION_S
+                    if task.run.wave_count < NARROW_WAVE_COUNT
+                    else FETCH_RESERVATION_S
+                )
         return False
 
     def _start_task(self, task: LocalTask) -> None:
@@ -220,6 +230,12 @@ class Dispatcher:
         if is_store_behind and task.spec.task_index in task.run.output_sizes:
             return True  # Outputs would otherwise pile up faster than commits release them.
         probability = task.spec.successor_probability
+        if MIN_JOIN_PROBABILITY <= probability < 1 and not any(
+            other.state is RUNNING and other.spec.join_index == task.spec.join_index
+            for other in self._state.slot_holders
+            if other.run is task.run and other is not task
+        ):
+            probability = LAST_SIBLING_PROBABILITY
         next_task = self._state.queue.get_first_task()
         if next_task is None:
             return probability > 0.5 and task.estimate.duration_s > COMMIT_LATENCY_S

@@ -9,31 +9,43 @@ from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import RESERVING
 
 MIN_REPORT_INTERVAL_S = 0.01
-# A task that nears or exceeds its expected duration is taken to need this share of it again.
-MIN_REMAINING_SHARE = 0.3
+SUCCESSOR_WAVES = 1
+
+
+def _measure_slot_times(
+    state: WorkerState, now: float, successors: list[tuple[float, float, float]]
+) -> list[float]:
+    times_s: list[float] = []
+    holder_count = len(state.slot_holders)
+    for position, task in enumerate(state.slot_holders):
+        estimate = task.estimate
+        elapsed_s = 0.0 if task.state is RESERVING else now - task.started_at
+        if estimate.sample_count:
+            # Of several tasks, some end early and some late, so each gets a part of the range.
+            earliest_s = max(estimate.duration_s - 2 * estimate.deviation_s - elapsed_s, 0.0)
+            latest_s = abs(estimate.duration_s + 2 * estimate.deviation_s - elapsed_s)
+            time_s = earliest_s + (latest_s - earliest_s) * (position + 1) / (holder_count + 1)
+        else:
+            estimate.duration_s = max(estimate.duration_s, 1.5 * elapsed_s)
+            time_s = estimate.duration_s - elapsed_s
+        times_s += [time_s] * task.slot_count
+        if task.spec.successor_probability == 1 and task.run.wave_count < SUCCESSOR_WAVES:
+            successors.append((task.run.deadline_s, time_s, task.run.mean_duration_s))
+    times_s += [0.0] * (state.slot_count - len(times_s))
+    return sorted(times_s)[-state.slot_count :]
 
 
 def measure_load(state: WorkerState, now: float) -> Load:
-    free_slot_count, running_s = state.slot_count, 0.0
-    for task in state.slot_holders:
-        free_slot_count -= task.slot_count
-        estimate = task.estimate
-        elapsed_s = 0.0 if task.state is RESERVING else now - task.started_at
-        if elapsed_s > estimate.duration_s and not estimate.sample_count:
-            estimate.duration_s = elapsed_s
-        remaining_s = estimate.duration_s - elapsed_s
-        if remaining_s < MIN_REMAINING_SHARE * elapsed_s:
-            remaining_s = MIN_REMAINING_SHARE * elapsed_s
-        running_s += task.slot_count * remaining_s
+    successors: list[tuple[float, float, float]] = []
     return Load(
         state.worker_id,
         state.slot_count,
         state.memory_limit,
-        free_slot_count,
-        running_s,
+        _measure_slot_times(state, now, successors),
         _list_backlogs(state) if state.queue.first_runs else [],
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size,
+        successors,
     )
 
 

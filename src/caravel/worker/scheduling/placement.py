@@ -11,13 +11,15 @@ from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.policy import (
-    DEADLINE_TOLERANCE,
+    MOVE_COST_S,
     Candidate,
     assign_tickets,
+    compute_prices,
     count_surplus_tasks,
     is_expedited,
 )
 from caravel.worker.scheduling.runner import Runner
+from caravel.worker.scheduling.slot_times import DEADLINE_TOLERANCE
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import (
     ABSENT,
@@ -28,6 +30,8 @@ from caravel.worker.scheduling.tasks import (
     LocalRun,
     LocalTask,
 )
+
+CHOICE_COUNT = 32
 
 
 class Placer:
@@ -65,7 +69,9 @@ class Placer:
         run, profiles = self._state.update_run(offer.summary), offer.profiles
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         tickets = [ticket for ticket in offer.tickets if ticket.task_index not in run.tasks]
-        owner, link_rate = self._build_owner(run, run.deadline_s), self._runner.get_link_rate()
+        owner = self._build_owner(run, run.deadline_s)
+        # These tasks have not settled here, so the owner's wait counts in full.
+        prices = compute_prices(self._runner.get_link_rate(), run.wave_count, 0.0)
         if owner and (offer.is_pinned or any(profile.is_restore for profile in profiles)):
             movable_tickets = []
             for ticket in tickets:
@@ -73,21 +79,21 @@ class Placer:
                 # Restores run on their reporter, where no partition can hide the result.
                 is_kept = profile.is_restore and len(owner.tickets) < self._state.slot_count
                 if (is_kept or offer.is_pinned) and owner.can_hold(profile):
-                    owner.add_tickets([ticket], profile, link_rate)
+                    owner.add_tickets([ticket], profile, prices)
                 else:
                     movable_tickets.append(ticket)
             tickets = movable_tickets
         candidates = self._list_candidates(run, offer.loads, run.deadline_s) + (
             [owner] if owner else []
         )
-        assign_tickets(tickets, profiles, candidates, owner, link_rate)
+        assign_tickets(tickets, profiles, candidates, owner, prices)
         if any(profile.excluded_worker_ids for profile in profiles):
             # A worker that has failed a task may be the only one left.
             assigned = {ticket.task_index for item in candidates for ticket in item.tickets}
             tickets = [ticket for ticket in tickets if ticket.task_index not in assigned]
             for profile in profiles:
                 profile.excluded_worker_ids = ()
-            assign_tickets(tickets, profiles, candidates, owner, link_rate)
+            assign_tickets(tickets, profiles, candidates, owner, prices)
         self._send_delegations(run, candidates, offer.is_pinned)
 
     def rebalance_tasks(self, loads: list[Load]) -> None:
@@ -121,15 +127,17 @@ class Placer:
     def _move_queued_tasks(self, run: LocalRun, loads: list[Load]) -> None:
         load = measure_load(self._state, self._host.get_time())
         owner = Candidate(load, run.deadline_s, is_owner=True)
-        if owner.spare_slot_count >= 0:
+        if owner.estimate_wait_s() < 2 * MOVE_COST_S:
             return
         peers, task_count = self._list_candidates(run, loads, run.deadline_s), len(run.queued_tasks)
         task_work_s = run.estimate_queued_work_s() / task_count
         surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s)
-        last_tasks = itertools.islice(
-            reversed(run.queued_tasks), min(surplus_count, MAX_CLAIM_TICKET_COUNT)
-        )
+        if not (surplus_count := min(surplus_count, MAX_CLAIM_TICKET_COUNT)):
+            return
+        # Any task that leaves shortens the queue alike, so those with the fewest bytes here do.
+        last_tasks = itertools.islice(reversed(run.queued_tasks), surplus_count + CHOICE_COUNT)
         tasks = [task for task in last_tasks if not task.is_pinned and task.state is not FETCHING]
+        tasks = sorted(tasks, key=self._measure_local_size)[:surplus_count]
         if not tasks:
             return
         # The policy sees this worker without the tasks, and may assign them to it again.
@@ -141,13 +149,23 @@ class Placer:
         for task_index in self._place_specs(run, specs, peers, owner):
             self.remove_task(run.tasks[task_index])
 
+    def _measure_local_size(self, task: LocalTask) -> int:
+        worker_id, fetched_indices = self._state.worker_id, task.run.fetched_indices
+        return sum(
+            [
+                output.size_per_reader
+                for output in task.spec.inputs
+                if output.holder == worker_id or output.task_index in fetched_indices
+            ]
+        )
+
     def _move_deferred_tasks(self, run: LocalRun, loads: list[Load]) -> None:
         for peer in self._list_candidates(run, loads, run.deadline_s):
             free_size = BUDGET_SHARE * peer.load.memory_limit - peer.load.stored_size
             specs: list[TaskSpec] = []
             for task in self._state.deferred_tasks.get(run, ()):
                 free_size -= task.estimate.output_size
-                if free_size < 0 or len(specs) >= peer.spare_slot_count:
+                if free_size < 0 or len(specs) >= peer.slot_times_s.count(0.0):
                     break
                 specs.append(task.spec)
             for task_index in self._place_specs(run, specs, [peer], None):
@@ -179,7 +197,8 @@ class Placer:
         ]
         profiles = [_build_profile(run, spec) for spec in specs]
         candidates = [*peers, owner] if owner else peers
-        assign_tickets(tickets, profiles, candidates, owner, self._runner.get_link_rate())
+        prices = compute_prices(self._runner.get_link_rate(), run.wave_count, run.mean_duration_s)
+        assign_tickets(tickets, profiles, candidates, owner, prices)
         self._send_delegations(run, peers)
         return {ticket.task_index for peer in peers for ticket in peer.tickets}
 

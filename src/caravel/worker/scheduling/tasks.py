@@ -69,6 +69,8 @@ class LocalRun:
     user: str = ""
     priority: int = 0
     deadline_s: float = 0.0
+    wave_count: float = 0.0
+    mean_duration_s: float = 0.0
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
     queued_tasks: deque["LocalTask"] = field(default_factory=deque)  # In their order.
     queued_slot_count: int = 0

@@ -4,8 +4,13 @@ from dataclasses import dataclass
 
 # A run's deadline falls with its expected slowdown, so that no run starves: steeply at first, and
 # from `MAX_AGING_FACTOR` on in proportion.
-AGING_EXPONENT = 2.0
+AGING_EXPONENT = 1.5
 MAX_AGING_FACTOR = 4.0
+# Completed work counts in part, so that the end of a large run does not precede small runs.
+TOTAL_WORK_SHARE = 0.4
+# A run whose ready tasks need less than this share of the slots goes earlier in proportion: that
+# costs others little, and has its next wide stage ready when slots become free.
+NARROW_SLOT_SHARE = 1 / 16
 MIN_DEADLINE_S = 1e-6
 
 
@@ -25,8 +30,12 @@ def compute_fair_work_s(run_work_s: float, backlog: UserBacklog) -> float:
     return min(run_work_s * backlog.run_count, backlog.work_s)
 
 
-def compute_deadline_s(cluster_time_s: float, expected_slowdown: float) -> float:
+def compute_deadline_s(
+    cluster_time_s: float, total_time_s: float, expected_slowdown: float, slot_share: float
+) -> float:
     """`cluster_time_s` is the run's fair work divided by the slots of its pool."""
     slowdown = max(expected_slowdown, 1.0)
     aging_factor = min(slowdown**AGING_EXPONENT, MAX_AGING_FACTOR * slowdown)
+    cluster_time_s += TOTAL_WORK_SHARE * (total_time_s - cluster_time_s)
+    cluster_time_s *= min(slot_share / NARROW_SLOT_SHARE, 1.0)
     return float(max(cluster_time_s, MIN_DEADLINE_S) / aging_factor)

@@ -48,6 +48,7 @@ class RunHints:
         self._bound_s = MIN_DEADLINE_S  # The run's duration if it had the cluster to its user.
         self._summary_expiry_time = self._required_size_expiry_time = 0.0
         self._required_size = 0
+        self._total_time_s = 0.0
         self.add_new_tasks()
 
     def add_new_tasks(self) -> None:
@@ -123,24 +124,32 @@ class RunHints:
         self.work_s += change_s
         self.backlog.work_s += change_s
 
-    def get_summary(self) -> RunSummary:
-        if (now := time.monotonic()) >= self._summary_expiry_time:
+    def get_summary(self, needs_update: bool = False) -> RunSummary:
+        if (now := time.monotonic()) >= self._summary_expiry_time or needs_update:
             self._summary_expiry_time = now + SUMMARY_LIFETIME_S
-            header = self.run.record.header
-            deadline_s = self._compute_deadline_s()
-            self._summary = RunSummary(header.run_id, header.user, header.priority, deadline_s)
+            self._summary = self._build_summary()
         return self._summary
 
-    def _compute_deadline_s(self) -> float:
-        counts = self._height_counts
+    def _build_summary(self) -> RunSummary:
+        record, counts, slot_count = self.run.record, self._height_counts, self._count_pool_slots()
         while len(counts) > 1 and counts[-1] <= 0:
             counts.pop()
-        path_s = len(counts) * self.work_s / max(self.run.remaining_task_count, 1)
-        cluster_time_s = compute_fair_work_s(self.work_s, self.backlog) / self._count_pool_slots()
-        remaining_s = max(path_s, cluster_time_s)
+        task_count = max(self.run.remaining_task_count, 1)
+        mean_duration_s = self.work_s / task_count
+        cluster_time_s = compute_fair_work_s(self.work_s, self.backlog) / slot_count
+        remaining_s = max(len(counts) * mean_duration_s, cluster_time_s)
         self._bound_s = max(self._bound_s, remaining_s)
-        age_s = time.time() - self.run.record.submitted_at
-        return compute_deadline_s(cluster_time_s, (age_s + remaining_s) / self._bound_s)
+        self._total_time_s = max(self._total_time_s, cluster_time_s)
+        deadline_s = compute_deadline_s(
+            cluster_time_s,
+            self._total_time_s,
+            (time.time() - record.submitted_at + remaining_s) / self._bound_s,
+            len(record.assignments) * self.backlog.run_count / slot_count,
+        )
+        header, wave_count = record.header, task_count / slot_count
+        return RunSummary(
+            header.run_id, header.user, header.priority, deadline_s, wave_count, mean_duration_s
+        )
 
     def build_memory_need(self, worker_count: int) -> MemoryNeed:
         record = self.run.record

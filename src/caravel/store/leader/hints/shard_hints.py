@@ -24,7 +24,7 @@ class ShardHints:
         self._registry = registry
         self._runs: dict[RunId, RunHints] = {}
         self._backlogs: dict[tuple[str, str], UserBacklog] = {}  # By user and pool.
-        self._priors: dict[tuple[str, BlobId], TaskEstimate] = {}  # By user and function.
+        self._priors: dict[BlobId, TaskEstimate] = {}  # By function, with one sample per run.
 
     def get_run_hints(self, run_id: RunId) -> RunHints | None:
         """Return None for a finished run."""
@@ -39,7 +39,7 @@ class ShardHints:
                 run,
                 backlog,
                 functools.partial(self._registry.count_pool_slots, run.record),
-                functools.partial(self._get_prior, header.user),
+                self._get_prior,
             )
         elif len(hints.heights) != len(run.record.outputs):
             hints.add_new_tasks()
@@ -67,7 +67,8 @@ class ShardHints:
             if len(self._priors) >= limits.MAX_FUNCTION_ESTIMATE_COUNT:
                 self._priors.clear()
             template = hints.run.get_template(task_index)
-            self._priors[record.header.user, template.function_blob_id] = estimate
+            prior = self._priors.setdefault(template.function_blob_id, TaskEstimate())
+            prior.add_sample(commit.duration_s, output.size)
         if output.holder:
             hints.joins.announce_output(output, output.holder, outbox)
 
@@ -75,7 +76,7 @@ class ShardHints:
         self, hints: RunHints, result: CommandResult, session: WorkerSession
     ) -> None:
         run, worker_id = hints.run, session.load.worker_id
-        result.summary = hints.get_summary()
+        result.summary = hints.get_summary(needs_update=bool(result.tickets))
         holders: list[WorkerId | None] = []
         for spec in result.specs:
             index = spec.task_index
@@ -93,7 +94,7 @@ class ShardHints:
         peer_ids = [holder for holder in holders if holder and holder != worker_id]
         if (
             peer_ids
-            or len(result.specs) > max(session.load.free_slot_count, 1)
+            or len(result.specs) > max(session.load.slot_times_s.count(0.0), 1)
             or hints.has_resource_needs
             or not session.is_available
         ):
@@ -151,5 +152,5 @@ class ShardHints:
             )
         return session.list_peer_loads(peers)
 
-    def _get_prior(self, user: str, template: TaskTemplate) -> TaskEstimate:
-        return self._priors.get((user, template.function_blob_id), INITIAL_ESTIMATE)
+    def _get_prior(self, template: TaskTemplate) -> TaskEstimate:
+        return self._priors.get(template.function_blob_id, INITIAL_ESTIMATE)
