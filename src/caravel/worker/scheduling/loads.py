@@ -26,7 +26,7 @@ def _measure_slot_times(
             latest_s = abs(estimate.duration_s + 2 * estimate.deviation_s - elapsed_s)
             time_s = earliest_s + (latest_s - earliest_s) * (position + 1) / (holder_count + 1)
         else:
-            estimate.duration_s = max(estimate.duration_s, 1.5 * elapsed_s)
+            estimate.duration_s = max(estimate.duration_s, 2 * elapsed_s)
             time_s = estimate.duration_s - elapsed_s
         times_s += [time_s] * task.slot_count
         if task.spec.successor_probability == 1 and task.run.wave_count < SUCCESSOR_WAVES:
