@@ -1,11 +1,13 @@
 """`caravel nodes` and `caravel drain`."""
 
+import time
 from typing import Annotated, Literal
 
 import msgspec
 import typer
 
 from caravel.cli.output import ClusterOption, JsonOption, print_json, print_report, print_table
+from caravel.client.formatting import format_duration
 from caravel.client.options import validate_text
 from caravel.cluster.inspection import (
     ReplicaReport,
@@ -19,7 +21,9 @@ from caravel.configuration.cluster_file import ClusterConfig, load_cluster_confi
 from caravel.protocol.client_messages import DrainWorker, ListWorkers, WorkerInfo
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import get_worker_address
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import MIB
+from caravel.protocol.resources import DEFAULT_POOL
 
 
 class _NodeRow(msgspec.Struct):
@@ -32,6 +36,7 @@ class _NodeRow(msgspec.Struct):
     shard: int | None = None
     is_leader: bool = False
     worker: WorkerInfo | None = None
+    lifetime: NodeLifetime | None = None
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -40,7 +45,7 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def print_nodes(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
-    """List the store replicas and the registered workers."""
+    """List the store replicas and the registered workers, with their uptimes and restarts."""
     config, reports = probe_cluster(load_cluster_config(cluster))
     leaders = find_leaders(reports)
     rows = [_describe_replica(report, report.name in leaders) for report in reports]
@@ -57,8 +62,8 @@ def print_nodes(cluster: ClusterOption = None, as_json: JsonOption = False) -> N
         print_json(rows)
     else:
         print_table(
-            ["NAME", "ROLE", "ADDRESS", "PID", "STATE", "DETAIL"],
-            [[row.name, row.role, row.address, row.pid, row.state, row.detail] for row in rows],
+            ["NAME", "ROLE", "ADDRESS", "PID", "STATE", "UPTIME", "RESTARTS", "DETAIL"],
+            [_format_cells(row) for row in rows],
         )
 
 
@@ -93,6 +98,16 @@ def _list_workers(config: ClusterConfig, shard_index: int) -> list[WorkerInfo]:
     return workers
 
 
+def _format_cells(row: _NodeRow) -> list[object]:
+    uptime, restart_count, details = None, None, [row.detail]
+    if lifetime := row.lifetime:
+        uptime = format_duration(time.time() - lifetime.started_at)
+        restart_count = lifetime.restart_count
+        details += [f"previous process {item.describe_cause()}" for item in lifetime.exits[-1:]]
+    detail = "; ".join(filter(None, details)) or None
+    return [row.name, row.role, row.address, row.pid, row.state, uptime, restart_count, detail]
+
+
 def _describe_replica(report: ReplicaReport, is_leader: bool) -> _NodeRow:
     return _NodeRow(
         report.name,
@@ -102,6 +117,7 @@ def _describe_replica(report: ReplicaReport, is_leader: bool) -> _NodeRow:
         report.describe_problem(),
         shard=report.shard_index,
         is_leader=is_leader,
+        lifetime=report.status.lifetime if report.status else None,
     )
 
 
@@ -111,10 +127,14 @@ def _describe_worker(worker: WorkerInfo) -> _NodeRow:
         f"{worker.busy_slot_count}/{worker.slot_count} slots busy, "
         f"{worker.queued_task_count} queued, {worker.memory_size / MIB:.0f} MiB"
     )
+    if worker.pool != DEFAULT_POOL:
+        detail += f", pool={worker.pool}"
     if worker.local_failure_count:
         detail += (
             f"; failed {worker.local_failure_count} tasks that succeeded elsewhere "
             f"(last: {worker.local_failure_text})"
         )
     address = get_worker_address(worker.id)
-    return _NodeRow(worker.name, "worker", address, state, detail, worker=worker)
+    return _NodeRow(
+        worker.name, "worker", address, state, detail, worker=worker, lifetime=worker.lifetime
+    )

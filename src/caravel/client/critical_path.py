@@ -5,7 +5,7 @@ from typing import Literal, get_args
 
 import msgspec
 
-from caravel.protocol.client_messages import RunInfo, TaskInfo
+from caravel.protocol.client_messages import RunInfo, RunningTask, TaskInfo
 
 Phase = Literal["submit", "queue", "fetch", "execute", "commit", "recovery"]
 
@@ -26,9 +26,16 @@ class CriticalPath(msgspec.Struct, frozen=True):
     duration_s: float
 
 
-def find_critical_path(info: RunInfo, tasks: Sequence[TaskInfo]) -> CriticalPath:
-    """Analyze the result of `Run.list_tasks`. An unfinished run's path ends at its last commit."""
-    path = _follow_last_inputs(tasks)
+def find_critical_path(
+    info: RunInfo, tasks: Sequence[TaskInfo], running_tasks: Sequence[RunningTask] = ()
+) -> CriticalPath:
+    """Analyze the result of `Run.list_tasks`.
+
+    The path ends at the longest-running of `running_tasks`, or else at the last commit.
+    """
+    last_indices = [task.index for task in _select_uncommitted(tasks, running_tasks)[:1]]
+    tasks = merge_running_tasks(tasks, running_tasks)
+    path = _follow_last_inputs(tasks, [tasks[index] for index in last_indices] or tasks)
     segments = []
     phase_durations_s: dict[Phase, float] = dict.fromkeys(get_args(Phase), 0.0)
     cursor = info.submitted_at
@@ -44,12 +51,44 @@ def find_critical_path(info: RunInfo, tasks: Sequence[TaskInfo]) -> CriticalPath
     return CriticalPath(task_indices, segments, phase_durations_s, cursor - info.submitted_at)
 
 
-def _follow_last_inputs(tasks: Sequence[TaskInfo]) -> list[TaskInfo]:
+def merge_running_tasks(
+    tasks: Sequence[TaskInfo], running_tasks: Sequence[RunningTask]
+) -> list[TaskInfo]:
+    """Return `tasks` as if each of `running_tasks` had committed when it was reported."""
+    merged_tasks = list(tasks)
+    for task in _select_uncommitted(tasks, running_tasks):
+        reported_at = task.started_at + task.elapsed_s
+        merged_tasks[task.index] = msgspec.structs.replace(
+            tasks[task.index],
+            worker=task.worker,
+            attempts=tasks[task.index].attempts + 1,
+            started_at=task.started_at,
+            finished_at=reported_at,
+            committed_at=reported_at,
+        )
+    return merged_tasks
+
+
+def _select_uncommitted(
+    tasks: Sequence[TaskInfo], running_tasks: Sequence[RunningTask]
+) -> list[RunningTask]:
+    """The two lists are read at different times, so keep only what `tasks` has as ready."""
+    return [
+        task
+        for task in running_tasks
+        if task.index < len(tasks)
+        and tasks[task.index].digest is None
+        and all(tasks[index].digest is not None for index in tasks[task.index].inputs)
+    ]
+
+
+def _follow_last_inputs(
+    tasks: Sequence[TaskInfo], candidates: Sequence[TaskInfo]
+) -> list[TaskInfo]:
     path = []
-    candidates = tasks
     # A task without `started_at` did not commit, or a retry reused its output.
     while executed_tasks := [task for task in candidates if task.started_at is not None]:
-        last_task = max(executed_tasks, key=lambda task: (task.commit_index, task.finished_at))
+        last_task = max(executed_tasks, key=lambda task: (task.commit_index or 0, task.finished_at))
         path.append(last_task)
         candidates = [tasks[input_index] for input_index in last_task.inputs]
     return path[::-1]

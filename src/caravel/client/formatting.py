@@ -72,7 +72,9 @@ def format_duration(duration_s: float) -> str:
         return f"{duration_s * 1000:.1f} ms"
     if duration_s < 120:
         return f"{duration_s:.2f} s"
-    return f"{duration_s / 60:.1f} min"
+    if duration_s < 7200:
+        return f"{duration_s / 60:.1f} min"
+    return f"{duration_s / 3600:.1f} h"
 
 
 def format_time(unix_time: float) -> str:

@@ -19,6 +19,7 @@ from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import read_last_message
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.errors import ConfigurationError, NodeStartError
+from caravel.protocol.lifetimes import NodeLifetime
 
 
 @dataclasses.dataclass
@@ -33,6 +34,8 @@ class NodeProcess:
     exit_code: int | None = None
     failure_reason: str | None = None
     started_at: float = dataclasses.field(default_factory=time.monotonic)
+    lifetime: NodeLifetime = dataclasses.field(default_factory=lambda: NodeLifetime(time.time()))
+    exited_at: float = 0.0  # Unix time.
 
     @property
     def is_alive(self) -> bool:
@@ -105,8 +108,11 @@ class Launcher:
                 # Readers see the previous pid until the fork: `os.kill(0, ...)` hits the caller.
                 if previous := self._nodes.get(node.spec.name):
                     node.pid, node.address = previous.pid, previous.address
+                    node.lifetime = previous.lifetime.add_restart(
+                        previous.exited_at, previous.exit_code or 0, time.time()
+                    )
                 self._nodes[node.spec.name] = node
-            self._send_message(messages.StartNode(node.spec, config))
+            self._send_message(messages.StartNode(node.spec, config, node.lifetime))
         # The launcher executes commands in order.
         self._wait_for(lambda: not nodes or nodes[-1].is_forked or not nodes[-1].is_alive, None)
         return nodes
@@ -186,5 +192,5 @@ class Launcher:
             case messages.NodeFailed():
                 node.failure_reason = event.reason
             case messages.NodeExited():
-                node.exit_code = event.exit_code
+                node.exited_at, node.exit_code = time.time(), event.exit_code
                 self.on_exit()

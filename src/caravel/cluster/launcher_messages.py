@@ -3,6 +3,7 @@
 import msgspec
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.resources import DEFAULT_POOL
 
 MAX_PACKET_SIZE = 128 * 1024
@@ -43,6 +44,7 @@ class LauncherSettings(_Message):
 class StartNode(_Message):
     spec: NodeSpec
     config: ClusterConfig
+    lifetime: NodeLifetime
 
 
 class SignalNode(_Message):

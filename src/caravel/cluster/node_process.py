@@ -75,6 +75,7 @@ def run_node(
                 directory,
                 report_ready,
                 prepare_blob_process,
+                command.lifetime,
             )
         else:
             lower_cpu_priority(WORKER_NICENESS)
@@ -87,6 +88,7 @@ def run_node(
                 directory,
                 fork_server_path,
                 spec.pool,
+                command.lifetime,
             )
             run_worker_node(config, settings, report_ready)
     except Exception as error:

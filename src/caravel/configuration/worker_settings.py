@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.resources import DEFAULT_POOL
 
 
@@ -15,3 +16,4 @@ class WorkerSettings(msgspec.Struct, frozen=True):
     directory: Path  # The parent of the spill directory.
     fork_server_path: str
     pool: str = DEFAULT_POOL
+    lifetime: NodeLifetime = NodeLifetime()

@@ -5,6 +5,7 @@ import enum
 import msgspec
 
 from caravel.protocol.identifiers import RunId, WorkerId
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.membership import MemberChange, Membership
 from caravel.protocol.plan import Plan
 from caravel.protocol.resources import DEFAULT_POOL
@@ -77,6 +78,23 @@ class RunInfo(Record):
     is_shared: bool = False  # Whether every user may read the run.
     failed_count: int = 0  # Tasks that have failed for good. With `finish_branches`, several can.
     reused_count: int = 0  # Committed tasks whose output is from an earlier run.
+    retry_of: RunId | None = None
+    is_cancelled: bool = False  # Then `status` is `failed`.
+    is_redacted: bool = False  # Another user's private run, with only the fields of a listing.
+
+    def __post_init__(self) -> None:
+        # Also called on decoding: the history of 0.2.1 lacks the field.
+        if self.failure is not None and self.failure.failure.kind == "cancelled":
+            self.is_cancelled = True
+
+
+class RunningTask(Record):
+    index: int
+    name: str
+    worker: WorkerId
+    worker_name: str
+    started_at: float  # By the store's clock.
+    elapsed_s: float
 
 
 class TaskInfo(Record):
@@ -140,6 +158,19 @@ class WorkerInfo(Record):
     memory_limit: int = 0
     local_failure_count: int = 0  # Tasks that failed here and then succeeded on another worker.
     local_failure_text: str | None = None
+    lifetime: NodeLifetime = NodeLifetime()
+
+
+class WorkerDisconnect(Record):
+    id: WorkerId
+    name: str
+    started_at: float  # Of its `NodeLifetime`.
+    disconnected_at: float
+    was_draining: bool
+    was_silent: bool  # The leader closed the connection.
+
+    def describe_cause(self) -> str:
+        return "stopped answering" if self.was_silent else "its connection closed"
 
 
 class ReplicaStatus(Record):
@@ -161,6 +192,7 @@ class ReplicaStatus(Record):
     health_problem: str | None = None
     lost_blob_count: int = 0  # Referenced, and on no replica.
     membership: Membership = Membership(())  # The one that the replica has applied.
+    lifetime: NodeLifetime = NodeLifetime()
 
 
 class UserInfo(Record):
@@ -216,6 +248,7 @@ class ListRuns(Message):
     name_prefix: str | None = None
     submitted_before: float | None = None
     before_run_id: RunId = ""  # Runs with a lower ID also match at exactly `submitted_before`.
+    search: str = ""  # A substring of the name or the user, or a prefix of the ID, in any case.
 
 
 class ListTasks(Message):
@@ -224,6 +257,12 @@ class ListTasks(Message):
     run_id: RunId
     start: int
     stop: int
+
+
+class ListRunningTasks(Message):
+    """Returns `list[RunningTask]`, longest-running first."""
+
+    run_id: RunId
 
 
 class GetLogs(Message):
@@ -246,6 +285,10 @@ class DeleteRun(Message):
 
 class ListWorkers(Message):
     """Returns `list[WorkerInfo]`."""
+
+
+class ListWorkerDisconnects(Message):
+    """Returns `list[WorkerDisconnect]`: the latest of the current leader, oldest first."""
 
 
 class DrainWorker(Message):
@@ -300,6 +343,7 @@ RequestBody = (
     | WatchRun
     | ListRuns
     | ListTasks
+    | ListRunningTasks
     | GetLogs
     | FollowLogs
     | ListFailures
@@ -308,6 +352,7 @@ RequestBody = (
     | CancelRun
     | DeleteRun
     | ListWorkers
+    | ListWorkerDisconnects
     | DrainWorker
     | GetReplicaStatus
     | PingLeader

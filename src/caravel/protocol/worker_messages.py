@@ -2,6 +2,7 @@
 
 from caravel.protocol.client_messages import Redirect
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.placement import Backlog, Load, RunSummary, TaskProfile, Ticket
 from caravel.protocol.resources import DEFAULT_POOL
@@ -62,6 +63,7 @@ class Register(Message):
     memory_limit: int = 0
     pool: str = DEFAULT_POOL
     package_versions: str = ""  # Of all installed distributions.
+    lifetime: NodeLifetime = NodeLifetime()
 
 
 class Heartbeat(Message):
@@ -124,16 +126,17 @@ class AdoptOutputs(TaskCommand):
     outputs: list[tuple[int, int]]  # (task_index, generation)
 
 
-class RunningLogs(Message):
-    """The reply to `ReadRunningLogs`."""
+class RunningTasks(Message):
+    """The reply to `ReadRunningTasks`."""
 
     request_id: int
+    elapsed_times: list[tuple[int, int, float]]  # (task_index, epoch, seconds so far)
     logs: list[tuple[int, int, str]]  # (task_index, epoch, text)
 
 
 AnyTaskCommand = CommitTask | ClaimTasks | FailAttempt | RestoreOutputs | AdoptOutputs
 UnloggedMessage = (
-    RunningLogs | Register | Heartbeat | Load | Delegate | RequestOffer | CollectInputs | HandOver
+    RunningTasks | Register | Heartbeat | Load | Delegate | RequestOffer | CollectInputs | HandOver
 )
 WorkerToStore = AnyTaskCommand | UnloggedMessage
 
@@ -222,11 +225,12 @@ class Membership(Message):
     shards: list[list[str]]
 
 
-class ReadRunningLogs(Message):
-    """Asks what the running tasks of a run have written so far."""
+class ReadRunningTasks(Message):
+    """Asks which tasks of a run are executing, and optionally what they have written so far."""
 
     request_id: int
     run_id: RunId
+    includes_logs: bool
 
 
 class DrainRequest(Message):
@@ -255,7 +259,7 @@ StoreToWorker = (
     | Ownership
     | Membership
     | DrainRequest
-    | ReadRunningLogs
+    | ReadRunningTasks
     | Offer
     | HandOver
     | WideJoinOpened

@@ -13,6 +13,7 @@ from caravel.protocol.client_messages import (
     Request,
 )
 from caravel.protocol.errors import CaravelError
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
 from caravel.raft.background import BackgroundTasks
 from caravel.store.health import find_health_problem
@@ -33,8 +34,9 @@ _Acceptor = Callable[[Connection], None]
 class ReplicaEndpoints:
     """Passes traffic to the leader's gateways, or redirects it if this replica does not lead."""
 
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, lifetime: NodeLifetime) -> None:
         self._replica = replica
+        self._lifetime = lifetime
         self._tasks = BackgroundTasks()
         self._redirector = Redirector(replica.raft)
         self._map_publisher = ShardMapPublisher(replica.get_shards)
@@ -154,6 +156,7 @@ class ReplicaEndpoints:
             membership=raft.membership,
             is_log_verified=raft.is_verified,
             lost_blob_count=replica.blobs.status.lost_blob_count,
+            lifetime=self._lifetime,
         )
 
     async def _collect_metrics(self) -> NodeMetrics:

@@ -11,6 +11,7 @@ import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
+from caravel.protocol.lifetimes import NodeLifetime
 from caravel.raft.directory import initialize_raft_directory
 from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.endpoints import ReplicaEndpoints
@@ -35,6 +36,7 @@ def run_store_node(
     directory: Path,
     on_ready: Callable[[str], None],
     prepare_blob_process: Callable[[], None],
+    lifetime: NodeLifetime,
 ) -> None:
     """Serve until SIGTERM."""
 
@@ -46,7 +48,7 @@ def run_store_node(
             await listener.start(config.shards[shard_index][replica_index])
             replica = Replica(config, shard_index, replica_index, directory, listener, blobs)
             await replica.start()
-            ReplicaEndpoints(replica).add_channels(listener)
+            ReplicaEndpoints(replica, lifetime).add_channels(listener)
             await blobs.wait_until_started()
             trim_heap_periodically()
             on_ready(listener.address)

@@ -46,6 +46,7 @@ class WorkerNetwork:
             settings.memory_limit,
             settings.pool,
             package_versions=package_versions,
+            lifetime=settings.lifetime,
         )
 
     def update_shards(self, shards: list[list[str]], sender_index: int | None = None) -> None:

@@ -23,8 +23,8 @@ from caravel.protocol.worker_messages import (
     HandOver,
     HoldersSuspected,
     Membership,
-    ReadRunningLogs,
-    RunningLogs,
+    ReadRunningTasks,
+    RunningTasks,
     StoreToWorker,
 )
 from caravel.store.blobs.client import BlobClient
@@ -35,6 +35,7 @@ from caravel.worker.execution.task_runner import TaskRunner
 from caravel.worker.network import WorkerNetwork
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.scheduler import Scheduler
+from caravel.worker.scheduling.tasks import RUNNING
 
 logger = logging.getLogger(__name__)
 
@@ -107,12 +108,21 @@ class WorkerNode:
             self._runner.data_plane.fetcher.sources.suspect_sources(message.worker_ids)
         elif type(message) is HandOver:
             self._handle_hand_over(message)
-        elif type(message) is ReadRunningLogs:
-            logs = self._runner.list_running_logs(message.run_id)
-            self._network.send_to_store(shard_index, RunningLogs(message.request_id, logs))
+        elif type(message) is ReadRunningTasks:
+            self._network.send_to_store(shard_index, self._report_running_tasks(message))
         elif type(message) is DrainRequest:
             self._drain_request.set()
         self._scheduler.handle_store_message(shard_index, message)
+
+    def _report_running_tasks(self, request: ReadRunningTasks) -> RunningTasks:
+        now = self._network.get_time()
+        elapsed_times = [
+            (task.spec.task_index, task.spec.epoch, now - task.started_at)
+            for task in self._scheduler.state.slot_holders
+            if task.state is RUNNING and task.spec.run_id == request.run_id
+        ]
+        logs = self._runner.list_running_logs(request.run_id) if request.includes_logs else []
+        return RunningTasks(request.request_id, elapsed_times, logs)
 
     def _handle_fatal_error(self, error: CaravelError) -> None:
         if self._registration.done():

@@ -15,6 +15,7 @@ from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
 from caravel.protocol.limits import KIB, MIB
 from caravel.store.history.schema import MIRROR_INDEX_CLAUSES, PRIMARY_INDEX_CLAUSES, migrate_schema
+from caravel.store.history.search import plan_search
 from caravel.store.sqlite_checks import open_connection, split_parameters
 
 # A larger file is checked as it is read, so that the restart time does not grow with the history.
@@ -235,7 +236,7 @@ def read_detail(
 
 
 def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) -> list[bytes]:
-    """Return the newest `limit` encoded `RunInfo` records that match `query`."""
+    """Return encoded `RunInfo` records that match `query`, and include the newest `limit`."""
     parameters: dict[str, Any] = {
         "user": query.user,
         "status": query.status,
@@ -260,13 +261,19 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
         ).fetchone()
         if excess_match is None:
             index_suffix = "name"
-    rows = connection.execute(
-        f"SELECT run_id, info FROM runs WHERE rowid IN (SELECT rowid FROM runs "
-        f"INDEXED BY runs_by_{index_suffix} WHERE {' AND '.join(conditions)} "
-        "ORDER BY submitted_at DESC, run_id DESC LIMIT :limit)",
-        parameters,
-    ).fetchall()
-    return [_unpack_value(run_id, value) for run_id, value in rows]
+    scans = [(f"runs_by_{index_suffix}", "1")]
+    if query.search:
+        scans, search_parameters = plan_search(connection, query.search, f"runs_by_{index_suffix}")
+        parameters.update(search_parameters)
+    values: dict[RunId, bytes] = {}
+    for index_name, condition in scans:
+        statement = (
+            "SELECT run_id, info FROM runs WHERE rowid IN (SELECT rowid FROM runs "
+            f"INDEXED BY {index_name} WHERE {' AND '.join([condition, *conditions])} "
+            "ORDER BY submitted_at DESC, run_id DESC LIMIT :limit)"
+        )
+        values.update(connection.execute(statement, parameters))
+    return [_unpack_value(run_id, value) for run_id, value in values.items()]
 
 
 def read_run_blob_ids(connection: sqlite3.Connection, run_id: RunId) -> set[BlobId]:

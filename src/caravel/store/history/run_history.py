@@ -22,6 +22,7 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.raft.background import abort_process
 from caravel.store.history import database
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
+from caravel.store.history.search import matches_search
 from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error
 
 logger = logging.getLogger(__name__)
@@ -38,6 +39,7 @@ def matches_query(info: RunInfo, query: ListRuns) -> bool:
         query.user in (None, info.user)
         and query.status in (None, info.status)
         and (info.name or "").startswith(query.name_prefix or "")
+        and (not query.search or matches_search(info, query.search))
         and (
             query.submitted_before is None
             or (info.submitted_at, info.id) < (query.submitted_before, query.before_run_id)
@@ -83,13 +85,19 @@ class RunHistory:
             )
         sync_path(self._path.parent)
         self._changes = deque([ChangeSet()])
-        self._loop_connection, self._read_connection, self._write_connection = (
-            self._resources.enter_context(contextlib.closing(database.connect_database(self._path)))
-            for _ in range(3)
-        )
+        self._loop_connection = self._open_connection()
+        self._read_connection = self._open_connection()
+        self._search_connection = self._open_connection()
+        self._write_connection = self._open_connection()
         self.open_files = {path: path.stat() for path in (self._path, Path(f"{self._path}-wal"))}
+        # A search can scan a whole index, and must not delay the reads of results.
+        self._searcher = self._resources.enter_context(ThreadPoolExecutor(1, "history-search"))
         self._reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-reader"))
         self._writer = self._resources.enter_context(ThreadPoolExecutor(1, "history-writer"))
+
+    def _open_connection(self) -> sqlite3.Connection:
+        connection = database.connect_database(self._path)
+        return self._resources.enter_context(contextlib.closing(connection))
 
     def close(self) -> None:
         self._resources.close()
@@ -187,9 +195,11 @@ class RunHistory:
         """Return, in any order, matching runs that include the newest `query.limit`."""
         rows, deleted_ids = self._get_unwritten_runs()
         limit = query.limit + len(deleted_ids)
+        thread_pool = self._searcher if query.search else self._reader
+        connection = self._search_connection if query.search else self._read_connection
         with self._abort_on_corruption():
             encoded_infos = await asyncio.get_running_loop().run_in_executor(
-                self._reader, database.read_run_infos, self._read_connection, query, limit
+                thread_pool, database.read_run_infos, connection, query, limit
             )
         infos = itertools.chain(
             map(_info_decoder.decode, encoded_infos),

@@ -18,9 +18,8 @@ from caravel.store.commands import CancelActiveRun
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.permissions import may_read_code, require_admin, require_owner
 from caravel.store.leader.run_queries import RunQueries
-from caravel.store.leader.running_logs import RunningLogReader
-from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.submissions import RunSubmissions
+from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.read_tokens import add_read_tokens, create_read_token
 from caravel.store.runs.reports import list_logs, list_tasks
 from caravel.store.runs.task_reports import list_failures, read_task_definitions
@@ -54,17 +53,17 @@ class ClientGateway:
         state: ShardState,
         raft: RaftNode,
         batcher: CommandBatcher,
-        registry: WorkerRegistry,
+        workers: WorkerGateway,
         submissions: RunSubmissions,
-        running_logs: RunningLogReader,
     ) -> None:
-        self.queries = RunQueries(state, raft, registry)
+        self.queries = RunQueries(state, raft, workers.registry)
         self._state = state
         self._raft = raft
         self._batcher = batcher
-        self._registry = registry
+        self._registry = workers.registry
+        self._worker_reports = workers.reports
         self._submissions = submissions
-        self._running_logs = running_logs
+        self._running_tasks = workers.running_tasks
         self._tasks: set[asyncio.Task[None]] = set()
         self._submission_tasks = weakref.WeakValueDictionary[str, asyncio.Task[None]]()
         self._watch_tasks: dict[Connection, set[asyncio.Task[None]]] = {}
@@ -123,6 +122,10 @@ class ClientGateway:
                 return await self.queries.list_runs(principal, body)
             case messages.ListTasks(run_id, start, stop):
                 return list_tasks(await self.queries.read_record(principal, run_id), start, stop)
+            case messages.ListRunningTasks(run_id):
+                await self.queries.watch_run(principal, messages.WatchRun(run_id, 0.0, False))
+                run = self._state.table.runs.get(run_id)
+                return await self._running_tasks.list_tasks(run) if run else []
             case messages.GetLogs(run_id):
                 return list_logs(await self.queries.read_record(principal, run_id))
             case FollowLogs(run_id, start):
@@ -149,7 +152,9 @@ class ClientGateway:
             case messages.DeleteRun():
                 await self._delete_run(principal, body)
             case messages.ListWorkers():
-                return [session.build_info() for session in self._registry.sessions.values()]
+                return self._worker_reports.list_workers()
+            case messages.ListWorkerDisconnects():
+                return list(self._worker_reports.disconnects)
             case messages.DrainWorker(worker):
                 require_admin(principal, "drain a worker")
                 return self._drain_worker(worker)
@@ -174,7 +179,7 @@ class ClientGateway:
     async def _follow_logs(self, principal: Principal, run_id: str, start: int) -> messages.LogPage:
         record = await self.queries.read_record(principal, run_id)
         run = self._state.table.runs.get(run_id)
-        running_logs = await self._running_logs.read_logs(run) if run else []
+        running_logs = await self._running_tasks.read_logs(run) if run else []
         return messages.LogPage(list_logs(record)[start:], running_logs, record.status.is_final)
 
     async def _check_owner(self, principal: Principal, run_id: str, verb: str) -> None:

@@ -41,6 +41,8 @@ def redact_run_info(principal: Principal, info: RunInfo) -> RunInfo:
         failure=None,
         functions=[],
         pool=info.pool,
+        is_cancelled=info.is_cancelled,
+        is_redacted=True,
     )
 
 

@@ -47,9 +47,7 @@ class LeaderService:
         submissions = RunSubmissions(
             shard_index, state, raft, self.batcher, registry, self.admission, copier
         )
-        self.clients = ClientGateway(
-            state, raft, self.batcher, registry, submissions, self.workers.running_logs
-        )
+        self.clients = ClientGateway(state, raft, self.batcher, self.workers, submissions)
         self._schedule_tick()
 
     def handle_effects(self, effects: BatchEffects) -> None:

@@ -121,7 +121,9 @@ class RunSubmissions:
             raise RunStateError(f"{run_id=} is {record.status}; only a failed run can be retried")
         if build_output_blob_id(new_run_id, b"") != build_output_blob_id(run_id, b""):
             raise InvalidArgumentError(f"{new_run_id=} was not derived from {run_id=}")
-        header = msgspec.structs.replace(record.header, run_id=new_run_id, parent_run_id=None)
+        header = msgspec.structs.replace(
+            record.header, run_id=new_run_id, parent_run_id=None, retry_of=run_id
+        )
         versions = record.plan.templates[0].package_versions
         versions = self._select_versions(versions, record.plan, header.pool)
         # A retry has its own executors: their state may be what failed the run.

@@ -20,7 +20,7 @@ from caravel.protocol.worker_messages import (
     Membership,
     Register,
     RequestOffer,
-    RunningLogs,
+    RunningTasks,
     TaskCommand,
     UnloggedMessage,
     WorkerToStore,
@@ -34,13 +34,14 @@ from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers
-from caravel.store.leader.running_logs import RunningLogReader
+from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.leader.silence_limit import (
     ACTIVE_SILENCE_TICK_COUNT,
     LATE_TICK_COUNT,
     SilenceLimit,
 )
+from caravel.store.leader.worker_reports import WorkerReports
 from caravel.store.state import BatchEffects, ShardState
 from caravel.transport.connection import Connection
 
@@ -73,7 +74,8 @@ class WorkerGateway:
             state.table, self.registry, self.send_offer, batcher.add_command
         )
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
-        self.running_logs = RunningLogReader(self.registry)
+        self.running_tasks = RunningTaskReader(self.registry)
+        self.reports = WorkerReports(self.registry)
         self.suspicion_count = 0
         self.on_activity: Callable[[], None] = lambda: None
         self._state = state
@@ -209,6 +211,7 @@ class WorkerGateway:
 
         def handle_close() -> None:
             if self.registry.sessions.get(worker_id) is session:
+                self.reports.record_disconnect(session)
                 self.registry.remove_session(worker_id)
                 self._directed_offers.record_disconnect()
                 if not session.is_suspected and worker_id in self._state.table.worker_ids:
@@ -249,8 +252,8 @@ class WorkerGateway:
             case CollectInputs():
                 if hints := self.hints.get_run_hints(message.run_id):
                     self.send_messages(hints.joins.add_collector(message.task_index, worker_id))
-            case RunningLogs():
-                self.running_logs.handle_reply(message)
+            case RunningTasks():
+                self.running_tasks.handle_reply(message)
             case Register():
                 session.connection.close()
 

@@ -25,6 +25,7 @@ class RunHeader(Record):
     pool: str = DEFAULT_POOL
     is_shared: bool = False
     parent_run_id: RunId | None = None  # Set if a task submitted the run.
+    retry_of: RunId | None = None
 
 
 class Assignment(Record):

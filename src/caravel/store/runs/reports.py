@@ -41,6 +41,7 @@ def build_run_info(
         pool=header.pool,
         failed_count=len(record.task_failures),
         reused_count=len(record.reused_indices),
+        retry_of=header.retry_of,
     )
 
 

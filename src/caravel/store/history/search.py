@@ -1,0 +1,51 @@
+"""`ListRuns.search`, for the runs in memory and for those in the history file."""
+
+import json
+import re
+import sqlite3
+
+from caravel.protocol.client_messages import RunInfo
+
+# An ID starts with its shard and its time, so a shorter prefix would match days of runs.
+_RUN_ID_PREFIX = re.compile(r"[0-9a-f]{8,}")
+# One seek per user.
+_USERS_STATEMENT = """
+    WITH RECURSIVE found (name) AS (
+        SELECT min(user) FROM runs UNION ALL
+        SELECT (SELECT min(user) FROM runs WHERE user > found.name) FROM found WHERE name NOTNULL
+    ) SELECT name FROM found WHERE name NOTNULL"""
+
+
+def matches_search(info: RunInfo, text: str) -> bool:
+    text = text.lower()
+    if _RUN_ID_PREFIX.fullmatch(text) and info.id.startswith(text):
+        return True
+    return text in (info.name or "").lower() or text in info.user.lower()
+
+
+def plan_search(
+    connection: sqlite3.Connection, text: str, time_index_name: str
+) -> tuple[list[tuple[str, str]], dict[str, str]]:
+    """Return (index name, condition) for each column that may match, and their parameters.
+
+    The index `time_index_name` covers `name`, so its scan reads no row that does not match.
+    """
+    # LIKE is faster than GLOB, and ignores the case of ASCII letters only.
+    if text.isascii():
+        name_condition = r"CAST(name AS TEXT) LIKE :pattern ESCAPE '\'"
+        pattern = "%" + re.sub(r"[%_\\]", r"\\\g<0>", text) + "%"
+    else:
+        name_condition = "CAST(name AS TEXT) GLOB :pattern"
+        pattern = f"*{''.join(map(_build_glob_class, text))}*"
+    text, scans = text.lower(), [(time_index_name, name_condition)]
+    users = [user for (user,) in connection.execute(_USERS_STATEMENT) if text in user.lower()]
+    if users:
+        scans.append(("runs_by_user", "user IN (SELECT value FROM json_each(:users))"))
+    if _RUN_ID_PREFIX.fullmatch(text):
+        scans.append(("sqlite_autoindex_runs_1", "run_id >= :text AND run_id < :text || 'g'"))
+    return scans, {"pattern": pattern, "users": json.dumps(users), "text": text}
+
+
+def _build_glob_class(character: str) -> str:
+    cases = {case for case in (character, character.lower(), character.upper()) if len(case) == 1}
+    return f"[{''.join(cases)}]" if len(cases) > 1 or character in "*?[" else character
