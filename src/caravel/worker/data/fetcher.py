@@ -85,7 +85,8 @@ class Fetcher:
         self._numbers = itertools.count()
         self._outbox: dict[WorkerId, list[wire.ReaderMessage]] = {}
         self._finished_waiters: list[tuple[RunId, FetchWaiter]] = []
-        self._is_update_scheduled = self._is_timer_scheduled = False
+        self._size_since_selection = 0
+        self._is_selection_due = self._is_update_scheduled = self._is_timer_scheduled = False
 
     def fetch_inputs(
         self,
@@ -186,11 +187,19 @@ class Fetcher:
         self._counters.received_bytes += size
         fetch.unreceived_size -= size
         fetch.interruption_count = 0
+        self._size_since_selection += size
+        # Progress alone renews grants in batches, because each message wakes its source.
+        is_due = self._is_selection_due or (
+            self._size_since_selection * _GRANTS_PER_WINDOW >= self._window.budget.window_size
+        )
         if not fetch.unreceived_size:
+            source = fetch.source
             is_retained = self._is_zero_copy and wire.is_bulk_size(fetch.reference.size)
             self._end_transfer(fetch, notifies_source=is_retained)
             self._handle_download_change(fetch)
-        elif fetch.granted_size < fetch.reference.size or self.fetch_count > len(self._transfers):
+            if fetch.source is None and source in self.sources.transfer_counts:
+                self._is_selection_due = is_due
+        elif is_due:
             self._schedule_update()
 
     def handle_disconnect(self, source: WorkerId) -> None:
@@ -275,6 +284,7 @@ class Fetcher:
         self._schedule_update()
 
     def _schedule_update(self) -> None:
+        self._is_selection_due = True
         if not self._is_update_scheduled:
             self._is_update_scheduled = True
             self._clock.call_later(0, self._update_transfers)
@@ -289,6 +299,15 @@ class Fetcher:
             _, waiter = self._finished_waiters.pop(0)
             waiter.on_done([] if waiter.error else waiter.missing, waiter.error)
         self._is_update_scheduled = False
+        if self._is_selection_due:
+            self._renew_grants()
+        budget = self._window.budget
+        if (budget.is_exhausted or self._size_since_selection) and not self._is_timer_scheduled:
+            self._is_timer_scheduled = True
+            self._clock.call_later(budget.window_s, self._handle_timer)
+
+    def _renew_grants(self) -> None:
+        self._is_selection_due, self._size_since_selection = False, 0
         now = self._clock.get_time()
         max_transfer_count = len(self._transfers) + _OPENED_TRANSFERS_PER_UPDATE
         for fetch in self._window.select_fetches(now):
@@ -300,9 +319,6 @@ class Fetcher:
         outbox, self._outbox = self._outbox, {}
         for source, messages in outbox.items():
             self.network.send_messages(source, messages)
-        if self._window.budget.is_exhausted and not self._is_timer_scheduled:
-            self._is_timer_scheduled = True
-            self._clock.call_later(self._window.budget.window_s, self._handle_timer)
 
     def _grant_bytes(self, fetch: ObjectFetch) -> None:
         download = fetch.download or self._create_download(fetch)
