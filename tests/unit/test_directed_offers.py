@@ -61,3 +61,15 @@ def test_run_fails_once_all_workers_have_declined_and_none_has_returned(clock, w
     for command in commands:
         run.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
     assert (run.record.status == "failed") == (worker_ids == ["bad"])
+
+
+def test_retry_waits_for_a_disconnected_worker_before_it_returns_to_the_failed_one(clock):
+    run = RunDriver([[]], retry_delay_s=0)
+    run.fail_attempt("bad", 0, "exception")
+    run.table.worker_ids.add("reconnecting")
+    offers, recipient_ids, commands = start_leader(run, ["bad"])
+    assert not recipient_ids
+    clock.return_value = DECLINED_RUN_TIMEOUT_S
+    offers.record_disconnect()
+    offers.send_due_offers()
+    assert (recipient_ids, commands) == (["bad"], [])

@@ -196,3 +196,16 @@ def test_retry_discards_what_derives_from_any_lost_output_of_the_mismatched_func
     run.retry_run()
     assert [output.task_index for output in run.record.outputs if output] == [8, 9, 10, 11]
     assert all(run.claim_task("w2", task_index).is_durable for task_index in (0, 4))
+
+
+@pytest.mark.parametrize(("kind", "retry_count"), [("exception", 2), ("crash", 3)])
+def test_restore_has_as_many_retries_as_the_first_execution(kind, retry_count):
+    run = RunDriver([[], [ROOT]])
+    for _ in range(retry_count):
+        run.fail_attempt("bad", ROOT, kind)
+    run.commit_task("w1", ROOT)
+    run.report_output("w2", ROOT)
+    for _ in range(retry_count + 1):
+        assert run.record.status == "running"
+        run.fail_attempt("bad", ROOT, kind)
+    assert run.record.status == "failed"

@@ -37,6 +37,7 @@ class DirectedOffers:
         self._heap: list[tuple[float, _TaskKey]] = []  # Also has superseded times.
         # The workers of an earlier leader count as disconnected until they have found this one.
         self._last_disconnect_time = time.monotonic() if table.worker_ids else -math.inf
+        self._has_seen_disconnect = False
         self._declined_since: dict[RunId, float] = {}  # When a task first had no worker left.
         self.add_tasks(
             (run_id, task_index)
@@ -53,7 +54,7 @@ class DirectedOffers:
                 self._schedule_offer((run_id, task_index), (assignment.delay_s or 0) - elapsed_s)
 
     def record_disconnect(self) -> None:
-        self._last_disconnect_time = time.monotonic()
+        self._last_disconnect_time, self._has_seen_disconnect = time.monotonic(), True
 
     def remove_run(self, run_id: RunId) -> None:
         self._declined_since.pop(run_id, None)
@@ -119,10 +120,25 @@ class DirectedOffers:
                 return session
             if rank <= best_rank:
                 best_session, best_rank = session, rank
+        if best_rank[0] and self._should_await_worker(run, task_index):
+            return None
         return best_session
 
+    def _should_await_worker(self, run: ActiveRun, task_index: int) -> bool:
+        """While the others restart or reconnect, one faulty worker would spend every retry."""
+        if time.monotonic() - self._last_disconnect_time >= DECLINED_RUN_TIMEOUT_S:
+            return False
+        if (
+            not self._has_seen_disconnect
+            and self._registry.sessions.keys() >= self._table.worker_ids
+        ):
+            return False
+        elapsed_s = abs(time.time() - run.record.assignments[task_index].delayed_at)
+        return elapsed_s < DECLINED_RUN_TIMEOUT_S
+
     def _is_declined_for_good(self, run: ActiveRun, task_index: int) -> bool:
-        if not any(self._list_capable_sessions(run, task_index)):
+        worker_ids = {item.load.worker_id for item in self._list_capable_sessions(run, task_index)}
+        if not worker_ids or worker_ids.difference(run.get_declining_workers(task_index)):
             return False  # As any other task, it waits for a worker.
         # A worker that has just disconnected may be the only suitable one, and may return.
         now = time.monotonic()

@@ -17,6 +17,10 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
     faults = run.get_fault_counts(task_index)
     retries = run.get_template(task_index).retries
     max_crash_count = max(run.context.rules.max_crash_count, retries + 1)
+    # The counts are totals, and each restore has as many attempts as the first execution.
+    execution_count = 1
+    if record.outputs[task_index] is not None and run.context.rules.version > 1:
+        execution_count = faults.restore_count + 2
     if failure.kind == "declined":
         template_index = run.get_template_index(task_index)
         decline = record.declines.setdefault(template_index, Decline(failure, {}))
@@ -24,10 +28,11 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         can_retry = True
     elif failure.kind in ("crash", "worker_fault"):
         faults.crash_count += 1
-        can_retry = faults.crash_count < max_crash_count
+        can_retry = faults.crash_count <= (max_crash_count - 1) * execution_count
     else:
         faults.failure_count += 1
-        can_retry = failure.kind in ("exception", "timeout") and faults.failure_count <= retries
+        is_retryable = failure.kind in ("exception", "timeout")
+        can_retry = is_retryable and faults.failure_count <= retries * execution_count
     if not can_retry:
         abandon_task(run, task_index, failure)
     elif run.context.rules.version == 1:
@@ -48,7 +53,8 @@ def _compute_retry_delay_s(run: ActiveRun, task_index: int, faults: FaultCounts)
     first_delay_s = run.get_template(task_index).retry_delay_s
     if first_delay_s is None:
         first_delay_s = rules.default_retry_delay_ms / 1000
-    delay_s = first_delay_s * (1 << (faults.failure_count + faults.crash_count - 1))
+    # A larger power would overflow a float.
+    delay_s = first_delay_s * (1 << min(faults.failure_count + faults.crash_count - 1, 100))
     return min(delay_s, max(rules.max_retry_delay_ms / 1000, first_delay_s))
 
 
