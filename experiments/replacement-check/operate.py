@@ -276,6 +276,19 @@ class Cluster:
         for machine in self.retired:
             machine.kill_replica()
 
+    def rotate_addresses(self):
+        """One spare machine: each successor takes the address of the machine retired before it."""
+        address = self.reserve_address()
+        for index, old in enumerate(self.members):
+            old.kill_replica()
+            self.run_command("shard", "replace", "--shard", 0, "--replica", index, address)
+            self.members[index], address = Machine(self, index, address), old.address
+            self.members[index].start_replica()
+            self.wait_until_healthy()
+            self.wait_for_progress()
+        arguments = "verify", self.cluster_file.with_name("initial.toml"), self.record_file
+        subprocess.run([sys.executable, SOURCE_DIRECTORY / "load.py", *arguments], check=True)
+
     def replace_two_at_once(self):
         indices = self.random.sample(range(5), 2)
         _, successor = (self.retire_machine(index) for index in indices)

@@ -117,6 +117,25 @@ def test_replacement_at_a_mistyped_address_is_corrected(start_scenario):
         assert [submit_sum(client).id] == [info.id for info in client.list_runs()]
 
 
+def test_replica_is_not_healthy_because_another_one_answers_at_its_address(start_scenario):
+    cluster = start_scenario(workers=0).cluster
+    first, second, _ = cluster.list_replicas()
+    addresses, options = cluster.load_config().shards[0], ("--shard", 0, "--replica", 0)
+    cluster.stop_nodes([first])
+    alias = addresses[1].replace("127.0.0.1", "localhost")
+    cluster.run_command("shard", "replace", alias, *options)
+    report = probe_replicas(cluster.load_config())[0]
+    assert report.describe_state() == "down"
+    assert second in report.describe_problem()
+    cluster.run_command("shard", "replace", addresses[0], *options)
+    cluster.start_nodes([first])
+    cluster.wait_until_recovered()
+    # After replacements that reuse retired machines, an old file has each address at another index.
+    old_config = cluster.load_config()
+    old_config.shards[0] = [*addresses[1:], addresses[0]]
+    assert probe_cluster(old_config)[0].shards == [addresses]
+
+
 def test_replacement_that_would_lose_data_names_the_remedy(start_scenario):
     scenario = start_scenario(workers=0)
     cluster = scenario.cluster

@@ -11,7 +11,7 @@ import msgspec
 from caravel.cluster.layout import get_replica_name
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import ReplicaStatus
-from caravel.protocol.errors import CaravelError, ClusterUnavailableError
+from caravel.protocol.errors import CaravelError, ClusterUnavailableError, ConfigurationError
 from caravel.protocol.membership import Membership
 from caravel.store.probe import probe_replica
 from caravel.transport.addresses import split_address
@@ -31,6 +31,7 @@ class ReplicaReport(NamedTuple):
     address: str
     status: ReplicaStatus | None
     error: Exception | None  # Why `status` is None.
+    other_status: ReplicaStatus | None = None  # Of another replica that answered at `address`.
 
     @property
     def name(self) -> str:
@@ -76,6 +77,12 @@ def probe_replicas(config: ClusterConfig, checks_health: bool = True) -> list[Re
             status = await probe_replica(address, config.credentials, timeout_s, checks_health)
         except CONNECT_ERRORS as error:
             return ReplicaReport(shard_index, replica_index, address, None, error)
+        if (status.shard_index, status.replica_index) != (shard_index, replica_index):
+            name = get_replica_name(status.shard_index, status.replica_index)
+            mismatch = ConfigurationError(
+                f"{name} answers at address={address}; correct it with `caravel shard replace`"
+            )
+            return ReplicaReport(shard_index, replica_index, address, None, mismatch, status)
         return ReplicaReport(shard_index, replica_index, address, status, None)
 
     async def gather_reports() -> list[ReplicaReport]:
@@ -124,12 +131,14 @@ def merge_shard_map(config: ClusterConfig, published: list[list[str]]) -> Cluste
     return msgspec.structs.replace(config, shards=published + config.shards[len(published) :])
 
 
+def _list_statuses(reports: list[ReplicaReport]) -> list[ReplicaStatus]:
+    return [status for report in reports if (status := report.status or report.other_status)]
+
+
 def find_membership(reports: list[ReplicaReport], shard_index: int) -> Membership | None:
     """Return the newest membership that a replica of `shard_index` has applied."""
     memberships = [
-        report.status.membership
-        for report in reports
-        if report.status is not None and report.status.shard_index == shard_index
+        status.membership for status in _list_statuses(reports) if status.shard_index == shard_index
     ]
     return max(memberships, key=lambda membership: membership.version, default=None)
 
@@ -137,7 +146,7 @@ def find_membership(reports: list[ReplicaReport], shard_index: int) -> Membershi
 def probe_cluster(config: ClusterConfig) -> tuple[ClusterConfig, list[ReplicaReport]]:
     """Return the current shard map and its replicas' reports. Raise if no replica answers."""
     reports = probe_replicas(config)
-    statuses = [report.status for report in reports if report.status is not None]
+    statuses = _list_statuses(reports)
     if not statuses:
         for report in reports:
             if isinstance(report.error, CaravelError):
