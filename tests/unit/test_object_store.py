@@ -1,8 +1,11 @@
 """The arena, and the object store's eviction and spilling."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 
+import pytest
 from hypothesis import given, strategies
 
 from caravel.protocol.identifiers import compute_content_blob_id, compute_digest
@@ -140,3 +143,12 @@ async def test_corrupt_spill_files_are_detected_and_removed(tmp_path):
             Path(stored.content.path).write_bytes(bytes(MIB))
             assert not await node.store.verify_spilled([stored])
         assert node.store.count_objects() == 0
+
+
+@pytest.mark.parametrize("option", ["-v", "-d", "-f"])
+def test_memory_limit_above_a_resource_limit_names_both(option):
+    code = "from caravel.worker.data.arena import Arena; Arena(2**36)"
+    command = ["sh", "-c", f'ulimit {option} 3000000; "$0" -c "$1"', sys.executable, code]
+    error_text = subprocess.run(command, capture_output=True, text=True).stderr.splitlines()[-1]
+    assert f"memory_limit={2**36}" in error_text
+    assert f"`ulimit {option}`" in error_text

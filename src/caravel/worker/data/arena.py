@@ -7,6 +7,7 @@ from bisect import bisect_left, bisect_right, insort
 from concurrent.futures import ThreadPoolExecutor
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
+from caravel.protocol.errors import ConfigurationError
 
 # Pages that stay free for one to two intervals go back to the kernel, so that other processes
 # reuse them instead of raising the machine's peak. See journal/fresh-pages.md.
@@ -79,8 +80,14 @@ class Arena:
     def __init__(self, capacity: int) -> None:
         capacity = round_to_pages(capacity)
         self.descriptor = create_memfd(b"caravel-arena")
-        os.ftruncate(self.descriptor, capacity)
-        self.mapping = AlignedMapping(self.descriptor, mmap.MAP_SHARED)
+        try:
+            os.ftruncate(self.descriptor, capacity)
+            self.mapping = AlignedMapping(self.descriptor, mmap.MAP_SHARED)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot map memory_limit={capacity} bytes of shared memory ({error.strerror}); "
+                "lower memory_limit, or raise `ulimit -v`, `ulimit -d` and `ulimit -f` above it"
+            ) from error
         self.view = self.mapping.view
         self._allocator = ExtentAllocator(capacity)
         self._retained_region_count = _RETAINED_SHARE * capacity / _REGION_SIZE
