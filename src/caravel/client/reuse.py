@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 from caravel.client.stored_tasks import StoredTasks
 from caravel.graph.call_keys import compute_call_keys, list_arguments
-from caravel.graph.compiler import CompiledGraph
+from caravel.graph.compiler import CompiledGraph, pause_garbage_collection
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, is_content_blob
 from caravel.protocol.plan import TaskTemplate
@@ -39,6 +39,7 @@ class _SourceSignatures:
         self._source = source
         self._plan = graph.plan
 
+    @pause_garbage_collection()
     def add_signatures(self) -> set[BlobId]:
         """Cover the tasks with an output, and return the blobs that the remaining ones need."""
         tasks, blobs, missing_ids = self._source.tasks, self._source.blobs, set()
@@ -54,7 +55,7 @@ class _SourceSignatures:
                     template.function_blob_id,
                     template.environment_blob_id,
                     blobs[task.arguments] if is_redacted else task.arguments,
-                    task.literal_blob_ids,
+                    tuple(task.literal_blob_ids),
                 )
             except KeyError as error:
                 missing_ids.add(error.args[0])
@@ -67,6 +68,7 @@ class _SourceSignatures:
         return missing_ids
 
 
+@pause_garbage_collection()
 def _select_imports(
     graph: CompiledGraph, source: StoredTasks, signatures: _SourceSignatures
 ) -> tuple[CompiledGraph, RunImports]:

@@ -18,7 +18,7 @@ def compute_call_keys(
             template.function_blob_id,
             template.environment_blob_id or default_environment_id,
             arguments,
-            literal_blob_ids[start:stop],
+            tuple(literal_blob_ids[start:stop]),
         )
         for template, arguments, (start, stop) in zip(
             map(plan.templates.__getitem__, unpack_indices(plan.template_indices)),

@@ -22,6 +22,7 @@ from caravel.serialization.task_state.stored_function import decode_function
 
 _MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
 _VARIABLE_ACCESS_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
+_SET_OR_CODE = re.compile(rb"[\x8f\x91]\x94|_create_code")  # Other pickles need no parsing.
 _TOOL_VARIABLE = re.compile(rb"_$|OLDPWD$|PYTEST_|PYTHON")
 
 
@@ -30,16 +31,17 @@ class CallHasher:
 
     def __init__(self, blobs: Mapping[BlobId, bytes]) -> None:
         self._blobs = blobs
+        self.compute_call_key = functools.cache(self._compute_call_key)  # Most are in both runs.
         self._hash_code = functools.cache(self._compute_code_digest)
         self._load_environment = functools.cache(self._read_environment)
         self._hash_literal = functools.cache(_compute_literal_digest)
 
-    def compute_call_key(
+    def _compute_call_key(
         self,
         function_blob_id: BlobId,
         environment_blob_id: BlobId | None,
         arguments: bytes,
-        literal_blob_ids: Sequence[BlobId],
+        literal_blob_ids: tuple[BlobId, ...],
     ) -> bytes:
         argument_format, expressions, keyword_names = load_without_code(arguments)
         if argument_format == INDIRECT_FORMAT:
@@ -134,5 +136,7 @@ def normalize_context(context: ClientContext) -> ClientContext:
 
 
 def _compute_literal_digest(data: bytes, is_value: bool) -> tuple[bytes, set[str]]:
+    if not _SET_OR_CODE.search(data):
+        return hashlib.sha256(data).digest(), set()
     hasher = PickleHasher()
     return hasher.hash_value(data) if is_value else hasher.hash_pickle(data), hasher.code_names
