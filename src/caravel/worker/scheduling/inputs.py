@@ -1,5 +1,6 @@
 """Requests inputs from the runner: those of queued tasks, and those of joins that are not ready."""
 
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import CollectInputs, JoinInputsCommitted, WideJoinOpened
 from caravel.worker.scheduling.host import SchedulerHost
@@ -22,7 +23,14 @@ class InputRequests:
         if can_transfer and not self._runner.is_memory_scarce():
             return True
         spec = task.spec
-        return not spec.literal_blob_ids and not self._list_unrequested(task.run, spec.inputs)
+        if spec.literal_blob_ids:
+            return False
+        # A small read from the store takes a round trip and no link time, so many can overlap.
+        outputs = self._list_unrequested(task.run, spec.inputs)
+        return not outputs or (
+            all(output.is_stored and not output.holder for output in outputs)
+            and sum(output.size for output in outputs) <= MAX_HEAP_OBJECT_SIZE
+        )
 
     def fetch_inputs(self, task: LocalTask) -> None:
         state, run, spec = self._state, task.run, task.spec
