@@ -49,7 +49,16 @@ def hash_value(value):
 def test_values_that_a_task_can_tell_apart_have_distinct_digests():
     shared = []
     values = [0, 0.0, -0.0, False, None, "", b"", "0", 1, True, 2**70, (1,), [1], {1}, bytearray()]
-    values += [[shared, shared], [[], []], [1, 2], [2, 1], {"a": 1, "b": 2}, {"b": 2, "a": 1}]
+    values += [
+        [shared, shared],
+        [[], []],
+        (1, 2),
+        (2, 1),
+        (None,),
+        ("NONE",),
+        {"a": 1, "b": 2},
+        {"b": 2, "a": 1},
+    ]
     assert len(set(map(hash_value, values))) == len(values)
 
 

@@ -1,7 +1,7 @@
 """Hashes a pickle's instructions, without what differs between equal programs.
 
-That is the file names and line numbers of code, the order of a set of scalars, and which equal
-strings are one object. Every other instruction counts, so equal digests load as equal values.
+That is the file names and line numbers of code, the order of a set of scalars or short tuples,
+and which equal ones are one object. Every other instruction counts.
 """
 
 import hashlib
@@ -19,6 +19,7 @@ _CODE_PREFIX = re.compile(
 )
 _OMITTED_OPCODES = frozenset({"FRAME", "PROTO"})
 _CONSTANT_OPCODES = frozenset({"NONE", "NEWTRUE", "NEWFALSE"})
+_TUPLE_LENGTHS = {"TUPLE1": 1, "TUPLE2": 2, "TUPLE3": 3}
 _CODE_FIELDS = (
     *("co_code", "co_exceptiontable", "co_flags", "co_name", "co_qualname", "co_names"),
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount"),
@@ -65,6 +66,9 @@ class PickleHasher:
                 continue
             elif name in _CONSTANT_OPCODES:
                 name, argument = "scalar", (name,)
+            elif length := _TUPLE_LENGTHS.get(name):
+                if all(kind == "scalar" for kind, _ in tokens[-length:]):
+                    name, argument = "scalar", [tokens.pop()[1] for _ in range(length)]
             elif type(argument) is bytes:
                 name, argument = "scalar", self._hash_bytes(argument)
             elif type(argument) is str:
