@@ -16,7 +16,14 @@ if TYPE_CHECKING:
     from caravel.configuration.cluster_file import ObjectStorageConfig
     from caravel.graph.nodes import Node, reduce, task
     from caravel.graph.sequential import run_sequential
-    from caravel.protocol.client_messages import RunFailure, RunInfo, RunStatus, TaskInfo, TaskLog
+    from caravel.protocol.client_messages import (
+        RunFailure,
+        RunInfo,
+        RunningTask,
+        RunStatus,
+        TaskInfo,
+        TaskLog,
+    )
     from caravel.protocol.errors import (
         AuthenticationError,
         CaravelError,
@@ -69,6 +76,7 @@ __all__ = [
     "RunStateError",
     "RunStatus",
     "RunTimeoutError",
+    "RunningTask",
     "SerializationError",
     "SharedGeneratorError",
     "SignatureError",
@@ -95,6 +103,7 @@ _MODULE_NAMES = {
     "RunFailure": "caravel.protocol.client_messages",
     "RunInfo": "caravel.protocol.client_messages",
     "RunStatus": "caravel.protocol.client_messages",
+    "RunningTask": "caravel.protocol.client_messages",
     "TaskInfo": "caravel.protocol.client_messages",
     "TaskLog": "caravel.protocol.client_messages",
     "connect": "caravel.client.client",

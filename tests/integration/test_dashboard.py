@@ -1,15 +1,28 @@
+import contextlib
 import json
+import os
 import re
+import select
 import shutil
+import signal
+import socket
+import socketserver
 import subprocess
 import sys
+import threading
+import time
 import urllib.error
+import urllib.parse
 import urllib.request
 from pathlib import Path
 
 import pytest
 
+import caravel
+from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
+from caravel.transport.credentials import issue_credentials
 from tests.integration.client_tasks import add, print_line, read_file, sum_values, wait_for_file
+from tests.support import run_caravel, wait_until
 
 MARKUP = "<img src=x id=injected>"
 CHROMIUM_FLAGS = [
@@ -22,47 +35,107 @@ CHROMIUM_FLAGS = [
 ]
 
 
+HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+@caravel.task(retries=0)
+def classify_tile(tile):
+    print(f"classifying {tile}")
+    raise ValueError("no valid pixels")
+
+
+@caravel.task
+def print_and_wait(path):
+    print("waiting for the mount", flush=True)
+    return wait_for_file(path)
+
+
+@caravel.task
+def expand_tiles(dependency):
+    return sum_values.bind([add.bind(index, 1) for index in range(20)])
+
+
+@contextlib.contextmanager
+def start_dashboard(cluster_file):
+    command = [Path(sys.executable).with_name("caravel"), "dashboard", "--port", "0"]
+    command += ["--cluster", cluster_file]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout.readline().split()[-1]
+        finally:
+            process.terminate()
+
+
+@contextlib.contextmanager
+def forward_port(url):
+    """Yield `url` with another host name and port, relayed as `ssh -L` does."""
+    target = urllib.parse.urlsplit(url)
+
+    class RelayHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            upstream = socket.create_connection((target.hostname, target.port))
+            peers = {upstream: self.request, self.request: upstream}
+            with upstream, contextlib.suppress(ConnectionError):
+                while data := (source := select.select(peers, [], [])[0][0]).recv(65536):
+                    peers[source].sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), RelayHandler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield url.replace(target.netloc, f"localhost:{server.server_address[1]}")
+        finally:
+            server.shutdown()
+
+
 @pytest.fixture(scope="module")
 def dashboard_url(cluster):
-    command = [Path(sys.executable).with_name("caravel"), "dashboard", "--port", "0"]
-    command += ["--cluster", cluster.cluster_file]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        yield process.stdout.readline().split()[-1]
-        process.terminate()
+    with start_dashboard(cluster.cluster_file) as url:
+        yield url
 
 
 @pytest.fixture
-def page(dashboard_url):
-    """A browser page that fails its test on a script error or a request to another origin."""
+def page():
+    """A browser page that fails its test on a script error or a request to a second origin."""
     sync_api = pytest.importorskip("playwright.sync_api")
     if (executable_path := shutil.which("chromium")) is None:
         pytest.skip("chromium is not on PATH")
     script_errors, request_urls = [], []
     with sync_api.sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=executable_path, args=CHROMIUM_FLAGS)
-        browser_page = browser.new_page()
+        browser_page = browser.new_page(has_touch=True)
         browser_page.on("pageerror", lambda error: script_errors.append(error))
         browser_page.on("request", lambda request: request_urls.append(request.url))
         yield browser_page
         browser.close()
     assert script_errors == []
-    assert all(url.startswith(dashboard_url.partition("?")[0]) for url in request_urls)
+    assert len({urllib.parse.urlsplit(url)[:2] for url in request_urls}) == 1
+
+
+def wait_for_text(page, selector, text):
+    page.locator(selector, has_text=text).first.wait_for()
+
+
+def wait_for_event(page, node_name, text):
+    wait_for_text(page, "#events tr", re.compile(f"{node_name}.*{text}"))
+
+
+def fetch_runs(dashboard_url, **parameters):
+    url = dashboard_url.replace("?", f"api/runs?{urllib.parse.urlencode(parameters)}&")
+    return json.load(HTTP_OPENER.open(url))["runs"]
 
 
 @pytest.mark.parametrize("path", ["", "api/runs", "api/cluster?token=wrong", "?token=%C3%A9"])
 def test_request_without_the_token_is_refused(dashboard_url, path):
     assert dashboard_url.startswith("http://127.0.0.1:")
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with pytest.raises(urllib.error.HTTPError, match="401"):
-        opener.open(dashboard_url.partition("?")[0] + path)
+        HTTP_OPENER.open(dashboard_url.partition("?")[0] + path)
 
 
 @pytest.mark.parametrize(("status", "run_count"), [("completed", 1), ("running", 0)])
 def test_search_by_id_respects_the_status(dashboard_url, client, status, run_count):
     (run := client.submit(add.bind(1, 2))).wait()
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    url = dashboard_url.replace("?", f"api/runs?search={run.id}&status={status}&")
-    assert len(json.load(opener.open(url))["runs"]) == run_count
+    assert len(fetch_runs(dashboard_url, search=run.id, status=status)) == run_count
 
 
 def test_search_leads_to_errors_and_logs_shown_as_text(page, dashboard_url, client, tmp_path):
@@ -76,7 +149,7 @@ def test_search_leads_to_errors_and_logs_shown_as_text(page, dashboard_url, clie
     other_link.wait_for(state="detached")
     page.get_by_role("link", name=MARKUP).click()
     page.locator("#logs", has_text=f"[print_line #0] {MARKUP}").wait_for()
-    assert re.search(f"FileNotFoundError.*{MARKUP}", page.inner_text("#run-error"))
+    assert re.search(f"FileNotFoundError.*{MARKUP}", page.inner_text("#failures article"))
     assert page.locator("#injected").count() == 0
 
 
@@ -122,3 +195,263 @@ def test_cluster_page_bounds_the_rows_of_1000_workers(page, dashboard_url):
 def test_unknown_run_shows_the_error(page, dashboard_url):
     page.goto(f"{dashboard_url}#/runs/mistyped")
     assert "28 hexadecimal digits" in page.get_by_role("alert").inner_text()
+
+
+def test_restarts_before_the_dashboard_started_are_listed(page, shell):
+    shell.run("up --workers 2 --slots 1 --detach")
+    nodes = shell.list_nodes()
+    names = ["worker-1", next(name for name, node in nodes.items() if node["is_leader"])]
+    for name in names:
+        os.kill(nodes[name]["pid"], signal.SIGKILL)
+    with start_dashboard(shell.cluster_file) as url:
+        page.goto(f"{url}#/cluster")
+        for name in names:
+            wait_for_event(page, name, "lost.*signal 9")
+            wait_for_event(page, name, "restarted")
+        assert page.locator("#workers [data-label=Restarts]").all_inner_texts() == ["0", "1"]
+    output = shell.run("nodes")
+    for name in names:
+        assert re.search(rf"{name} .* m?s +1 .*killed by signal 9", output)
+
+
+def test_hanging_task_is_listed_and_ends_the_critical_path(
+    page, dashboard_url, cluster, client, tmp_path
+):
+    run = client.submit([print_and_wait.bind(tmp_path / "release"), add.bind(1, 2)])
+    page.goto(f"{dashboard_url}#/runs/{run.id}")
+    wait_for_text(page, "#logs", "waiting for the mount")
+    wait_until(lambda: run.get_info().committed_count)
+    (task,) = run.list_running_tasks()
+    wait_for_text(
+        page, "#running-tasks tr", re.compile(rf"print_and_wait #0{task.worker_name}[\d.]+ s")
+    )
+
+    def is_execution_the_longest_phase():
+        url = dashboard_url.replace("?", f"api/runs/{run.id}/timeline?")
+        timeline = json.load(HTTP_OPENER.open(url))
+        assert timeline["critical_task_indices"] == [0]
+        return max(durations := timeline["phase_durations_s"], key=durations.get) == "execute"
+
+    wait_until(is_execution_the_longest_phase)
+    output = run_caravel("status", run.id, "--cluster", cluster.cluster_file).stdout
+    assert re.search(rf"print_and_wait +0 +{task.worker_name} +[\d.]+ s", output)
+    run.cancel()
+    assert run.list_running_tasks() == []
+    wait_for_text(page, "#phases", "uncommitted")
+
+
+def test_outage_shows_a_warning_and_unknown_counts_then_live_data(page, shell, tmp_path):
+    shell.run("up --workers 1 --slots 1 --detach")
+    with caravel.connect(shell.cluster_file) as client:
+        run = client.submit(wait_for_file.bind(tmp_path / "release"))
+    with start_dashboard(shell.cluster_file) as url:
+        page.goto(f"{url}#/runs/{run.id}")
+        wait_for_text(page, "#running-tasks", "wait_for_file")
+        shell.run("down")
+        wait_for_text(page, "[role=alert]", "The cluster is unavailable")
+        page.get_by_role("link", name="Cluster").click()
+        wait_for_text(page, ".metrics .card", "Workersunknown")
+        page.go_back()
+        wait_for_text(page, "[role=alert]", "The cluster is unavailable")
+        (tmp_path / "release").touch()
+        shell.run("up --workers 1 --slots 1 --detach")
+        page.locator(".badge.completed").wait_for()
+        page.locator("[role=alert]").wait_for(state="hidden")
+        page.get_by_role("link", name="Cluster").click()
+        wait_for_text(page, "#workers", "1 of 1 workers")
+    wait_for_text(page, "[role=alert]", "server is unreachable")
+
+
+def test_each_failure_names_its_tile_and_links_to_its_log(page, dashboard_url, client):
+    outputs = [classify_tile.bind(add.bind("tile-", name)) for name in ("north", "east", "west")]
+    run = client.submit(outputs, finish_branches=True)
+    page.goto(f"{dashboard_url}#/runs/{run.id}")
+    for name in ("north", "east", "west"):
+        page.locator("#failures article", has_text=f"'{name}'").get_by_text("Show log").click()
+        wait_for_text(
+            page, "#logs", re.compile(rf"^\[classify_tile #\d\] classifying tile-{name}$")
+        )
+    page.reload()
+    wait_for_text(page, ".card", "1 of 3 lines")
+
+
+def test_cancel_then_retry_leads_to_a_result_and_back(page, dashboard_url, client, tmp_path):
+    run = client.submit(wait_for_file.bind(tmp_path / "release"))
+    page.goto(f"{dashboard_url}#/runs/{run.id}")
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Cancel run").click()
+    page.locator(".badge.cancelled").wait_for()
+    assert not page.locator("#failures").is_visible()
+    assert fetch_runs(dashboard_url, search=run.id, status="cancelled")
+    assert not fetch_runs(dashboard_url, search=run.id, status="failed")
+    (tmp_path / "release").touch()
+    page.get_by_role("button", name="Retry run").dblclick()
+    page.locator(".badge.completed").wait_for()
+    (retry,) = [info for info in client.list_runs() if info.retry_of == run.id]
+    assert f"caravel result {retry.id}" in page.inner_text("#actions")
+    page.get_by_role("link", name=f"Retry of {run.id}").click()
+    page.locator(".badge.cancelled").wait_for()
+
+
+@pytest.mark.parametrize("method", ["GET", "POST", "OPTIONS"])
+@pytest.mark.parametrize("action", ["cancel", "retry"])
+def test_action_without_the_token_header_is_refused(
+    dashboard_url, client, tmp_path, method, action
+):
+    run = client.submit(wait_for_file.bind(tmp_path / "release"))
+    url = dashboard_url.replace("?", f"api/runs/{run.id}/{action}?")
+    with pytest.raises(urllib.error.HTTPError, match=r"401|405") as error:
+        HTTP_OPENER.open(urllib.request.Request(url, method=method))
+    assert "Access-Control-Allow-Origin" not in error.value.headers
+    (tmp_path / "release").touch()
+    assert run.wait() == "completed"
+
+
+def test_paging_search_and_scroll_survive_back_and_reload(page, dashboard_url, client):
+    names = ["paged Rhône Delta", *(f"paged {index}" for index in range(159))]
+    for run in [client.submit(add.bind(1, 2), name=name) for name in names]:
+        run.wait()
+    page.goto(dashboard_url)
+    page.get_by_role("searchbox").fill("AGED ")
+    page.get_by_label("Status").select_option("completed")
+    page.get_by_role("link", name="Older runs").click()
+    oldest_link = page.get_by_role("link", name=names[0])
+    oldest_link.scroll_into_view_if_needed()
+    scroll_position = page.evaluate("scrollY")
+    assert scroll_position > 0
+    oldest_link.click()
+    wait_for_text(page, "h1", names[0])
+    for navigate in (page.go_back, page.reload):
+        navigate()
+        oldest_link.wait_for()
+        wait_until(lambda: page.evaluate("scrollY") == scroll_position)
+        assert page.locator("#runs a").all_inner_texts() == names[59::-1]
+        assert page.get_by_role("searchbox").input_value() == "AGED "
+        assert page.get_by_label("Status").input_value() == "completed"
+    page.get_by_role("searchbox").fill("ÔNE d")
+    wait_until(lambda: page.locator("#runs a").all_inner_texts() == names[:1])
+
+
+@pytest.mark.parametrize("parameters", [{"cursor": "x"}, {"status": "x"}, {"search": "x" * 1001}])
+def test_invalid_filter_is_refused(dashboard_url, parameters):
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        fetch_runs(dashboard_url, **parameters)
+
+
+def test_refresh_keeps_the_selection_and_a_click(page, dashboard_url, client, tmp_path):
+    run = client.submit(wait_for_file.bind(tmp_path / "release"), name="selected")
+    page.goto(dashboard_url)
+    page.get_by_text(run.id).dblclick()
+    client.submit(add.bind(1, 2), name="inserted").wait()
+    wait_for_text(page, "#runs a", "inserted")
+    assert page.evaluate("getSelection().toString()").strip() == run.id
+    page.get_by_role("link", name="selected").hover()
+    page.mouse.down()
+    client.submit(add.bind(1, 2)).wait()
+    page.wait_for_event("requestfinished")
+    page.mouse.up()
+    wait_for_text(page, "h1", "selected")
+    run.cancel()
+
+
+def test_narrow_screen_shows_all_columns_and_a_tap_names_the_task(page, dashboard_url, client):
+    client.submit(caravel.task(time.sleep).bind(0.2), name="narrow" + "_scene" * 20).wait()
+    page.set_viewport_size({"width": 390, "height": 800})
+
+    def check_overflow():
+        script = "nodes => nodes.filter(node => node.scrollWidth > node.clientWidth).length"
+        assert page.locator("html, .card").evaluate_all(script) == 0
+
+    page.goto(dashboard_url)
+    wait_for_text(page, "#runs", "narrow")
+    check_overflow()
+    page.get_by_role("link", name="narrow").tap()
+    wait_for_text(page, "#slowest-tasks", "sleep #0")
+    check_overflow()
+    bar_end = page.locator("canvas").bounding_box()["width"] - 40
+    page.locator("canvas").tap(position={"x": bar_end + 5, "y": 20})
+    assert "sleep #0 on worker-" in page.inner_text("#timeline-task")
+    page.get_by_role("link", name="Cluster").tap()
+    wait_for_text(page, "#workers", "4 of 4 workers")
+    check_overflow()
+
+
+def test_returned_graph_grows_the_run_and_reuse_is_counted(page, dashboard_url, client, tmp_path):
+    output = add.bind(expand_tiles.bind(wait_for_file.bind(tmp_path / "release")), 1)
+    run = client.submit(output)
+    page.goto(f"{dashboard_url}#/runs/{run.id}")
+    wait_for_text(page, ".metrics", "0 / 3")
+    (tmp_path / "release").touch()
+    wait_for_text(page, ".metrics", "24 / 24")
+    wait_for_text(page, "#timeline-summary", "24 tasks")
+    page.goto(f"{dashboard_url}#/runs/{client.submit(output, reuse=run).id}")
+    wait_for_text(page, ".metrics", "Reused tasks")
+    wait_for_text(page, "#phases", "execute")
+
+
+def test_private_run_is_marked_and_denied(page, cluster, client, tmp_path):
+    config = load_cluster_config(cluster.cluster_file)
+    config.credentials = issue_credentials(config.credentials, "dashboard-reader")
+    save_cluster_config(config, tmp_path / "reader.toml")
+    (run := client.submit(read_file.bind("SECRET"))).wait()
+    with start_dashboard(tmp_path / "reader.toml") as url:
+        page.goto(f"{url}#/runs?search={run.id}")
+        wait_for_text(page, "#runs .tag", "private")
+        page.locator("#runs a").click()
+        wait_for_text(page, "[role=alert]", re.compile("Access denied.*shared=True"))
+        assert "SECRET" not in page.content()
+        assert not page.inner_text("#page")
+
+
+def test_failing_worker_is_listed_first(page, dashboard_url):
+    def add_failures(route):
+        report = route.fetch().json()
+        report["workers"][-1].update(local_failure_count=7000, local_failure_text="OSError")
+        route.fulfill(json=report)
+
+    page.route("**/api/cluster?*", add_failures)
+    page.goto(f"{dashboard_url}#/cluster")
+    expected_text = re.compile("worker-3.*failing.*7,000 tasks.*OSError")
+    wait_for_text(page, "#workers tbody tr:first-child", expected_text)
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_separately_started_nodes_through_a_forwarded_port(page, shell):
+    shards = [shell.reserve_addresses(3), shell.reserve_addresses(1)]
+    shell.run(f"init --tls --shard {shards[0]} --shard {shards[1]}")
+    replicas = [shell.start_node(f"store --replica {index}") for index in range(3)]
+    second_shard = shell.start_node("store --shard 1 --replica 0")
+    shell.start_node("worker --slots 1 --name east --host 127.0.0.2")
+    west_machine = shell.start_node("worker --slots 1 --name west --host 127.0.0.3 --pool gpu")
+    run_ids = []
+    with caravel.connect(shell.cluster_file) as client:
+        while len({run_id[:2] for run_id in run_ids}) < 2:
+            (run := client.submit(add.bind(1, 2), pool="gpu")).wait()
+            run_ids.append(run.id)
+    with start_dashboard(shell.cluster_file) as direct_url, forward_port(direct_url) as url:
+        page.goto(url)
+        wait_until(lambda: page.locator("#runs code").all_inner_texts() == run_ids[::-1])
+        wait_for_text(page, "#runs .tag", "pool gpu")
+        with caravel.connect(shell.cluster_file) as client:
+            page.goto(f"{url}#/runs/{client.submit(read_file.bind('missing')).id}")
+        page.get_by_role("button", name="Retry run").click()
+        wait_for_text(page, "#run-heading", "Retry of")
+
+        page.get_by_role("link", name="Cluster").click()
+        wait_for_text(page, "#pools", "gpu")
+        west_machine.kill()
+        wait_for_event(page, "west-0", "lost")
+        shell.run("drain east-0")
+        wait_for_event(page, "east-0", "drained")
+        replicas[2].terminate()
+        wait_for_event(page, "store-0-2", "down")
+        replicas[2].wait(60)
+        shell.run(f"shard replace --shard 0 --replica 2 {(address := shell.reserve_addresses(1))}")
+        shell.start_node("store --replica 2 --directory empty")
+        wait_for_event(page, "store-0-2", f"membership{address}: voter")
+        wait_for_text(page, ".metrics .card", "Healthy replicas4 / 4")
+
+        second_shard.terminate()
+        page.get_by_role("link", name="Runs").click()
+        wait_for_text(page, ".notice", "unavailable shards are not listed: 1")
+        assert {text[:2] for text in page.locator("#runs code").all_inner_texts()} == {"00"}

@@ -17,7 +17,6 @@ from caravel.raft.messages import Entry, HardState, Trust, WriteBatch
 from caravel.raft.storage import RaftStorage
 from caravel.store.replica import build_shard_identity
 from tests.fixtures import retired_directories as fixture
-from tests.integration.test_cluster_commands import shell as shell
 from tests.simulation.environment import FakeMarker
 from tests.support import wait_until
 

@@ -2,7 +2,7 @@ import msgspec
 
 from caravel.client.critical_path import find_critical_path
 from caravel.client.trace import assign_lanes
-from caravel.protocol.client_messages import RunInfo, RunStatus, TaskInfo
+from caravel.protocol.client_messages import RunInfo, RunningTask, RunStatus, TaskInfo
 
 RUN_INFO = RunInfo("0" * 28, None, "user", 0, RunStatus.RUNNING, 0, 0, 0.0, None, None, [])
 
@@ -45,3 +45,16 @@ def test_run_without_commits_has_an_empty_path():
 def test_overlapping_executions_get_separate_lanes():
     tasks = [build_task(0, [], 0, 5, 9), build_task(1, [], 1, 2, 9), build_task(2, [], 3, 4, 9)]
     assert [execution.lane_index for execution in assign_lanes(tasks)] == [0, 1, 1]
+
+
+def test_path_ends_at_the_longest_running_task():
+    tasks = [
+        build_task(0, [2], None, None, None, attempts=0),
+        build_task(1, [], 8, 9, 10, digest="00"),
+        build_task(2, [], 1, 2, 3, digest="00"),
+    ]
+    # Task 1 has committed, and task 3 was added, between the reads of the two lists.
+    running_tasks = [RunningTask(index, "task", "worker", "name", 4, 96) for index in (1, 3, 0)]
+    path = find_critical_path(RUN_INFO, tasks, running_tasks)
+    assert path.task_indices == [2, 0]
+    assert (path.phase_durations_s["execute"], path.phase_durations_s["queue"]) == (97, 1)

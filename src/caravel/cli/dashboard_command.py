@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from caravel.cli.output import ClusterOption, JsonOption, print_report
-from caravel.configuration.cluster_file import load_cluster_config
+from caravel.configuration.cluster_file import resolve_cluster_file
 from caravel.protocol.errors import ConfigurationError
 
 
@@ -25,4 +25,4 @@ def serve_dashboard(
     def print_url(url: str) -> None:
         print_report({"url": url}, f"Dashboard: {url}", as_json)
 
-    run_dashboard(load_cluster_config(cluster_file), port, on_ready=print_url)
+    run_dashboard(resolve_cluster_file(cluster_file), port, on_ready=print_url)

@@ -31,8 +31,10 @@ from caravel.client.critical_path import find_critical_path
 from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_duration, format_time
 from caravel.client.trace import build_trace
-from caravel.protocol.client_messages import RunInfo, RunStatus
+from caravel.protocol.client_messages import RunInfo, RunningTask, RunStatus
 from caravel.protocol.errors import InvalidArgumentError, SerializationError
+
+_MAX_PRINTED_TASK_COUNT = 10
 
 
 def list_runs(
@@ -68,13 +70,14 @@ def list_runs(
 def show_status(
     run_id: RunArgument, cluster_file: ClusterOption = None, as_json: JsonOption = False
 ) -> None:
-    """Show a run's progress, and why it failed or is not moving."""
+    """Show a run's progress and running tasks, and why it failed or is not moving."""
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
         info = run.get_info()
         failure_text = describe_run_failures(run, info) if info.failure else None
+        running_tasks = [] if info.status.is_final else run.list_running_tasks()
     if as_json:
-        print_json(info)
+        print_json({**msgspec.structs.asdict(info), "running_tasks": running_tasks})
         return
     _print_runs([info])
     print_text("")
@@ -82,6 +85,10 @@ def show_status(
         ["FUNCTION", "COMMITTED", "TASKS"],
         [(item.name, item.committed_count, item.task_count) for item in info.functions],
     )
+    if running_tasks:
+        _print_running_tasks(running_tasks)
+    if info.retry_of:
+        print_text(f"\nRetry of run {info.retry_of}")
     if info.reused_count:
         print_text(f"\nTasks with an output from an earlier run: {info.reused_count}")
     if info.stall_reason:
@@ -147,7 +154,7 @@ def export_trace(
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
         info, tasks = run.get_info(), run.list_tasks()
-    path = find_critical_path(info, tasks)
+        path = find_critical_path(info, tasks, run.list_running_tasks())
     output_file = output_file or Path(f"{run.id}.trace.json")
     _write_file(output_file, msgspec.json.encode(build_trace(info, tasks, path)))
     if as_json:
@@ -179,12 +186,23 @@ def _print_runs(runs: list[RunInfo]) -> None:
                 run.id,
                 run.name,
                 run.user,
-                run.status,
+                "failed (cancelled)" if run.is_cancelled else run.status,
                 f"{run.committed_count}/{run.task_count}",
                 format_time(run.submitted_at),
                 format_duration((run.finished_at or time.time()) - run.submitted_at),
             )
             for run in runs
+        ],
+    )
+
+
+def _print_running_tasks(tasks: list[RunningTask]) -> None:
+    print_text(f"\nRunning tasks: {len(tasks)}")
+    print_table(
+        ["TASK", "INDEX", "WORKER", "ELAPSED"],
+        [
+            (task.name, task.index, task.worker_name, format_duration(task.elapsed_s))
+            for task in tasks[:_MAX_PRINTED_TASK_COUNT]
         ],
     )
 

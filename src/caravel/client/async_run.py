@@ -23,12 +23,14 @@ from caravel.protocol.client_messages import (
     DeleteRun,
     FailurePage,
     GetLogs,
+    ListRunningTasks,
     ListTasks,
     LogPage,
     RequestBody,
     RetryRun,
     RunFailure,
     RunInfo,
+    RunningTask,
     RunResult,
     RunStatus,
     TaskInfo,
@@ -126,6 +128,13 @@ class AsyncRun:
             task.inputs = [index for index in task.inputs if index < task_count]
             if (task.result_index or 0) >= task_count:
                 task.result_index = None
+        return tasks
+
+    async def list_running_tasks(
+        self, timeout: float | None = REQUEST_TIMEOUT_S
+    ) -> list[RunningTask]:
+        request, timeout_s = ListRunningTasks(self.id), Deadline(timeout).remaining_s
+        tasks: list[RunningTask] = await self._call(request, list[RunningTask], timeout_s)
         return tasks
 
     async def get_logs(self) -> list[TaskLog]:

@@ -12,7 +12,14 @@ from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import open_progress_display, render_run_html
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.graph.nodes import Node
-from caravel.protocol.client_messages import RunFailure, RunInfo, RunStatus, TaskInfo, TaskLog
+from caravel.protocol.client_messages import (
+    RunFailure,
+    RunInfo,
+    RunningTask,
+    RunStatus,
+    TaskInfo,
+    TaskLog,
+)
 from caravel.protocol.errors import CaravelError
 
 T = TypeVar("T")
@@ -107,6 +114,10 @@ class Run(Generic[T_co]):
     def list_tasks(self) -> list[TaskInfo]:
         """Return the worker, attempts, times, digest and log indices of each task."""
         return self._run_coroutine(self._async_run.list_tasks())
+
+    def list_running_tasks(self, timeout: float | None = REQUEST_TIMEOUT_S) -> list[RunningTask]:
+        """Return the executing tasks with their workers and times so far, longest first."""
+        return self._run_coroutine(self._async_run.list_running_tasks(timeout))
 
     def get_logs(self) -> list[TaskLog]:
         """Return what the tasks wrote to standard output and standard error."""

@@ -1,1 +1,1 @@
-"""The read-only web dashboard, an ordinary client of the cluster."""
+"""The web dashboard, an ordinary client of the cluster."""

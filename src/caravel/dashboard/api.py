@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
+import time
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -13,24 +14,26 @@ from starlette.responses import Response
 
 from caravel.client.async_client import AsyncClient
 from caravel.client.async_run import AsyncRun
-from caravel.client.critical_path import find_critical_path
 from caravel.client.formatting import convert_to_builtins
 from caravel.client.results import describe_failure
-from caravel.client.trace import assign_lanes
+from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.dashboard.monitor import ClusterMonitor
-from caravel.protocol.client_messages import RunInfo, TaskInfo
-from caravel.protocol.errors import PermissionDeniedError, RunNotFoundError
+from caravel.dashboard.run_list import read_run_page
+from caravel.dashboard.timeline import build_timeline
+from caravel.protocol.client_messages import LogPage, RunFailure
+from caravel.protocol.identifiers import get_shard_index
+from caravel.protocol.run_data_messages import FollowLogs
 
-DISPLAYED_RUN_COUNT = 100
-# The store's indexes find a name prefix or a user; other text is searched in this many new runs.
-SCANNED_RUN_COUNT = 500
-LIST_TIMEOUT_S = 2.0
+DISPLAYED_FAILURE_COUNT = 100
+DISPLAYED_RUNNING_TASK_COUNT = 20
+# Longer than an election, and short enough that a page soon reports an outage.
+STATUS_TIMEOUT_S = 2.0
 
 
 class DashboardApi:
-    def __init__(self, config: ClusterConfig) -> None:
-        self._client = AsyncClient(config)
+    def __init__(self, config: ClusterConfig, cluster_file: Path) -> None:
+        self._client = AsyncClient(config, cluster_file)
         self._monitor = ClusterMonitor(config, self._client.router)
 
     @contextlib.asynccontextmanager
@@ -41,75 +44,75 @@ class DashboardApi:
             sampling_task.cancel()
 
     async def search_runs(self, request: Request) -> Response:
-        text = request.query_params.get("search", "").strip()
-        status = request.query_params.get("status") or None
-        list_runs = functools.partial(
-            self._client.list_runs,
-            status=status,
-            allow_partial=True,
-            timeout=LIST_TIMEOUT_S,
+        search, status, cursor = (
+            request.query_params.get(name, "") for name in ("search", "status", "cursor")
         )
-        runs = await list_runs(DISPLAYED_RUN_COUNT, name_prefix=text or None)
-        if text:
-            runs += [run for run in await list_runs(SCANNED_RUN_COUNT) if _contains_text(run, text)]
-            with contextlib.suppress(PermissionDeniedError):
-                runs += await list_runs(DISPLAYED_RUN_COUNT, user=text)
-            with contextlib.suppress(RunNotFoundError, PermissionDeniedError):
-                runs.append(await (await self._client.get_run(text)).get_info())
-        runs.sort(key=lambda run: run.submitted_at, reverse=True)
-        summaries = {
-            run.id: msgspec.structs.replace(run, failure=None, functions=[])
-            for run in runs
-            if status in (None, run.status)
-        }
+        page = await read_run_page(self._client.router, search, status, cursor)
+        return _build_json_response({**msgspec.structs.asdict(page), "now": time.time()})
+
+    async def get_run(self, request: Request) -> Response:
+        run = await self._find_run(request)
+        running_tasks = await run.list_running_tasks(STATUS_TIMEOUT_S)
+        info = await run.get_info(STATUS_TIMEOUT_S)
         return _build_json_response(
             {
-                "runs": list(summaries.values())[:DISPLAYED_RUN_COUNT],
-                "unavailable_shards": self._monitor.unavailable_shard_indices,
+                "info": info,
+                "running_tasks": running_tasks[:DISPLAYED_RUNNING_TASK_COUNT],
+                "running_task_count": len(running_tasks),
+                "now": time.time(),
             }
         )
 
-    async def get_run(self, request: Request) -> Response:
-        info = await (await self._find_run(request)).get_info()
-        error = describe_failure(info.id, info.failure) if info.failure else None
-        return _build_json_response({"info": info, "error": error})
+    async def get_failures(self, request: Request) -> Response:
+        run = await self._find_run(request)
+        failures = await run.list_failures(DISPLAYED_FAILURE_COUNT)
+        return _build_json_response(
+            [_summarize_failure(run.id, item) for item in failures if item.task_index is not None]
+        )
 
     async def get_timeline(self, request: Request) -> Response:
         run = await self._find_run(request)
         info, tasks = await run.get_info(), await run.list_tasks()
-        return await asyncio.to_thread(lambda: _build_json_response(_build_timeline(info, tasks)))
+        running_tasks, worker_names = (
+            await run.list_running_tasks(),
+            self._monitor.get_worker_names(),
+        )
+        timeline = await asyncio.to_thread(build_timeline, info, tasks, running_tasks, worker_names)
+        return Response(msgspec.json.encode(timeline), media_type="application/json")
 
     async def get_logs(self, request: Request) -> Response:
-        return _build_json_response(await (await self._find_run(request)).get_logs())
+        run_id = (await self._find_run(request)).id
+        page: LogPage = await self._client.router.call(
+            get_shard_index(run_id), FollowLogs(run_id, 0), LogPage, REQUEST_TIMEOUT_S
+        )
+        return _build_json_response(page.logs + page.running_logs)
 
     async def get_cluster(self, request: Request) -> Response:
         return _build_json_response(await self._monitor.get_report())
 
+    async def cancel_run(self, request: Request) -> Response:
+        run = await self._find_run(request)
+        await run.cancel()
+        return _build_json_response({"id": run.id})
+
+    async def retry_run(self, request: Request) -> Response:
+        run = await self._find_run(request)
+        retry = await run.retry(idempotency_key=request.query_params.get("idempotency_key"))
+        return _build_json_response({"id": retry.id})
+
     async def _find_run(self, request: Request) -> AsyncRun:
-        return await self._client.get_run(request.path_params["run_id"])
+        return await self._client.get_run(request.path_params["run_id"], STATUS_TIMEOUT_S)
 
 
-def _build_timeline(info: RunInfo, tasks: list[TaskInfo]) -> dict[str, Any]:
-    path = find_critical_path(info, tasks)
+def _summarize_failure(run_id: str, item: RunFailure) -> dict[str, Any]:
     return {
-        "critical_task_indices": path.task_indices,
-        "phase_durations_s": path.phase_durations_s,
-        "executions": [
-            {
-                "index": execution.task.index,
-                "name": execution.task.name,
-                "worker": execution.worker,
-                "lane": execution.lane_index,
-                "start": round(execution.started_at - info.submitted_at, 6),
-                "end": round(execution.finished_at - info.submitted_at, 6),
-            }
-            for execution in assign_lanes(tasks)
-        ],
+        "index": item.task_index,
+        "name": item.task_name,
+        "error": f"{item.failure.type_name}: {item.failure.message:.300}",
+        "arguments_text": item.failure.arguments_text,
+        "upstream_calls": item.upstream_calls,
+        "description": describe_failure(run_id, item),
     }
-
-
-def _contains_text(run: RunInfo, text: str) -> bool:
-    return any(text.casefold() in field.casefold() for field in (run.id, run.name or "", run.user))
 
 
 def _build_json_response(value: object) -> Response:

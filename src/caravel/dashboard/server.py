@@ -10,12 +10,13 @@ import uvicorn
 from starlette.applications import Starlette
 from starlette.middleware import Middleware
 from starlette.middleware.base import BaseHTTPMiddleware, RequestResponseEndpoint
+from starlette.middleware.gzip import GZipMiddleware
 from starlette.requests import Request
 from starlette.responses import FileResponse, PlainTextResponse, Response
 from starlette.routing import Mount, Route
 from starlette.staticfiles import StaticFiles
 
-from caravel.configuration.cluster_file import ClusterConfig
+from caravel.configuration.cluster_file import load_cluster_config
 from caravel.dashboard.api import DashboardApi
 from caravel.protocol.errors import (
     CaravelError,
@@ -26,6 +27,7 @@ from caravel.protocol.errors import (
 )
 
 _HOST = "127.0.0.1"
+_TOKEN_HEADER = "X-Caravel-Token"
 _STATIC_DIRECTORY = Path(__file__).parent / "static"
 _STATUS_CODES: dict[type, int] = {
     PermissionDeniedError: 403,
@@ -40,27 +42,30 @@ _RESPONSE_HEADERS = {
 }
 
 
-def run_dashboard(config: ClusterConfig, port: int, on_ready: Callable[[str], None]) -> None:
+def run_dashboard(cluster_file: Path, port: int, on_ready: Callable[[str], None]) -> None:
     """Serve until SIGINT or SIGTERM. `on_ready` receives the URL, which contains the token."""
+    token = secrets.token_urlsafe(24)
+    app = build_app(cluster_file, token)
     try:
         listener = socket.create_server((_HOST, port))
     except OSError as error:
         raise ConfigurationError(
             f"cannot listen on port={port}: {error.strerror}; choose another with --port"
         ) from None
-    token = secrets.token_urlsafe(24)
-    server_config = uvicorn.Config(
-        build_app(config, token), log_level="warning", ws="none", timeout_graceful_shutdown=1
-    )
+    server_config = uvicorn.Config(app, log_level="warning", ws="none", timeout_graceful_shutdown=1)
     with listener:
         on_ready(f"http://{_HOST}:{listener.getsockname()[1]}/?token={token}")
         uvicorn.Server(server_config).run([listener])
 
 
-def build_app(config: ClusterConfig, token: str) -> Starlette:
+def build_app(cluster_file: Path, token: str) -> Starlette:
     # The token is not a cookie, because a browser sends cookies to every port of a host.
     async def check_token(request: Request, call_next: RequestResponseEndpoint) -> Response:
-        given_token = request.query_params.get("token", "")
+        # An action needs a header. Another origin can set one only after a CORS preflight, which
+        # this server never grants. Unlike a check of `Host`, that also holds for a forwarded port.
+        given_token = request.headers.get(_TOKEN_HEADER, "")
+        if request.method == "GET":
+            given_token = request.query_params.get("token", given_token)
         is_static = request.scope["path"].startswith("/static/")
         if is_static or hmac.compare_digest(given_token.encode(), token.encode()):
             response = await call_next(request)
@@ -70,7 +75,7 @@ def build_app(config: ClusterConfig, token: str) -> Starlette:
         response.headers.update(_RESPONSE_HEADERS)
         return response
 
-    api = DashboardApi(config)
+    api = DashboardApi(load_cluster_config(cluster_file), cluster_file)
     return Starlette(
         routes=[
             Route("/", lambda request: FileResponse(_STATIC_DIRECTORY / "index.html")),
@@ -79,9 +84,15 @@ def build_app(config: ClusterConfig, token: str) -> Starlette:
             Route("/api/runs/{run_id}", api.get_run),
             Route("/api/runs/{run_id}/timeline", api.get_timeline),
             Route("/api/runs/{run_id}/logs", api.get_logs),
+            Route("/api/runs/{run_id}/failures", api.get_failures),
+            Route("/api/runs/{run_id}/cancel", api.cancel_run, methods=["POST"]),
+            Route("/api/runs/{run_id}/retry", api.retry_run, methods=["POST"]),
             Route("/api/cluster", api.get_cluster),
         ],
-        middleware=[Middleware(BaseHTTPMiddleware, dispatch=check_token)],
+        middleware=[
+            Middleware(GZipMiddleware, compresslevel=1),
+            Middleware(BaseHTTPMiddleware, dispatch=check_token),
+        ],
         exception_handlers={CaravelError: _build_error_response},
         lifespan=api.manage_lifespan,
     )

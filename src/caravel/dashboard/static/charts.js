@@ -4,6 +4,8 @@ import { createElement, createSwatch, formatCount, formatDuration } from "./elem
 const AXIS_HEIGHT = 22;
 const MAX_LANE_HEIGHT = 18;
 const MAX_PLOT_HEIGHT = 320;
+const MIN_TICK_SPACING = 80;
+const MAX_POINTER_DISTANCE = 16; // A bar can be much smaller than a fingertip.
 const LINE_CHART = { height: 160, left: 52, top: 8 };
 
 function getThemeColor(name) {
@@ -58,14 +60,14 @@ export function createLineChart() {
     context.fillText(`${formatDuration(Math.round(duration))} ago`, left, height - 5);
     context.textAlign = "right";
     context.fillText("now", right, height - 5);
-    context.fillStyle = context.strokeStyle = getThemeColor("blue");
+    context.strokeStyle = getThemeColor("blue");
     context.lineWidth = 2;
-    for (const [time, value] of points) context.lineTo(getX(time), getY(value));
+    for (const [index, [time, value]] of points.entries()) {
+      if (value === null) continue; // An unknown value leaves a gap.
+      if (points[index - 1]?.[1] === null) context.moveTo(getX(time), getY(value));
+      context.lineTo(getX(time), getY(value));
+    }
     context.stroke();
-    context.lineTo(getX(points.at(-1)[0]), bottom);
-    context.lineTo(left, bottom);
-    context.globalAlpha = 0.12;
-    context.fill();
   }
 
   function update(newPoints, capacity = 0) {
@@ -94,11 +96,11 @@ function assignRows(executions) {
 
 export function createTimeline() {
   let data = { executions: [], critical_task_indices: [] };
-  let colors;
+  let colors = new Map();
   let bars = [];
   const canvas = createCanvas(draw);
   const summary = createElement("span", { id: "timeline-summary" });
-  const hoverText = createElement("code", { id: "timeline-hover" });
+  const taskText = createElement("code", { id: "timeline-task" });
 
   function draw() {
     const { executions } = data;
@@ -109,7 +111,7 @@ export function createTimeline() {
     const context = clearCanvas(canvas, plotHeight + AXIS_HEIGHT);
     const duration = executions.reduce((latest, { end }) => Math.max(latest, end), 0.001);
     const scale = (canvas.clientWidth - 40) / duration;
-    for (const tick of listTicks(duration, 10)) {
+    for (const tick of listTicks(duration, Math.max(canvas.clientWidth / MIN_TICK_SPACING, 1))) {
       const x = tick * scale;
       drawTick(context, [x, 0, 1, plotHeight + 5], formatDuration(tick), [x, plotHeight + 18]);
     }
@@ -121,32 +123,50 @@ export function createTimeline() {
     });
     for (const { execution, rectangle } of bars) {
       context.fillStyle = colors.get(execution.name) ?? getThemeColor("muted");
+      context.globalAlpha = execution.is_running ? 0.45 : 1;
       context.fillRect(...rectangle);
     }
+    context.globalAlpha = 1;
     const criticalIndices = new Set(data.critical_task_indices);
     drawCriticalPath(context, bars.filter(({ execution }) => criticalIndices.has(execution.index)));
     summary.textContent =
       `${formatCount(executions.length)} tasks on ${formatCount(firstRows.size)} workers`;
   }
 
-  canvas.onpointermove = ({ offsetX, offsetY }) => {
-    const bar = bars.findLast(({ rectangle: [x, y, width, height] }) =>
-      offsetX >= x - 1 && offsetX <= x + width && offsetY >= y && offsetY <= y + height);
-    hoverText.textContent = bar ? describeExecution(bar.execution) : "";
+  canvas.onpointerdown = canvas.onpointermove = ({ offsetX, offsetY }) => {
+    const bar = findNearestBar(bars, offsetX, offsetY);
+    taskText.textContent = bar ? describeExecution(bar.execution) : "";
   };
 
-  function update(newData, newColors) {
-    [data, colors] = [newData, newColors];
+  function update(newData) {
+    data = newData;
     draw();
   }
 
+  function setColors(newColors) {
+    const hasNewFunction = newColors.size !== colors.size;
+    colors = newColors;
+    if (hasNewFunction) draw();
+  }
+
   const legend = createSwatch("var(--red)", "critical path");
-  const footer = createElement("div", { className: "row muted" }, summary, legend, hoverText);
-  return { elements: [canvas, footer], update };
+  const footer = createElement("div", { className: "row muted" }, summary, legend, taskText);
+  return { elements: [canvas, footer], update, setColors };
 }
 
-function describeExecution({ name, index, worker, start, end }) {
-  return `${name} #${index} on ${worker}: ${formatDuration(end - start)}`;
+function findNearestBar(bars, pointerX, pointerY) {
+  let nearestBar;
+  let minDistance = MAX_POINTER_DISTANCE;
+  for (const bar of bars) {
+    const [x, y, width, height] = bar.rectangle;
+    const distance = Math.max(x - pointerX, pointerX - x - width, y - pointerY, pointerY - y - height, 0);
+    if (distance <= minDistance) [nearestBar, minDistance] = [bar, distance];
+  }
+  return nearestBar;
+}
+
+function describeExecution({ name, index, worker, start, end, is_running }) {
+  return `${name} #${index} on ${worker}: ${formatDuration(end - start)}${is_running ? " so far" : ""}`;
 }
 
 function drawCriticalPath(context, bars) {

@@ -1,57 +1,68 @@
 import { createLineChart } from "./charts.js";
 import {
-  createBadge, createBar, createCard, createElement, createMetrics, createSearchInput,
-  createTable, formatCount, formatFraction, updateChildren,
+  createBadge, createCard, createElement, createMetrics, createTable,
+  formatCount, formatDuration, formatFraction, formatTime,
 } from "./elements.js";
+import { createPoller } from "./requests.js";
+import { updateChildren } from "./updates.js";
+import { createSearchInput, includesText } from "./view_state.js";
 
 const MAX_WORKER_ROW_COUNT = 100;
+const MAX_EVENT_ROW_COUNT = 30;
+const UNKNOWN = "unknown";
 const REPLICA_HEADERS =
-  ["Shard", "Replica", "Address", "State", "Term", "Applied index", "Active runs", "Problem"];
-const WORKER_HEADERS = ["Worker", "ID", "Slot use", "Busy slots", "Queued tasks", "Memory", ""];
+  ["Replica", "Address", "State", "Uptime", "Restarts", "Term", "Applied index", "Active runs", "Problem"];
+const WORKER_HEADERS =
+  ["Worker", "Address", "State", "Uptime", "Restarts", "Pool", "Busy slots", "Queued tasks", "Memory", "Problem"];
+const POOL_HEADERS = ["Pool", "Workers", "Busy slots", "Queued tasks"];
+const EVENT_HEADERS = ["Time", "Node", "Event", "Detail"];
 
-export function createClusterPage(requestRefresh) {
-  const notice = createElement("p", { className: "notice failed" });
+export function createClusterPage() {
+  const poller = createPoller(refreshReport);
+  const notice = createElement("p", { className: "notice failed", id: "cluster-error" });
   const metrics = createElement("div", { className: "metrics" });
   const throughputChart = createLineChart();
   const slotChart = createLineChart();
-  const replicaList = createElement("div", { id: "replicas" });
-  const workerFilter = createSearchInput("Filter workers", requestRefresh);
-  const workerList = createElement("div", { id: "workers" });
+  const nodeFilter = createSearchInput("Filter workers and events", "node", poller.refreshNow);
+  const [replicaList, poolList, workerList, eventList] =
+    ["replicas", "pools", "workers", "events"].map((id) => createElement("div", { id }));
 
-  async function refresh(fetchJson) {
-    const { samples, workers, replicas, error } = await fetchJson("cluster");
+  async function refreshReport(fetchJson) {
+    const { samples, workers, replicas, events, error } = await fetchJson("cluster");
+    const { time: now, tasks_per_s } = samples.at(-1);
     const leaders = replicas.filter((replica) => replica.is_leader).map(({ status }) => status);
-    const slotCount = sumField(workers, "slot_count");
-    notice.textContent = error;
+    const shardCount = replicas.at(-1).shard_index + 1;
+    const hasAllLeaders = leaders.length === shardCount;
+    updateChildren(notice, error ? `The cluster is unavailable: ${error}` : "");
     updateChildren(metrics, ...createMetrics({
-      "Tasks per second": formatCount(samples.at(-1).tasks_per_s),
-      "Busy slots": formatFraction(samples.at(-1).busy_slot_count, slotCount),
-      "Workers": formatCount(workers.length),
-      "Active runs": formatCount(sumField(leaders, "active_run_count")),
-      "Shards with a leader": formatFraction(leaders.length, replicas.at(-1).shard_index + 1),
+      "Tasks per second": hasAllLeaders ? formatCount(tasks_per_s) : UNKNOWN,
+      "Busy slots": workers ? formatSlots(workers) : UNKNOWN,
+      "Workers": workers ? formatCount(workers.length) : UNKNOWN,
+      "Active runs": hasAllLeaders ? formatCount(sumField(leaders, "active_run_count")) : UNKNOWN,
+      "Shards with a leader": formatFraction(leaders.length, shardCount),
+      "Healthy replicas":
+        formatFraction(replicas.filter(({ problem }) => !problem).length, replicas.length),
     }));
-    throughputChart.update(samples.map(({ time, tasks_per_s }) => [time, tasks_per_s]));
-    slotChart.update(samples.map(({ time, busy_slot_count }) => [time, busy_slot_count]), slotCount);
-    updateChildren(replicaList, createTable(REPLICA_HEADERS, replicas.map(createReplicaCells)));
-
-    const rows = workers
-      .filter(({ name, id }) => `${name} ${id}`.includes(workerFilter.value))
-      .slice(0, MAX_WORKER_ROW_COUNT)
-      .map(createWorkerCells);
-    const countText = `${rows.length} of ${formatCount(workers.length)} workers`;
-    updateChildren(workerList,
-      createTable(WORKER_HEADERS, rows, ""), createElement("p", { className: "muted" }, countText));
+    throughputChart.update(samples.map((sample) => [sample.time, sample.tasks_per_s]));
+    slotChart.update(samples.map((sample) => [sample.time, sample.busy_slot_count]),
+      sumField(workers ?? [], "slot_count"));
+    updateChildren(replicaList,
+      createTable(REPLICA_HEADERS, replicas.map((replica) => createReplicaCells(replica, now))));
+    updateChildren(eventList, ...createEventList(events, nodeFilter.value));
+    updateChildren(poolList, workers ? createPoolTable(workers) : UNKNOWN);
+    updateChildren(workerList, ...(workers ? createWorkerList(workers, nodeFilter.value, now) : [UNKNOWN]));
   }
 
+  const heading = createElement("div", { className: "row" }, createElement("h1", {}, "Cluster"), nodeFilter);
   const charts = createElement("div", { className: "columns" },
     createCard("Throughput (tasks per second)", throughputChart.canvas),
     createCard("Busy slots", slotChart.canvas));
   return {
     elements: [
-      createElement("h1", {}, "Cluster"), notice, metrics, charts,
-      createCard("Shards", replicaList), createCard("Workers", workerFilter, workerList),
+      heading, notice, metrics, charts, createCard("Replicas", replicaList),
+      createCard("Events", eventList), createCard("Pools", poolList), createCard("Workers", workerList),
     ],
-    refresh,
+    pollers: [poller],
   };
 }
 
@@ -59,28 +70,72 @@ function sumField(items, fieldName) {
   return items.reduce((sum, item) => sum + item[fieldName], 0);
 }
 
-function getReplicaState({ status, is_leader }) {
-  if (!status) return "down";
-  if (!status.is_verified) return "unverified";
-  return is_leader ? "leader" : "follower";
+function formatSlots(workers) {
+  return formatFraction(sumField(workers, "busy_slot_count"), sumField(workers, "slot_count"));
 }
 
-function createReplicaCells(replica) {
-  const { shard_index, name, address, status, problem } = replica;
+function formatLifetime(lifetime, now) {
+  if (!lifetime) return [null, null];
+  return [formatDuration(Math.max(now - lifetime.started_at, 0)), formatCount(lifetime.restart_count)];
+}
+
+function createCountFooter(rowCount, totalCount, noun) {
+  const text = totalCount ? `${rowCount} of ${formatCount(totalCount)} ${noun}` : "";
+  return createElement("p", { className: "muted" }, text);
+}
+
+function createReplicaCells({ name, address, state, status, problem }, now) {
   return [
-    shard_index, name, createElement("code", {}, address), createBadge(getReplicaState(replica)),
+    name, createElement("code", {}, address), createBadge(state), ...formatLifetime(status?.lifetime, now),
     status?.term, status?.applied_index, status?.active_run_count, problem,
   ];
 }
 
-function createWorkerCells(worker) {
+function createEventList(events, searchText) {
+  const matches = events.filter(({ node, kind, detail }) => includesText(`${node} ${kind} ${detail}`, searchText))
+    .slice(0, MAX_EVENT_ROW_COUNT);
+  const rows = matches.map(({ time, node, kind, detail }) =>
+    [formatTime(time, { second: "2-digit" }), node, createBadge(kind), detail]);
+  const keys = matches.map((event) => Object.values(event).join());
+  return [
+    createTable(EVENT_HEADERS, rows, { keys, emptyText: "No losses, restarts or membership changes found." }),
+    createCountFooter(rows.length, events.length, "events"),
+  ];
+}
+
+function createPoolTable(workers) {
+  const rows = [...new Set(workers.map(({ pool }) => pool))].sort().map((name) => {
+    const members = workers.filter(({ pool }) => pool === name);
+    const queuedCount = sumField(members, "queued_task_count");
+    return [name, formatCount(members.length), formatSlots(members), formatCount(queuedCount)];
+  });
+  return createTable(POOL_HEADERS, rows, { emptyText: "No worker is registered." });
+}
+
+function createWorkerList(workers, searchText, now) {
+  // Failing workers come first, so that the row limit never hides one.
+  const matches = workers.filter(({ name, id, pool }) => includesText(`${name} ${id} ${pool}`, searchText))
+    .sort((left, right) => right.local_failure_count - left.local_failure_count)
+    .slice(0, MAX_WORKER_ROW_COUNT);
+  const rows = matches.map((worker) => createWorkerCells(worker, now));
+  return [
+    createTable(WORKER_HEADERS, rows, { keys: matches.map(({ id }) => id), emptyText: "No workers found." }),
+    createCountFooter(rows.length, workers.length, "workers"),
+  ];
+}
+
+function createWorkerCells(worker, now) {
+  const failureCount = worker.local_failure_count;
+  const problem = `Failed ${formatCount(failureCount)} tasks that succeeded elsewhere`;
   return [
     worker.name,
-    createElement("code", { className: "muted" }, worker.id),
-    createBar(worker.busy_slot_count, worker.slot_count),
-    formatFraction(worker.busy_slot_count, worker.slot_count),
+    createElement("code", {}, worker.id.split("/")[0]),
+    createBadge(worker.is_draining ? "draining" : failureCount ? "failing" : "up"),
+    ...formatLifetime(worker.lifetime, now),
+    worker.pool,
+    formatSlots([worker]),
     formatCount(worker.queued_task_count),
     `${formatCount(worker.memory_size / 2 ** 20)} MiB`,
-    worker.is_draining ? createBadge("draining") : "",
+    failureCount ? `${problem} (last: ${worker.local_failure_text})` : null,
   ];
 }

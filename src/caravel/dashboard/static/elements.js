@@ -1,7 +1,10 @@
 // DOM construction and formatting. Strings become text nodes, so users' text is never markup.
 
-export function createElement(tagName, properties = {}, ...children) {
+const MAX_NARROW_COLUMN_COUNT = 4;
+
+export function createElement(tagName, { dataset, ...properties } = {}, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
+  Object.assign(element.dataset, dataset);
   element.append(...children);
   return element;
 }
@@ -16,17 +19,20 @@ export function createMetrics(valuesByTitle) {
     createCard(title, createElement("strong", {}, value)));
 }
 
-export function createTable(headers, rows, emptyText) {
+// `keys` identify the rows across refreshes. On a narrow screen, a wide table's cells show their label.
+export function createTable(headers, rows, { emptyText = "", keys = [] } = {}) {
   if (rows.length === 0) return createElement("span", { className: "muted" }, emptyText);
-  const createRow = (tagName, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tagName, {}, cell ?? "–")));
-  return createElement("table", {},
-    createElement("thead", {}, createRow("th", headers)),
-    createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells))));
+  const createCell = (cell, index) => createElement("td", { dataset: { label: headers[index] } }, cell ?? "");
+  const createRow = (cells, index) =>
+    createElement("tr", { dataset: { key: keys[index] ?? index } }, ...cells.map(createCell));
+  const headerCells = headers.map((header) => createElement("th", {}, header));
+  return createElement("table", { className: headers.length > MAX_NARROW_COLUMN_COUNT ? "wide" : "" },
+    createElement("thead", {}, createElement("tr", {}, ...headerCells)),
+    createElement("tbody", {}, ...rows.map(createRow)));
 }
 
-export function createSearchInput(label, oninput) {
-  return createElement("input", { type: "search", placeholder: label, ariaLabel: label, oninput });
+export function createRunLink(runId, label) {
+  return createElement("a", { href: `#/runs/${runId}` }, label);
 }
 
 export function createBadge(status) {
@@ -45,11 +51,8 @@ export function createSwatch(color, label) {
   return createElement("span", {}, swatch, label);
 }
 
-// Leaves unchanged content alone, so that a refresh keeps the text selection and the focus.
-export function updateChildren(parent, ...children) {
-  const updated = parent.cloneNode();
-  updated.append(...children);
-  if (!updated.isEqualNode(parent)) parent.replaceChildren(...updated.childNodes);
+export function getRunStatus(run) {
+  return run.is_cancelled ? "cancelled" : run.status;
 }
 
 export function formatCount(count) {
@@ -63,14 +66,15 @@ export function formatFraction(count, total) {
 export function formatDuration(seconds) {
   if (seconds < 1) return `${Number((seconds * 1000).toPrecision(3))} ms`;
   if (seconds < 120) return `${Number(seconds.toPrecision(3))} s`;
-  return `${(seconds / 60).toFixed(1)} min`;
+  if (seconds < 7200) return `${(seconds / 60).toFixed(1)} min`;
+  return `${(seconds / 3600).toFixed(1)} h`;
 }
 
-export function formatRunDuration(run) {
-  return formatDuration(Math.max(0, (run.finished_at ?? Date.now() / 1000) - run.submitted_at));
+export function formatRunDuration(run, now) {
+  return formatDuration(Math.max(0, (run.finished_at ?? now) - run.submitted_at));
 }
 
-export function formatTime(unixTime) {
+export function formatTime(unixTime, options = {}) {
   const format = { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit" };
-  return new Date(unixTime * 1000).toLocaleString([], { ...format, hourCycle: "h23" });
+  return new Date(unixTime * 1000).toLocaleString([], { ...format, ...options, hourCycle: "h23" });
 }

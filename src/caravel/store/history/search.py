@@ -31,19 +31,18 @@ def plan_search(
     The index `time_index_name` covers `name`, so its scan reads no row that does not match.
     """
     # LIKE is faster than GLOB, and ignores the case of ASCII letters only.
-    if text.isascii():
-        name_condition = r"CAST(name AS TEXT) LIKE :pattern ESCAPE '\'"
-        pattern = "%" + re.sub(r"[%_\\]", r"\\\g<0>", text) + "%"
-    else:
-        name_condition = "CAST(name AS TEXT) GLOB :pattern"
-        pattern = f"*{''.join(map(_build_glob_class, text))}*"
+    like_pattern = re.sub(r"[^\x00-\x7f]", "_", re.sub(r"[%_\\]", r"\\\g<0>", text))
+    patterns = {"like": f"%{like_pattern}%", "glob": f"*{''.join(map(_build_glob_class, text))}*"}
+    name_condition = r"CAST(name AS TEXT) LIKE :like ESCAPE '\'"
+    if not text.isascii():
+        name_condition += " AND CAST(name AS TEXT) GLOB :glob"
     text, scans = text.lower(), [(time_index_name, name_condition)]
     users = [user for (user,) in connection.execute(_USERS_STATEMENT) if text in user.lower()]
     if users:
         scans.append(("runs_by_user", "user IN (SELECT value FROM json_each(:users))"))
     if _RUN_ID_PREFIX.fullmatch(text):
         scans.append(("sqlite_autoindex_runs_1", "run_id >= :text AND run_id < :text || 'g'"))
-    return scans, {"pattern": pattern, "users": json.dumps(users), "text": text}
+    return scans, {**patterns, "users": json.dumps(users), "text": text}
 
 
 def _build_glob_class(character: str) -> str:

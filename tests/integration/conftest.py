@@ -1,0 +1,71 @@
+"""Runs the `caravel` command for the tests of the operator's tools."""
+
+import contextlib
+import json
+import subprocess
+import sys
+
+import pytest
+
+from caravel.cluster.provisioning import remove_cluster_directory
+from caravel.transport.addresses import bind_socket, join_address
+from tests.support import wait_until
+
+
+class Shell:
+    """Runs `caravel` commands in one working directory, and stops what they started."""
+
+    def __init__(self, working_directory, resources):
+        self.working_directory = working_directory
+        self.directory = working_directory / ".caravel"
+        self.cluster_file = self.directory / "cluster.toml"
+        self._resources = resources
+
+    def start(self, command, **options):
+        arguments = [sys.executable, "-m", "caravel", *command.split()]
+        process = subprocess.Popen(arguments, cwd=self.working_directory, text=True, **options)
+        self._resources.enter_context(process)
+        self._resources.callback(process.kill)
+        return process
+
+    def run(self, command, expected_exit_code=0):
+        """Return the standard output, or the standard error of an expected failure."""
+        process = self.start(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        output, error_output = process.communicate(timeout=200)
+        assert process.returncode == expected_exit_code, error_output
+        assert "Traceback" not in error_output
+        return error_output if expected_exit_code else output
+
+    def run_json(self, command):
+        return json.loads(self.run(f"{command} --json"))
+
+    def start_node(self, command):
+        process = self.start(command, stdout=subprocess.PIPE)
+        assert process.stdout.readline()
+        return process
+
+    def list_nodes(self):
+        return {node["name"]: node for node in self.run_json("nodes")}
+
+    def wait_for_verified_replicas(self):
+        wait_until(
+            lambda: {row["state"] for row in self.run_json("shard")} == {"leader", "follower"}
+        )
+
+    def reserve_addresses(self, count):
+        """Return comma-separated addresses, each on another loopback host."""
+        sockets = [
+            self._resources.enter_context(bind_socket(f"127.0.0.{index + 1}:0"))
+            for index in range(count)
+        ]
+        return ",".join(join_address(*reserved.getsockname()) for reserved in sockets)
+
+
+@pytest.fixture
+def shell(tmp_path, monkeypatch):
+    monkeypatch.delenv("CARAVEL_CLUSTER", raising=False)
+    with contextlib.ExitStack() as resources:
+        shell = Shell(tmp_path, resources)
+        resources.callback(remove_cluster_directory, shell.directory)
+        yield shell
+        shell.run("down")
