@@ -1,20 +1,24 @@
 """Blob services with real sockets and directories, joined by an in-memory log instead of Raft."""
 
+import asyncio
 import contextlib
 import functools
 import os
 import random
+import socket
 import sqlite3
 
 import uvloop
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.protocol.blob_messages import BLOB_CONNECTION_PREFIX
 from caravel.protocol.identifiers import build_output_blob_id, compute_digest, generate_run_id
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.blobs.service import BlobService
 from caravel.transport.credentials import create_node_credentials
 from caravel.transport.listener import Listener
+from caravel.transport.socket_passing import SocketReceiver, SocketRouter
 
 RUN_ID = generate_run_id(0)
 TIMEOUT_S = 60
@@ -38,7 +42,8 @@ def query_table(blob_directory, statement, *parameters):
 def run_in_event_loop(test):
     @functools.wraps(test)
     def run_test(**fixtures):
-        uvloop.run(test(**fixtures))
+        # The event loop would catch the exception of pytest-timeout's signal handler.
+        uvloop.run(asyncio.wait_for(test(**fixtures), 4 * TIMEOUT_S))
 
     return run_test
 
@@ -63,7 +68,12 @@ class BlobReplica:
         self.service = BlobService(
             self.shard.config, 0, self.index, self.directory, self.ledger, self
         )
-        self.service.start(self.listener)
+        # As in a real replica, the service gets its connections from the listener of the port.
+        router_socket, receiver_socket = socket.socketpair()
+        SocketRouter(self.listener, BLOB_CONNECTION_PREFIX, router_socket)
+        self.blob_listener = Listener(self.shard.config.credentials)
+        self.blob_listener.accept_connections(SocketReceiver(fileno=receiver_socket.detach()))
+        self.service.start(self.blob_listener)
         if has_new_nonce:
             self.nonce = random.getrandbits(60)
             self.shard.nonces[self.index] = self.nonce
@@ -71,6 +81,7 @@ class BlobReplica:
 
     def stop(self):
         self.listener.close()
+        self.blob_listener.close()
         self.service.close()
 
     def apply_log(self, entry_count=None):
