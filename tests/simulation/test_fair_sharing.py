@@ -8,7 +8,7 @@ import pytest
 from caravel.protocol.client_messages import RunStatus
 from caravel.raft.replication import FlowLimits
 from caravel.store.commands import AddRun
-from caravel.worker.scheduling import policy
+from caravel.worker.scheduling import assignment, policy
 from caravel.worker.scheduling.dispatcher import Dispatcher
 from tests.faults.harness.graphs import build_chain, build_fan_in, build_fork_join, build_layers
 from tests.simulation.system_scenario import System, patch_global_state
@@ -51,7 +51,7 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
 
     duration_s, idle_duration_s = measure_total_duration(), 2.0 * len(SEEDS)
     assert duration_s / idle_duration_s < MAX_MEAN_LAYERS_SLOWDOWN
-    monkeypatch.setattr(policy, "_count_batch", lambda *_: SLOTS_PER_WORKER)
+    monkeypatch.setattr(assignment, "_count_batch", lambda *_: SLOTS_PER_WORKER)
     monkeypatch.setattr(policy, "MOVE_COST_S", 1.0)
     assert duration_s < measure_total_duration()
 

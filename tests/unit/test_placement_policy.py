@@ -4,7 +4,8 @@ import pytest
 
 from caravel.protocol.limits import GIB
 from caravel.protocol.placement import Backlog, InputSummary, Load, TaskProfile, Ticket
-from caravel.worker.scheduling.policy import Candidate, assign_tickets, compute_prices
+from caravel.worker.scheduling.assignment import assign_tickets
+from caravel.worker.scheduling.policy import Candidate, compute_prices
 
 LINK_RATE = 1e9
 DEADLINE_S = 1.0

@@ -86,8 +86,6 @@ class Load(Message):
     backlogs: list[Backlog] = []
     transfer_s: float = 0.0  # The time that its requested inputs still need on its link.
     stored_size: int = 0  # Outputs that a task has yet to read.
-    # (deadline_s, item of `slot_times_s`, duration_s) of the successors that will take over a slot.
-    successors: list[tuple[float, float, float]] = []
     age_s: float = 0.0  # Since the leader received the report.
 
 

@@ -9,12 +9,9 @@ from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import RESERVING
 
 MIN_REPORT_INTERVAL_S = 0.01
-SUCCESSOR_WAVES = 1
 
 
-def _measure_slot_times(
-    state: WorkerState, now: float, successors: list[tuple[float, float, float]]
-) -> list[float]:
+def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
     times_s: list[float] = []
     holder_count = len(state.slot_holders)
     for position, task in enumerate(state.slot_holders):
@@ -29,23 +26,19 @@ def _measure_slot_times(
             estimate.duration_s = max(estimate.duration_s, 2 * elapsed_s)
             time_s = estimate.duration_s - elapsed_s
         times_s += [time_s] * task.slot_count
-        if task.spec.successor_probability == 1 and task.run.wave_count < SUCCESSOR_WAVES:
-            successors.append((task.run.deadline_s, time_s, task.run.mean_duration_s))
     times_s += [0.0] * (state.slot_count - len(times_s))
     return sorted(times_s)[-state.slot_count :]
 
 
 def measure_load(state: WorkerState, now: float) -> Load:
-    successors: list[tuple[float, float, float]] = []
     return Load(
         state.worker_id,
         state.slot_count,
         state.memory_limit,
-        _measure_slot_times(state, now, successors),
+        _measure_slot_times(state, now),
         _list_backlogs(state) if state.queue.first_runs else [],
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size,
-        successors,
     )
 
 

@@ -7,15 +7,14 @@ from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_REPORTED_BACKLOG
 from caravel.protocol.placement import Load, TaskProfile, Ticket, list_task_epochs
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
+from caravel.worker.scheduling.assignment import assign_tickets, count_surplus_tasks
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.policy import (
     MOVE_COST_S,
     Candidate,
-    assign_tickets,
     compute_prices,
-    count_surplus_tasks,
     is_expedited,
 )
 from caravel.worker.scheduling.runner import Runner
@@ -31,7 +30,8 @@ from caravel.worker.scheduling.tasks import (
     LocalTask,
 )
 
-CHOICE_COUNT = 32
+# The tasks that move are chosen from the surplus at the end of a queue, and this many more.
+EXTRA_MOVABLE_TASK_COUNT = 32
 
 
 class Placer:
@@ -135,13 +135,15 @@ class Placer:
         if not (surplus_count := min(surplus_count, MAX_CLAIM_TICKET_COUNT)):
             return
         # Any task that leaves shortens the queue alike, so those with the fewest bytes here do.
-        last_tasks = itertools.islice(reversed(run.queued_tasks), surplus_count + CHOICE_COUNT)
+        last_tasks = itertools.islice(
+            reversed(run.queued_tasks), surplus_count + EXTRA_MOVABLE_TASK_COUNT
+        )
         tasks = [task for task in last_tasks if not task.is_pinned and task.state is not FETCHING]
         tasks = sorted(tasks, key=self._measure_local_size)[:surplus_count]
         if not tasks:
             return
         # The policy sees this worker without the tasks, and may assign them to it again.
-        backlog = next(item for item in load.backlogs if item.deadline_s == run.deadline_s)
+        backlog = min(load.backlogs, key=lambda item: abs(item.deadline_s - run.deadline_s))
         backlog.slot_count -= sum([task.slot_count for task in tasks])
         backlog.work_s -= len(tasks) * task_work_s
         owner = Candidate(load, run.deadline_s, run.fetched_indices, is_owner=True)

@@ -133,8 +133,10 @@ class Scheduler:
             self._host.send_to_store(shard_index, HandOver(run_id, peer_id, outputs))
 
     def _advance(self) -> None:
-        state, dispatcher, now = self.state, self.dispatcher, self._host.get_time()
-        if now > self._heartbeats.tick_overdue_at:
+        state, dispatcher = self.state, self.dispatcher
+        if dispatcher.short_tasks.is_deferred:
+            return
+        if self._host.get_time() > self._heartbeats.tick_overdue_at:
             self._heartbeats.handle_pause()
         if state.is_draining:  # The next heartbeat finds these tasks, and they are placed again.
             for run in state.runs.values():

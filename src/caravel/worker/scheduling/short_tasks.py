@@ -24,7 +24,7 @@ class ShortTaskBatcher:
         self._host = host
         self._runner = runner
         self._on_change = on_change
-        self._is_deferred = self._is_resuming = False
+        self.is_deferred = self._is_resuming = False
 
     def record_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         """A log or a large output would end a batch."""
@@ -42,12 +42,12 @@ class ShortTaskBatcher:
 
     def defer_start(self) -> bool:
         """Return whether `on_change` follows, after the other events of this loop iteration."""
-        if not self._is_deferred and not self._is_resuming:
+        if not self.is_deferred and not self._is_resuming:
             task = self._state.queue.get_first_task()
             if task and self._is_short(task):
-                self._is_deferred = True
+                self.is_deferred = True
                 self._host.call_later(0, self._resume_start)
-        return self._is_deferred
+        return self.is_deferred
 
     def start_batch(self) -> bool:
         """Execute the short tasks at the head of the queue in one slot, or return False."""
@@ -79,6 +79,6 @@ class ShortTaskBatcher:
         )
 
     def _resume_start(self) -> None:
-        self._is_deferred, self._is_resuming = False, True
+        self.is_deferred, self._is_resuming = False, True
         self._on_change()
         self._is_resuming = False

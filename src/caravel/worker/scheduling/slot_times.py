@@ -28,10 +28,6 @@ def add_tasks(slot_times_s: list[float], slot_count: int, work_s: float) -> None
 def estimate_slot_times(load: Load, deadline_s: float, is_owner: bool) -> list[float]:
     """Return when the worker's slots are free for a further task of a run with `deadline_s`."""
     slot_times_s = load.slot_times_s.copy()
-    for successor_deadline_s, time_s, duration_s in load.successors:
-        if successor_deadline_s * DEADLINE_TOLERANCE < deadline_s and time_s in slot_times_s:
-            slot_times_s.remove(time_s)
-            insort(slot_times_s, time_s + duration_s)
     if age_s := load.age_s:
         # A task that had ended would have caused a newer report.
         slot_times_s = [time_s and max(time_s - age_s, age_s / 4) for time_s in slot_times_s]

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 # A run's deadline falls with its expected slowdown, so that no run starves: steeply at first, and
 # from `MAX_AGING_FACTOR` on in proportion.
-AGING_EXPONENT = 1.5
+AGING_EXPONENT = 2.0
 MAX_AGING_FACTOR = 4.0
 # Completed work counts in part, so that the end of a large run does not precede small runs.
 TOTAL_WORK_SHARE = 0.4
@@ -33,7 +33,10 @@ def compute_fair_work_s(run_work_s: float, backlog: UserBacklog) -> float:
 def compute_deadline_s(
     cluster_time_s: float, total_time_s: float, expected_slowdown: float, slot_share: float
 ) -> float:
-    """`cluster_time_s` is the run's fair work divided by the slots of its pool."""
+    """`cluster_time_s` is the run's fair work over its pool's slots, and `total_time_s` its peak.
+
+    `slot_share` is the share of those slots that the run's ready tasks need.
+    """
     slowdown = max(expected_slowdown, 1.0)
     aging_factor = min(slowdown**AGING_EXPONENT, MAX_AGING_FACTOR * slowdown)
     cluster_time_s += TOTAL_WORK_SHARE * (total_time_s - cluster_time_s)

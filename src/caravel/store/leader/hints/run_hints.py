@@ -44,6 +44,7 @@ class RunHints:
         self._count_pool_slots = count_pool_slots
         self._get_prior = get_prior
         self._template_works_s: list[float] = []
+        self._changed_template_indices: set[int] = set()  # Since the last summary.
         self._height_counts = [0]  # Of the uncommitted tasks.
         self._bound_s = MIN_DEADLINE_S  # The run's duration if it had the cluster to its user.
         self._summary_expiry_time = self._required_size_expiry_time = 0.0
@@ -100,7 +101,7 @@ class RunHints:
     def record_commit(self, task_index: int, duration_s: float, output_size: int) -> TaskEstimate:
         estimate = self.estimates[self.run.get_template_index(task_index)]
         estimate.add_sample(duration_s, output_size)
-        self._update_work(estimate.template_index)
+        self._changed_template_indices.add(estimate.template_index)
         if (height := self.heights[task_index]) < len(self._height_counts):
             self._height_counts[height] -= 1
         return estimate
@@ -131,6 +132,8 @@ class RunHints:
         return self._summary
 
     def _build_summary(self) -> RunSummary:
+        while self._changed_template_indices:
+            self._update_work(self._changed_template_indices.pop())
         record, counts, slot_count = self.run.record, self._height_counts, self._count_pool_slots()
         while len(counts) > 1 and counts[-1] <= 0:
             counts.pop()

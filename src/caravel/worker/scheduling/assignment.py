@@ -1,0 +1,143 @@
+"""Gives each task to its cheapest candidate, in time proportional to the tasks and candidates.
+
+These functions are pure, and `policy` has the costs.
+"""
+
+import heapq
+import math
+from bisect import bisect_right
+from collections.abc import Iterable, Sequence
+
+from caravel.protocol.placement import TaskProfile, Ticket
+from caravel.worker.scheduling import policy
+from caravel.worker.scheduling.policy import Candidate, Prices
+
+# A queued task does not move to a peer that has work for longer: a later sample decides better.
+MOVE_HORIZON_S = 2.0
+# Long ranges keep subtrees on one worker, but set workers far apart in the depth-first order.
+MAX_BATCH_TASKS_PER_SLOT = 16
+MAX_CUT_SHIFT = 8
+# A fan-out of more tasks than this share of the slots queues anyway, so siblings stay together.
+WHOLE_GROUP_SHARE = 0.5
+MAX_COMPARED_COPY_COUNT = 8
+
+
+def assign_tickets(
+    tickets: Sequence[Ticket],
+    profiles: Sequence[TaskProfile],
+    candidates: Sequence[Candidate],
+    owner: Candidate | None,
+    prices: Prices,
+) -> None:
+    """Add each ticket to its cheapest candidate, or to none if no candidate can run its task.
+
+    `owner` is the one of `candidates` that needs no move.
+    """
+    by_worker_id = {candidate.load.worker_id: candidate for candidate in candidates}
+    least_loaded = _LeastLoaded([candidate for candidate in candidates if candidate is not owner])
+    readers: dict[int, list[Candidate]] = {}  # By input: the candidates that were to fetch it.
+    total_slot_count = sum([candidate.load.slot_count for candidate in candidates])
+    can_extend = len(tickets) > WHOLE_GROUP_SHARE * total_slot_count
+    previous, previous_join_index, position = None, -1, 0
+    while position < len(tickets):
+        ticket = tickets[position]
+        profile = profiles[ticket.profile_index]
+        options = [previous, owner, by_worker_id.get(profile.collector or "")]
+        for item in profile.inputs:
+            options.append(by_worker_id.get(item.holder or ""))
+            if copies := readers.get(item.task_index):
+                options.append(
+                    min(copies[-MAX_COMPARED_COPY_COUNT:], key=Candidate.estimate_wait_s)
+                )
+        options.append(least_loaded.find_candidate(profile))
+        # Apart from its sibling, the task's output must cross a link to reach their join.
+        is_sibling = ticket.join_index == previous_join_index != -1
+        split_cost_s = is_sibling * prices.link_weight * profile.output_size / prices.link_rate
+        selected, min_cost_s = None, math.inf
+        for candidate in dict.fromkeys(options):
+            if candidate is not None and candidate.can_run(profile):
+                cost_s = candidate.estimate_cost_s(profile, ticket.epoch, prices)
+                if candidate is not previous:
+                    cost_s += split_cost_s
+                if cost_s < min_cost_s:
+                    selected, min_cost_s = candidate, cost_s
+        stop = position + 1
+        if selected is not None:
+            batch_count = _count_batch(selected, profile, (len(tickets) - stop) / total_slot_count)
+            max_stop = _align_cut(tickets, position, position + batch_count, can_extend)
+            while stop < max_stop and tickets[stop].profile_index == ticket.profile_index:
+                stop += 1
+            for item in profile.inputs:
+                if item.reader_count > 1 and item.task_index not in selected.input_indices:
+                    readers.setdefault(item.task_index, []).append(selected)
+            selected.add_tickets(tickets[position:stop], profile, prices)
+        previous, previous_join_index, position = selected, tickets[stop - 1].join_index, stop
+
+
+def _count_batch(candidate: Candidate, profile: TaskProfile, tasks_per_slot: float) -> int:
+    """Return how many equal tasks follow one decision, with `tasks_per_slot` still to assign."""
+    slot_count = candidate.load.slot_count
+    times_s = candidate.slot_times_s
+    batch_slot_count = max(
+        bisect_right(times_s, times_s[0] + policy.MOVE_COST_S),
+        slot_count * min(tasks_per_slot / 2, MAX_BATCH_TASKS_PER_SLOT),
+    )
+    return int(batch_slot_count / candidate.count_task_slots(profile))
+
+
+def _align_cut(tickets: Sequence[Ticket], start: int, stop: int, can_extend: bool) -> int:
+    """Move the end of a batch, if a few tasks suffice, so that it does not part siblings."""
+    if stop >= len(tickets):
+        return len(tickets)
+    if (join_index := tickets[stop].join_index) == -1 or stop <= start:
+        return stop
+    step = 1 if can_extend else -1
+    for cut in range(stop, max(start, stop + step * MAX_CUT_SHIFT), step):
+        if (
+            cut == len(tickets)
+            or not tickets[cut].join_index == join_index == tickets[cut - 1].join_index
+        ):
+            return cut
+    return stop
+
+
+class _LeastLoaded:
+    """Orders candidates by their wait, which only grows as they are assigned tickets."""
+
+    def __init__(self, candidates: Sequence[Candidate]) -> None:
+        self._candidates = candidates
+        self._heap = list(map(self._build_key, range(len(candidates))))
+        heapq.heapify(self._heap)
+
+    def find_candidate(self, profile: TaskProfile) -> Candidate | None:
+        heap = self._heap
+        while heap:
+            *_, index = heap[0]
+            if (key := self._build_key(index)) != heap[0]:
+                heapq.heapreplace(heap, key)
+            elif self._candidates[index].can_run(profile):
+                return self._candidates[index]
+            else:
+                break
+        capable = [candidate for candidate in self._candidates if candidate.can_run(profile)]
+        return min(capable, key=Candidate.estimate_wait_s, default=None)
+
+    def _build_key(self, index: int) -> tuple[float, float, int]:
+        candidate = self._candidates[index]
+        wait_s = max(candidate.estimate_wait_s(), candidate.load.transfer_s - candidate.load.age_s)
+        return wait_s, sum(candidate.slot_times_s), index
+
+
+def count_surplus_tasks(
+    owner: Candidate, peers: Iterable[Candidate], task_count: int, task_work_s: float
+) -> int:
+    """Return how many of a run's `task_count` queued tasks could start sooner on `peers`."""
+    wait_s = (
+        min(owner.slot_times_s[0], owner.slot_times_s[-1] - task_work_s) - policy.MOVE_COST_S
+    ) / policy.WAIT_TOLERANCE
+    surplus_count = 0
+    for peer in peers:
+        if peer.slot_times_s[0] < min(wait_s, MOVE_HORIZON_S + 2 * task_work_s):
+            for time_s in peer.slot_times_s[: bisect_right(peer.slot_times_s, wait_s)]:
+                surplus_count += 1 + int((wait_s - time_s) / max(2 * task_work_s, 1e-6))
+    return min(surplus_count, task_count)
