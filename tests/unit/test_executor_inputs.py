@@ -93,3 +93,11 @@ def test_recomputed_bytes_match_a_digest_of_either_format():
     for committed_data in b"\x04" + CONTENT, b"".join(serialize_value(CONTENT)):
         assert b"".join(serialize_output(CONTENT, compute_digest(committed_data))) == committed_data
         assert deserialize_value(committed_data) == CONTENT
+
+
+def test_base_of_an_array_has_only_its_own_input(descriptor):
+    source = write_value(descriptor, np.ones(len(CONTENT), "u1"))
+    base = InputReader(descriptor).load_value(source)
+    while (parent := getattr(base, "base", getattr(base, "obj", None))) is not None:
+        base = parent
+    assert memoryview(base).nbytes <= source.size

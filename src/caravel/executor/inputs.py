@@ -1,6 +1,7 @@
 """Gives a task private, writable views of its inputs without copying the large ones."""
 
 import ctypes
+import functools
 import gc
 import mmap
 import os
@@ -21,13 +22,17 @@ _UNCOPIED_PAGE_FLAGS = bytes(flags for flags in range(256) if flags & 0x20 or no
 _MAX_CHECKED_VIEW_COUNT = 64
 
 
+@functools.lru_cache(_MAX_CHECKED_VIEW_COUNT)
+def _get_exporter_type(size: int) -> Any:
+    return ctypes.c_ubyte * size
+
+
 class _PrivateMapping:
     """A copy-on-write mapping of a file, and the ranges of it that the task has in use."""
 
     def __init__(self, descriptor: int, extent: range | None = None) -> None:
         self._mapping = AlignedMapping(descriptor, mmap.MAP_PRIVATE, extent)
         self.start, self.size = self._mapping.start, self._mapping.size
-        self._exporter_type = ctypes.c_ubyte * self.size
         self._views: list[tuple[FileRange, weakref.ref[object]]] = []
         self._bytes_objects: dict[int, tuple[FileRange, MappedBytes]] = {}  # By offset.
 
@@ -36,10 +41,11 @@ class _PrivateMapping:
         return self._mapping.view[source.offset : source.offset + source.size]
 
     def create_view(self, source: FileRange) -> memoryview:
-        # Every array or view derived from the result keeps `exporter` alive.
-        exporter = self._exporter_type.from_buffer(self._mapping.view)
+        # Every array or view derived from the result keeps `exporter` alive. User code reaches it
+        # as `array.base`, so it must not cover the outputs of other runs.
+        exporter = _get_exporter_type(source.size).from_buffer(self.get_view(source))
         self._views.append((source, weakref.ref(exporter)))
-        return memoryview(exporter).cast("B")[source.offset : source.offset + source.size]
+        return memoryview(exporter).cast("B")
 
     def create_bytes(self, source: FileRange) -> bytes:
         if source.offset not in self._bytes_objects:
