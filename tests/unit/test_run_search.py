@@ -55,3 +55,9 @@ def test_file_and_memory_find_the_same_runs(connection, text, expected_indices, 
     expected_ids = [INFOS[index].id for index in expected_indices]
     assert [info.id for info in INFOS if matches_query(info, query)] == expected_ids
     assert [row.decode() for row in database.read_run_infos(connection, query, 10)] == expected_ids
+
+
+def test_pages_of_matching_users_split_equal_submission_times(connection):
+    query = ListRuns(2, submitted_before=5.0, before_run_id=INFOS[4].id, search="user")
+    rows = database.read_run_infos(connection, query, 2)
+    assert {row.decode() for row in rows} == {INFOS[2].id, INFOS[3].id}

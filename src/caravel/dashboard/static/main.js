@@ -34,7 +34,7 @@ async function showPage() {
   scrollTo(0, 0);
   const position = Number(sessionStorage.getItem(scrollKey));
   await refreshPage();
-  if (page === newPage && position) scrollTo(0, position);
+  if (page === newPage && scrollY === 0) scrollTo(0, position);
 }
 
 // The browser would restore the position before the page has its content.

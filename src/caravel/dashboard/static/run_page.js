@@ -28,7 +28,7 @@ export function createRunPage(runId) {
   const timeline = createTimeline();
   const logView = createLogView();
   const content = createElement("div", { className: "stack", hidden: true },
-    heading, ...actions.elements, stallNotice, cancelNotice, metrics, failureCard, runningCard,
+    heading, ...actions.elements, stallNotice, cancelNotice, metrics, runningCard, failureCard,
     createElement("div", { className: "columns" },
       createCard("Progress per function", functions), createCard("Critical path", phases)),
     createCard("Timeline", ...timeline.elements), createCard("Slowest tasks", slowestTasks),

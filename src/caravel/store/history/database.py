@@ -261,15 +261,15 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
         ).fetchone()
         if excess_match is None:
             index_suffix = "name"
-    scans = [(f"runs_by_{index_suffix}", "1")]
+    index_name, filter_condition = f"runs_by_{index_suffix}", " AND ".join(conditions)
+    scans = [(index_name, "1")]
     if query.search:
-        scans, search_parameters = plan_search(connection, query.search, f"runs_by_{index_suffix}")
-        parameters.update(search_parameters)
+        scans = plan_search(connection, query.search, index_name, filter_condition, parameters)
     values: dict[RunId, bytes] = {}
     for index_name, condition in scans:
         statement = (
             "SELECT run_id, info FROM runs WHERE rowid IN (SELECT rowid FROM runs "
-            f"INDEXED BY {index_name} WHERE {' AND '.join([condition, *conditions])} "
+            f"INDEXED BY {index_name} WHERE {condition} AND {filter_condition} "
             "ORDER BY submitted_at DESC, run_id DESC LIMIT :limit)"
         )
         values.update(connection.execute(statement, parameters))
