@@ -9,13 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
 from caravel.protocol.errors import ConfigurationError
 
-# Pages that stay free for one to two intervals go back to the kernel, so that other processes
-# reuse them instead of raising the machine's peak. See journal/fresh-pages.md.
-TRIM_INTERVAL_S = 0.5
-_TRIM_DELAY_TICK_COUNT = 2
-# The start of the arena stays resident for longer, so that consecutive runs reuse it.
-_RETAINED_SHARE = 1 / 8
-_RETAINED_TICK_COUNT = 16
+# Pages that stay free for 30 s go back to the kernel. Sooner, each burst of tasks would fault them
+# in again. See journal/arena-retention.md.
+TRIM_INTERVAL_S = 1.0
+_TRIM_DELAY_TICK_COUNT = 30
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = HUGE_PAGE_SIZE
 # Where fresh pages are slow, as in a VM, more threads only take the CPU from the event loop.
@@ -90,7 +87,6 @@ class Arena:
             ) from error
         self.view = self.mapping.view
         self._allocator = ExtentAllocator(capacity)
-        self._retained_region_count = _RETAINED_SHARE * capacity / _REGION_SIZE
         self._threads = ThreadPoolExecutor(_POPULATE_THREAD_COUNT, "caravel-pages")
         self._tick_count = 0
         self._trim_ticks: dict[int, int] = {}  # When to trim each region that had an extent freed.
@@ -104,9 +100,7 @@ class Arena:
         size = round_to_pages(size)
         self._allocator.free(offset, size)
         for region in range(offset // _REGION_SIZE, (offset + size - 1) // _REGION_SIZE + 1):
-            is_retained = region < self._retained_region_count
-            delay = _RETAINED_TICK_COUNT if is_retained else _TRIM_DELAY_TICK_COUNT
-            self._trim_ticks[region] = self._tick_count + delay
+            self._trim_ticks[region] = self._tick_count + _TRIM_DELAY_TICK_COUNT
         if self._trim_timer is None:
             self._start_interval()
 
