@@ -41,7 +41,7 @@ def build_total(count: int, size: int, offset: int, tiles=None):
 
 
 def measure_case(
-    cluster: caravel.LocalCluster, client: caravel.Client, count: int, size: int
+    cluster: caravel.LocalCluster, client: caravel.Client, count: int, size: int, is_static: bool
 ) -> str:
     times_ms = {}
 
@@ -69,7 +69,7 @@ def measure_case(
 
     measure("bind", lambda: build_total(count, size, 0))
     run = measure("static", lambda: compute_total(0))
-    if hasattr(run, "get_output"):  # Earlier releases give the figures above for comparison.
+    if not is_static:
         measure("unchanged", lambda: compute_total(0, reuse=run))
         assert (
             measure("edit", lambda: compute_total(1, reuse=run)).get_info().reused_count
@@ -109,14 +109,16 @@ def main() -> None:
     parser.add_argument(
         "cases", nargs="*", default=["10x10000", "2000x10000", "16x30000000"], metavar="COUNTxSIZE"
     )
+    parser.add_argument("--static", action="store_true", help="time only bind and a first run")
     options = parser.parse_args()
     with (
         caravel.LocalCluster(workers=options.workers, slots=2, shards=2) as cluster,
         cluster.connect() as client,
     ):
-        measure_case(cluster, client, 100, 10_000)  # Starts the executors.
+        measure_case(cluster, client, 100, 10_000, options.static)  # Starts the executors.
         for case in options.cases:
-            print(f"{case} (ms): {measure_case(cluster, client, *map(int, case.split('x')))}")
+            count, size = map(int, case.split("x"))
+            print(f"{case} (ms): {measure_case(cluster, client, count, size, options.static)}")
 
 
 if __name__ == "__main__":
