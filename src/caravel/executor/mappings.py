@@ -33,6 +33,15 @@ def create_memfd(name: bytes) -> int:
     return descriptor
 
 
+def replace_mapping(
+    address: int, size: int, protection: int, flags: int, descriptor: int, offset: int
+) -> None:
+    flags |= _MAP_FIXED | _MAP_NORESERVE
+    if _mmap(address, size, protection, flags, descriptor, offset) != address:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, f"cannot map size={size}: {os.strerror(error_number)}")
+
+
 def has_address_space_limit() -> bool:
     """Under `ulimit -v` or `-d`, the unused parts of a mapping count too."""
     kinds = (resource.RLIMIT_AS, resource.RLIMIT_DATA)
@@ -60,10 +69,7 @@ class AlignedMapping:
         padding_size = -reservation_address % alignment
         self.address = reservation_address + padding_size
         protection = mmap.PROT_READ | mmap.PROT_WRITE
-        flags |= _MAP_FIXED | _MAP_NORESERVE
-        if _mmap(self.address, size, protection, flags, descriptor, self.start) != self.address:
-            error_number = ctypes.get_errno()
-            raise OSError(error_number, f"cannot map size={size}: {os.strerror(error_number)}")
+        replace_mapping(self.address, size, protection, flags, descriptor, self.start)
         self.view = memoryview(reservation)[padding_size : padding_size + size]
 
     def advise_range(self, advice: int, offset: int, size: int) -> None:

@@ -25,6 +25,7 @@ from caravel.executor.leftovers import track_user_threads
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.scratch_directories import scratch_directories
 from caravel.executor.templates import fork_handlers
+from caravel.executor.templates.library_data import remap_library_data
 from caravel.executor.templates.prepared_executor import PreparedExecutor
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
 from caravel.executor.templates.warm_up import warm_up_spawner
@@ -187,6 +188,7 @@ def run_spawner(
     # First, because it runs the fork handler with which `asyncio` removes the wakeup descriptor.
     warm_up_spawner()
     spawner = Spawner(listener, registry_connection, PreparedExecutor(settings.memory_share))
+    remap_library_data()
     _fillers = occupy_free_blocks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()

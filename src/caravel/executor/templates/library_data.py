@@ -1,0 +1,42 @@
+"""Moves the modified pages of shared libraries into a file, which makes forks cheaper.
+
+For each mapping that has private pages, a fork inserts a node into one kernel tree per ancestor
+process, under a lock that all executors share. A mapping without them costs neither that nor a copy
+of its page table. See journal/executor-cost.md.
+"""
+
+import ctypes
+import mmap
+import os
+import re
+
+from caravel.executor.mappings import create_memfd, replace_mapping
+from caravel.file_system import write_fully
+
+_MODIFIED_MAPPING = re.compile(
+    rb"^(\w+)-(\w+) r([w-])-p \S+ \S+ \d+ +(/.*\.so\b.*)\n(?:[A-Z].*\n)*?Anonymous: +[1-9]", re.M
+)
+
+
+def _list_modified_mappings() -> list[tuple[bytes, bytes, bytes, bytes]]:
+    with open("/proc/self/smaps", "rb") as file:
+        return _MODIFIED_MAPPING.findall(file.read())
+
+
+# The interpreter may write to these between the copy of a mapping and its replacement.
+_INTERPRETER_PATHS = frozenset(path for *_, path in _list_modified_mappings())
+
+
+def remap_library_data() -> None:
+    """The contents and permissions stay the same. The process must have one thread."""
+    with open(create_memfd(b"caravel-library-data"), "r+b", buffering=0) as file:
+        offset = 0
+        for start, stop, write_flag, path in _list_modified_mappings():
+            is_writable = write_flag == b"w"
+            if is_writable and path in _INTERPRETER_PATHS:
+                continue
+            address, size = int(start, 16), int(stop, 16) - int(start, 16)
+            write_fully(file.fileno(), ctypes.string_at(address, size), offset)
+            protection = mmap.PROT_READ | is_writable * mmap.PROT_WRITE
+            replace_mapping(address, size, protection, mmap.MAP_PRIVATE, file.fileno(), offset)
+            offset += size
