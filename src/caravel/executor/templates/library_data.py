@@ -7,7 +7,6 @@ of its page table. See journal/executor-cost.md.
 
 import ctypes
 import mmap
-import os
 import re
 
 from caravel.executor.mappings import create_memfd, replace_mapping
@@ -28,7 +27,7 @@ _INTERPRETER_PATHS = frozenset(path for *_, path in _list_modified_mappings())
 
 
 def remap_library_data() -> None:
-    """The contents and permissions stay the same. The process must have one thread."""
+    """Call this with one thread and after `gc.freeze`, so that no code of a library can run."""
     with open(create_memfd(b"caravel-library-data"), "r+b", buffering=0) as file:
         offset = 0
         for start, stop, write_flag, path in _list_modified_mappings():

@@ -31,8 +31,8 @@ from caravel.executor.templates.sockets import generate_socket_path, open_listen
 from caravel.executor.templates.warm_up import warm_up_spawner
 from caravel.protocol.template_messages import ExecutorSettings, TemplateReady, encode_line
 
-# A fork takes 1 to 10 ms, so a spawner with a backlog divides into processes that share its socket.
-_MAX_SPAWNER_COUNT = 16
+# A fork takes 1 to 10 ms, so a spawner with a backlog forks clones that share its socket.
+_MAX_SPAWNER_COUNT = 8
 _CORES_PER_SPAWNER = 2
 _MAX_BACKLOG_CPU_S = 0.015
 _MAX_EXIT_CODE_COUNT = 4096
@@ -62,9 +62,8 @@ class Spawner:
         self._backlog_poller = select.poll()
         self._backlog_poller.register(spawn_listener, select.POLLIN)
         core_count = len(os.sched_getaffinity(0))
-        # The number of processes into which this one may still divide.
-        self._process_budget = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT)
-        self._division_time: float | None = None
+        self._clone_budget = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1
+        self._clone_time: float | None = None
         self._open_descriptors()
 
     def _open_descriptors(self) -> None:
@@ -113,14 +112,19 @@ class Spawner:
             self._executor_pids.add(pid)
         finally:
             os.close(descriptor)
-        if self._process_budget <= 1 or not self._backlog_poller.poll(0):
-            self._division_time = None
-        elif self._division_time is None:
-            self._division_time = time.process_time() + _MAX_BACKLOG_CPU_S
-        elif time.process_time() >= self._division_time:
-            self._division_time = 0.0
-            self._process_budget //= 2
+        if self._clone_budget <= 0 or not self._backlog_poller.poll(0):
+            self._clone_time = None
+        elif self._clone_time is None:
+            self._clone_time = time.process_time() + _MAX_BACKLOG_CPU_S
+        elif time.process_time() >= self._clone_time:
+            self._fork_clones()
+
+    def _fork_clones(self) -> None:
+        """Clones have no clones, because each further ancestor makes a fork more expensive."""
+        while self._clone_budget > 0 and self._backlog_poller.poll(0):
+            self._clone_budget -= 1
             if os.fork() == 0:
+                self._clone_budget = 0
                 self._close_descriptors()
                 self._open_descriptors()
 
@@ -188,10 +192,10 @@ def run_spawner(
     # First, because it runs the fork handler with which `asyncio` removes the wakeup descriptor.
     warm_up_spawner()
     spawner = Spawner(listener, registry_connection, PreparedExecutor(settings.memory_share))
-    remap_library_data()
     _fillers = occupy_free_blocks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
+    remap_library_data()
     # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
     release_free_pages()
     registry_connection.sendall(encode_line(TemplateReady(frozenset(), None, collapse_heap())))

@@ -32,7 +32,7 @@ from caravel.protocol.template_messages import (
 )
 
 # After this much import time a fork becomes a template, which other sets of modules can share.
-_MIN_IMPORT_DURATION_S = 0.05
+_MIN_IMPORT_DURATION_S = 0.15
 
 
 def run_root_template(listener: socket.socket, connection: socket.socket) -> NoReturn:
