@@ -181,9 +181,8 @@ def test_task_runs_after_a_signal_to_all_executors_and_the_fork_server(signal_nu
     with caravel.LocalCluster(workers=1, slots=6, shards=1) as cluster, cluster.connect() as client:
         sleep = caravel.task(time.sleep, retries=0, timeout=2)
         client.submit([sleep.bind(0.3) for _ in range(6)]).result(TIMEOUT_S)
-        node_pids = {node.pid for node in cluster.list_nodes()}
         for process in psutil.Process(cluster.launcher.process.pid).children(recursive=True):
-            if process.pid not in node_pids:
+            if process.name().startswith("python"):  # Nodes and blob servers rename themselves.
                 with contextlib.suppress(psutil.NoSuchProcess):
                     process.send_signal(signal_number)
         assert client.submit(sleep.bind(0)).wait(TIMEOUT_S) == "completed"
