@@ -99,9 +99,9 @@ def measure_hot_inputs():
             inputs = [load.bind(index) for index in range(8)]
             choices = np.random.default_rng(0).choice(8, 4000, p=weights / weights.sum())
             nodes = [sleep.bind(0.01, inputs[choice]) for choice in choices]
-            start, start_size = time.monotonic(), sum_metric(cluster, "received_bytes_total")
-            client.submit(nodes).result()
-            elapsed_s = time.monotonic() - start
+            start_size = sum_metric(cluster, "received_bytes_total")
+            (run := client.submit(nodes)).wait()
+            elapsed_s = run.get_info().finished_at - run.get_info().submitted_at
             copy_count = (sum_metric(cluster, "received_bytes_total") - start_size) / (30 * MIB)
             print(f"hot inputs: {elapsed_s:.2f} s, {copy_count:.0f} copies")
 

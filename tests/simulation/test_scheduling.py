@@ -2,11 +2,13 @@
 
 import contextlib
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
 from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, MIB
 from caravel.protocol.worker_messages import Heartbeat, Ownership
+from caravel.worker.scheduling.inputs import InputRequests
 from tests.faults.harness.graphs import build_fan_in, build_reduction
 from tests.simulation.runner import SimulatedRunner
 from tests.simulation.system_scenario import System, patch_global_state
@@ -126,6 +128,19 @@ def test_join_finds_its_earlier_inputs_on_its_worker(start_system, monkeypatch, 
     system = start_system()
     measure_duration_s(system, submit_run(system, shape, 0.4, "user", output_size=5 * MIB))
     assert missing_counts[-1] <= 1
+
+
+def test_producer_of_a_late_shared_input_collects_no_inputs_of_its_readers(
+    start_system, monkeypatch
+):
+    monkeypatch.setattr(InputRequests, "_prefetch_outputs", prefetch_outputs := Mock())
+    system = start_system()
+    shape = [*[[]] * 64, *[[index, 63] for index in range(63)]]
+    get_record = submit_run(system, shape, 1.0, "user", output_size=5 * MIB)
+    [workload] = system.workloads.values()
+    workload.tasks[63].duration_s = 5.0
+    measure_duration_s(system, get_record)
+    assert not prefetch_outputs.called
 
 
 def test_heartbeats_do_not_grow_with_the_queue(start_system, monkeypatch):

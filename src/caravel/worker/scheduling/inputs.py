@@ -11,6 +11,8 @@ from caravel.worker.scheduling.tasks import FETCHING, RUNNABLE, RUNNING, LocalRu
 # A fetch is overdue after this time plus this multiple of its expected duration.
 MIN_FETCH_EXPIRY_S = 0.5
 FETCH_EXPIRY_FACTOR = 20
+# Wide joins that open together go to different workers, and so to different links.
+MIN_COLLECTION_INTERVAL_S = 2.0
 
 
 class InputRequests:
@@ -18,6 +20,7 @@ class InputRequests:
         self._state = state
         self._host = host
         self._runner = runner
+        self._next_collection_at = 0.0
 
     def can_prefetch(self, task: LocalTask, can_transfer: bool) -> bool:
         if can_transfer and not self._runner.is_memory_scarce():
@@ -51,7 +54,10 @@ class InputRequests:
 
     def handle_wide_join(self, message: WideJoinOpened) -> None:
         run = self._state.runs.get(message.run_id)
+        if (now := self._host.get_time()) < self._next_collection_at:
+            return
         if run and not self._state.is_draining and not self._runner.is_memory_scarce():
+            self._next_collection_at = now + MIN_COLLECTION_INTERVAL_S
             request = CollectInputs(run.run_id, message.task_index)
             self._host.send_to_store(run.shard_index, request)
 

@@ -32,6 +32,7 @@ from caravel.worker.scheduling.tasks import (
 
 # The tasks that move are chosen from the surplus at the end of a queue, and this many more.
 EXTRA_MOVABLE_TASK_COUNT = 32
+PAST_WAIT_SHARE = 1.0
 
 
 class Placer:
@@ -125,7 +126,13 @@ class Placer:
                 state.add_task(run, spec, is_pinned)
 
     def _move_queued_tasks(self, run: LocalRun, loads: list[Load]) -> None:
-        load = measure_load(self._state, self._host.get_time())
+        now = self._host.get_time()
+        load = measure_load(self._state, now)
+        if (first_index := run.queued_tasks[0].spec.task_index) != run.first_task_index:
+            run.first_task_index, run.first_task_seen_at = first_index, now
+        elif run.wave_count < 1:  # Successors of more urgent runs may keep taking the slots.
+            delay_s = PAST_WAIT_SHARE * (now - run.first_task_seen_at)
+            load.slot_times_s = [time_s and time_s + delay_s for time_s in load.slot_times_s]
         owner = Candidate(load, run.deadline_s, is_owner=True)
         if owner.estimate_wait_s() < 2 * MOVE_COST_S:
             return

@@ -21,6 +21,7 @@ LINK_WEIGHT_PER_WAVE = 3.0
 # owner counts only `SLACK_WAIT_WEIGHT`.
 SLACK_SHARE = 0.7
 SLACK_WAIT_WEIGHT = 0.1
+READERS_PER_SLOT = 1.0
 SPILL_BYTES_PER_S = 1e8
 # Another worker's wait is less certain than the owner's, so it counts this much more.
 WAIT_TOLERANCE = 1.25
@@ -110,7 +111,9 @@ class Candidate:
                 ):
                     missing_size += item.size
                     # One copy serves the readers that follow this task here.
-                    charged_size += item.size / min(item.reader_count, load.slot_count)
+                    charged_size += item.size / min(
+                        item.reader_count, max(load.slot_count * READERS_PER_SLOT, 1)
+                    )
         cost_s = self.estimate_wait_s(self.count_task_slots(profile))
         if not self.is_owner:
             cost_s += (WAIT_TOLERANCE - 1) * min(cost_s, profile.duration_s)

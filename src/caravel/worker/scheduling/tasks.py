@@ -74,6 +74,9 @@ class LocalRun:
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
     queued_tasks: deque["LocalTask"] = field(default_factory=deque)  # In their order.
     queued_slot_count: int = 0
+    # The first queued task at the last rebalancing, and when it was first seen there.
+    first_task_index: int = -1
+    first_task_seen_at: float = 0.0
     estimates: dict[int, TaskEstimate] = field(default_factory=dict)  # By template index.
     # The shard may have released this worker, so no task starts until it answers a heartbeat.
     is_suspended: bool = False

@@ -10,6 +10,7 @@ MAX_NARROW_JOIN_INPUT_COUNT = 16
 # The readers of an output with more do not fit on one worker.
 MAX_SIBLING_READER_COUNT = 16
 MAX_WIDE_JOINS_PER_INPUT = 4
+REOPEN_INPUT_COUNT = 4  # A wide join without a collector is announced again after this many inputs.
 
 Outbox = list[tuple[WorkerId, StoreToWorker]]
 
@@ -51,9 +52,8 @@ class JoinNotices:
                 if collector != holder:
                     outbox.append((collector, JoinInputsCommitted(run.run_id, [output])))
             elif (
-                successor not in self._opened_indices
-                and len(successors) <= MAX_WIDE_JOINS_PER_INPUT
-            ):
+                successor not in self._opened_indices or pending_count % REOPEN_INPUT_COUNT == 0
+            ) and len(successors) <= MAX_WIDE_JOINS_PER_INPUT:
                 self._opened_indices.add(successor)
                 outbox.append((holder, WideJoinOpened(run.run_id, successor)))
 
@@ -75,7 +75,12 @@ class JoinNotices:
         record = self._run.record
         for index in self._run.get_inputs(join_index):
             assignment = record.assignments.get(index)
-            if assignment and assignment.owner and record.outputs[index] is None:
+            if (
+                assignment
+                and assignment.owner
+                and record.outputs[index] is None
+                and record.pending_reader_counts[index] <= MAX_SIBLING_READER_COUNT
+            ):
                 outputs = self._list_held_inputs(join_index)
                 if any(output.holder != assignment.owner for output in outputs):
                     message = JoinInputsCommitted(self._run.run_id, outputs, index)
