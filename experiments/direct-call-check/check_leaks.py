@@ -51,11 +51,17 @@ def find_marker(array):
         "temporary directory": os.listdir(tempfile.gettempdir()),
         "home directory": os.listdir(Path.home()),
         "working directory": os.listdir(),
-        "buffer of an input": bytes(getattr(base, "obj", base)),
-        "lists": [x for v in gc.get_objects() if type(v) is list for x in v if type(x) is str],
+        f"{type(base).__name__} of an input": bytes(memoryview(base).cast("B")[: 10**8]),
+        "lists": [
+            x
+            for v in gc.get_objects()
+            if type(v) is list
+            for x in v
+            if type(x) is str and x is not marker
+        ],
     }
     views |= {f"empty({size})": np.empty(size, "u1").tobytes() for size in (10**5, 2 * 10**7)}
-    return [name for name, view in views.items() if marker in repr(view)]
+    return {name: count for name, view in views.items() if (count := repr(view).count(marker))}
 
 
 def main(directory):
@@ -98,7 +104,9 @@ def main(directory):
     for run in (completed_run, failed_run):
         for name, call in calls.items():
             with contextlib.suppress(caravel.PermissionDeniedError):
-                print("permitted:", name, call(bob.get_run(run.id)) if name != "reuse" else call(run))
+                print(
+                    "permitted:", name, call(bob.get_run(run.id)) if name != "reuse" else call(run)
+                )
 
 
 if __name__ == "__main__":

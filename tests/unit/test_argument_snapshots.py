@@ -77,7 +77,6 @@ def test_small_argument_is_compared_at_every_bind():
 @pytest.fixture
 def disable_write_tracking(monkeypatch):
     monkeypatch.setattr(buffers, "protect_range", lambda start, stop: None)
-    monkeypatch.setattr(change_monitor, "MAX_TOTAL_COMPARISON_COST", 300_000)
 
 
 def test_long_list_of_paths_in_each_argument_is_serialized_a_few_times():
@@ -94,16 +93,12 @@ def test_long_list_of_paths_in_each_argument_is_serialized_a_few_times():
     assert caravel.run_sequential(nodes[7]) == {"paths": paths, "index": 7}
 
 
-def test_large_argument_is_stored_once_and_compared_rarely(monkeypatch, disable_write_tracking):
-    comparisons = []
-    compute_digest = buffers.compute_digest
-    monkeypatch.setattr(
-        buffers, "compute_digest", lambda data: comparisons.append(None) or compute_digest(data)
-    )
+def test_slow_comparisons_are_reported(monkeypatch, caplog, disable_write_tracking):
+    monkeypatch.setattr(change_monitor, "COMPARISON_WARNING_TIME_S", 0)
     array = np.zeros(1_000_000)
-    nodes = [return_value.bind({"array": array, "index": index}) for index in range(3000)]
+    nodes = [return_value.bind({"array": array, "index": index}) for index in range(30)]
     assert len(compile_outputs(nodes).plan.literal_blob_ids) == 1
-    assert len(comparisons) < len(nodes) / 20
+    assert "to check a large value for changes" in caplog.text
 
 
 def test_views_with_equal_content_share_memory():
@@ -116,15 +111,14 @@ def test_views_with_equal_content_share_memory():
     assert size < len(nodes) * array.nbytes / 10
 
 
-@pytest.mark.parametrize("later_bind_count", [0, 1, 1000])
-def test_change_between_comparisons_is_refused(later_bind_count, disable_write_tracking):
+def test_change_for_one_of_many_binds_is_seen_without_write_tracking(disable_write_tracking):
     array = np.zeros(1_000_000)
-    nodes = [return_value.bind([array]) for _ in range(100)]
-    array[0] = 1
-    nodes += [return_value.bind([array]) for _ in range(later_bind_count)]
-    for _ in range(2):
-        with pytest.raises(caravel.GraphError, match="was modified after many calls of bind"):
-            compile_outputs(nodes)
+    read_item = caravel.task(lambda values: values[0])
+    nodes = []
+    for index in range(400):
+        array[0] = index == 390
+        nodes.append(read_item.bind(array))
+    assert caravel.run_sequential(nodes[389:392]) == [0, 1, 0]
 
 
 def test_large_argument_may_change_after_submission(disable_write_tracking):

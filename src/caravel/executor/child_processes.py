@@ -1,6 +1,7 @@
 """Lets the processes that a task forks behave as they do in a script."""
 
 import contextlib
+import operator
 import os
 import sys
 import traceback
@@ -8,6 +9,7 @@ import types
 from multiprocessing.reduction import ForkingPickler
 from typing import Any, NoReturn
 
+from caravel.serialization.reducers import get_global_name
 from caravel.serialization.values import deserialize_value, serialize_value
 
 
@@ -20,8 +22,16 @@ def _reduce_script_definition(pickler: object, value: Any) -> Any:
     if isinstance(value, types.FunctionType | type) and (
         value.__module__ == "__main__" or value.__module__ not in sys.modules
     ):
-        return deserialize_value, (b"".join(serialize_value(value)),)
+        return _resolve_definition, (get_global_name(value), b"".join(serialize_value(value)))
     return NotImplemented
+
+
+def _resolve_definition(name: tuple[str, str] | None, data: bytes) -> object:
+    """A fork has the script's namespace, in which a pool's initializer may set globals."""
+    with contextlib.suppress(AttributeError, KeyError):
+        if name is not None and ForkingPickler.reducer_override is _reduce_script_definition:
+            return operator.attrgetter(name[1])(sys.modules[name[0]])
+    return deserialize_value(data)
 
 
 def exit_forked_child(error: BaseException) -> NoReturn:

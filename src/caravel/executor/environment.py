@@ -68,11 +68,14 @@ class Environment:
     @contextlib.contextmanager
     def repeat_imports(self) -> Iterator[None]:
         """The client has made the imports of this block too, and its values replace theirs."""
-        self._is_repeating_imports = self._file_protection.is_enabled = not self._spec.version_1
+        self._is_repeating_imports = is_repeating = not self._spec.version_1
         try:
-            yield
+            with (
+                self._file_protection.protect_files() if is_repeating else contextlib.nullcontext()
+            ):
+                yield
         finally:
-            self._is_repeating_imports = self._file_protection.is_enabled = False
+            self._is_repeating_imports = False
 
     def remove_task_modules(self) -> None:
         """The top level of a module that a task has imported saw that task's state."""

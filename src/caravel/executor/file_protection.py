@@ -1,14 +1,22 @@
-"""Keeps a repeated top level from deleting or emptying files, such as the outputs of tasks."""
+"""Keeps a repeated top level from changing files, such as the outputs of tasks."""
 
+import builtins
+import contextlib
+import io
 import os
 import sys
+from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
+from caravel.executor.mappings import create_memfd
+from caravel.serialization.context.user_code import is_requested_by_user
+
+_open_file = builtins.open
 _REMOVAL_EVENTS = frozenset({"os.remove", "os.rmdir", "os.rename", "os.truncate", "shutil.rmtree"})
 _TRANSPARENT_PACKAGE_NAMES = frozenset({"codecs", "gzip", "os", "pathlib", "shutil"})
 # Bytecode without these words calls no function that the hook would stop.
-_OPERATION_WORDS = (b"open", b"write_", b"rm", b"move", b"unlink", b"rename", b"replace", b"copy")
+_OPERATION_WORDS = b"open write_ save rm move unlink rename replace copy".split()
 
 
 class RepeatedWriteError(RuntimeError):
@@ -19,9 +27,46 @@ class FileProtection:
     """The client's import has already changed these files once."""
 
     def __init__(self, loader: object) -> None:
-        self.is_enabled = False
+        self._is_enabled = False
         self._loader = loader
         self._is_installed = False
+        self._diverted_files: list[tuple[Any, int]] = []  # Each with the descriptor of its path.
+
+    @contextlib.contextmanager
+    def protect_files(self) -> Iterator[None]:
+        """Discard what the block writes to existing files. Those left open then serve tasks."""
+        self._is_enabled = True
+        vars(builtins)["open"] = vars(io)["open"] = self._open_diverted_file
+        try:
+            yield
+        finally:
+            self._is_enabled = False
+            for namespace in (vars(builtins), vars(io)):
+                if namespace["open"] == self._open_diverted_file:
+                    namespace["open"] = _open_file
+            while self._diverted_files:
+                file, descriptor = self._diverted_files.pop()
+                with contextlib.suppress(ValueError):  # It is closed or detached.
+                    file.flush()
+                    os.dup2(descriptor, file.fileno(), inheritable=False)
+                os.close(descriptor)
+
+    def _open_diverted_file(self, file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
+        if not (
+            self._is_enabled
+            and ("w" in mode or "a" in mode)
+            and not isinstance(file, int)
+            and os.path.isfile(file)
+            and os.path.getsize(file)  # An empty one may be from `mkstemp`.
+            and is_requested_by_user(sys._getframe(1))
+        ):
+            return _open_file(file, mode, *args, **kwargs)
+        descriptor = os.open(file, os.O_APPEND | (os.O_RDWR if "+" in mode else os.O_WRONLY))
+        kwargs["opener"] = lambda *_: create_memfd(b"caravel-discarded")
+        self._diverted_files.append(
+            (_open_file(file, mode.replace("w", "a"), *args, **kwargs), descriptor)
+        )
+        return self._diverted_files[-1][0]
 
     def install_hook_for(self, bytecode: bytes) -> None:
         """An audit hook cannot be removed, so it is added only for code that may need it."""
@@ -30,12 +75,15 @@ class FileProtection:
             sys.addaudithook(self._check_event)
 
     def _check_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if not self.is_enabled:
+        if not self._is_enabled:
             return
         if event == "open":
             path, _, flags = arguments
             if not flags & os.O_TRUNC or isinstance(path, int) or not os.path.isfile(path):
                 return
+            # A library may hold the original `open`, as `numpy.savetxt` does.
+            if os.path.getsize(path) and is_requested_by_user(sys._getframe(1)):
+                raise RepeatedWriteError(f"workers do not repeat {event} of path={path!r}")
         elif event not in _REMOVAL_EVENTS:
             return
         frame: FrameType | None = sys._getframe(1)

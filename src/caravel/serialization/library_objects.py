@@ -1,6 +1,6 @@
 """Byte-stable reductions of objects whose own pickles hold addresses or unused memory.
 
-Pickles refer to `load_storage` by name, so it is part of the stored format.
+Pickles refer to `load_storage` and `set_attributes` by name, so they are part of the stored format.
 """
 
 import functools
@@ -16,6 +16,7 @@ from caravel.serialization.pickler import PICKLE_PROTOCOL
 # The 8-byte fields of SciPy's `ckdtreenode` are split_dim, children, split, start_idx, end_idx,
 # the pointers less and greater, and the indices from which a load recomputes those pointers.
 _TREE_NODE_FIELD_COUNT = 9
+_PICKLING_METHOD_NAMES = "__reduce__", "__reduce_ex__", "__setstate__"
 
 
 def _reduce_storage(storage: Any) -> Any:
@@ -84,6 +85,19 @@ def _reduce_plot_transform(transform: Any) -> Any:
     return constructor, arguments, state | {"_parents": dict(enumerate(state["_parents"].values()))}
 
 
+def _reduce_array_subclass(array: Any) -> Any:
+    """NumPy's own pickle omits the attributes of an instance, such as a `nodata` value."""
+    if not (attributes := getattr(array, "__dict__", None)):
+        return NotImplemented
+    array_class = sys.modules["numpy"].ndarray
+    arguments = array_class.view(array, array_class), type(array)
+    return array_class.view, arguments, attributes, None, None, set_attributes
+
+
+def set_attributes(value: object, attributes: dict[str, Any]) -> None:
+    vars(value).update(attributes)
+
+
 _REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     ("torch", "Tensor"): _reduce_tensor,
     ("torch.storage", "TypedStorage"): _reduce_storage,
@@ -98,6 +112,12 @@ _REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
 def find_stable_reducer(cls: type) -> Callable[[Any], Any] | None:
     """A subclass from another package may pickle differently, so it gets none."""
     package_name = str(cls.__module__).partition(".")[0]
+    array_class = getattr(sys.modules.get("numpy"), "ndarray", None)
+    if array_class in cls.__mro__ and package_name != "numpy":
+        has_own_pickling = any(
+            getattr(cls, name) is not getattr(array_class, name) for name in _PICKLING_METHOD_NAMES
+        )
+        return None if has_own_pickling else _reduce_array_subclass
     for base in cls.__mro__:
         reducer = _REDUCERS.get((base.__module__, base.__name__))
         if reducer is not None and base.__module__.partition(".")[0] == package_name:

@@ -30,7 +30,7 @@ from caravel.serialization.reducers import (
     reduce_single_dispatch,
 )
 from caravel.serialization.task_state.sentinels import loaded_sentinels, reduce_loaded_sentinel
-from caravel.serialization.task_state.state_reducers import STATE_REDUCERS
+from caravel.serialization.task_state.state_reducers import find_state_reducer
 
 PICKLE_PROTOCOL = 5
 
@@ -136,7 +136,7 @@ class _ClassDefinitionPickler(CodePickler):
         self.classes: dict[str, type] = {}
 
     def reducer_override(self, value: Any) -> Any:
-        reducer = STATE_REDUCERS.get(type(value))
+        reducer = find_state_reducer(type(value))
         return super().reducer_override(value) if reducer is None else reducer(value)
 
     def _reduce_class(self, cls: type) -> Any:

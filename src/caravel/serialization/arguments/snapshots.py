@@ -63,7 +63,7 @@ class ArgumentSnapshot:
         if self.error is not None:
             raise self.error
         if self.monitor is not None:
-            self.monitor.raise_if_change_was_missed()
+            self.monitor.warn_if_slow()
 
 
 class _SnapshotPickler(ArgumentPickler):

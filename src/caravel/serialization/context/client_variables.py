@@ -17,11 +17,17 @@ _ACCOUNT_NAMES = frozenset({b"HOME", b"USER", b"LOGNAME"})  # For `Path.home` an
 # Tools and imports set these, possibly before Caravel observes assignments.
 _TOOL_NAME = re.compile(rb"(PYTEST_|KMP_|PYDEVD_|_).*|LC_CTYPE")
 _KERNEL_NAME = re.compile(rb"MPLBACKEND|TERM|(GIT_)?PAGER|CLICOLOR(_FORCE)?|FORCE_COLOR")
-# GDAL also takes its options from the environment. One with such a value is no secret and no path.
-_GDAL_SWITCH = re.compile(
-    rb"((GDAL|GTIFF|OGR|OSR)_\w+|AWS_NO_SIGN_REQUEST)=(?i:YES|NO|TRUE|FALSE|ON|OFF|0|1|EMPTY_DIR)"
+# Libraries also take their options from the environment. Such a value is no path and no URL.
+_LIBRARY_OPTION = re.compile(
+    rb"((CPL|DASK|GDAL|GTIFF|NUMBA|OGR|OSR|PANDAS|SHAPE|SKLEARN|VSI|ZARR)_\w+|PROJ_NETWORK"
+    rb"|AWS_((DEFAULT_)?REGION|NO_SIGN_REQUEST|REQUEST_PAYER))=[\w.,+-]{1,64}"
 )
-_WORD = re.compile(rb"(\$\{|[^A-Za-z_])([A-Za-z_]\w+)")
+# Among those, the names of credentials, and of the limits and services of the client's machine.
+_PRIVATE_OPTION_NAME = re.compile(
+    rb"KEY|TOKEN|SECRET|PASS|PWD|AUTH|BEARER|COOKIE|HEADER|CRED|PROXY|CERT|FILE$|_DIR$|DIRECTORY"
+    rb"|TMP|CACHE|THREAD|WORKERS|CPU|CUDA|SCHEDULER|DASK_(?!ARRAY|DATAFRAME|OPTIMIZATION|TOKENIZE)"
+)
+_WORD = re.compile(rb"(\$\{(?:oc\.env:)?|[^A-Za-z_])([A-Za-z_]\w+)")
 
 
 class ClientVariables:
@@ -89,7 +95,7 @@ class ClientVariables:
                 exported[name] = value
             elif value is None:
                 continue
-            elif not is_read and not _GDAL_SWITCH.fullmatch(b"%s=%s" % (name, value)):
+            elif not is_read and not _is_library_option(name, value):
                 private_names.append(name)
             elif is_changed or _MACHINE_NAME.fullmatch(name):
                 machine_variables[name] = value
@@ -104,6 +110,11 @@ class ClientVariables:
             or ("ipykernel" in sys.modules and _KERNEL_NAME.fullmatch(name))
             or (value and b"site-packages" in value)
         )
+
+
+def _is_library_option(name: bytes, value: bytes) -> bool:
+    is_option = _LIBRARY_OPTION.fullmatch(b"%s=%s" % (name, value))
+    return bool(is_option) and not _PRIVATE_OPTION_NAME.search(name)
 
 
 def _encode_variables(variables: dict[str, str]) -> dict[bytes, bytes]:

@@ -5,7 +5,7 @@ import itertools
 from typing import Any
 
 # Rasterio sets these itself, to paths of this machine.
-_MACHINE_OPTIONS = frozenset({"GDAL_DATA", "PROJ_DATA", "PROJ_LIB", "GDAL_CURL_CA_BUNDLE"})
+MACHINE_OPTIONS = frozenset({"GDAL_DATA", "PROJ_DATA", "PROJ_LIB", "GDAL_CURL_CA_BUNDLE"})
 
 
 def read_gdal_options(rasterio: Any) -> dict[str, Any]:
@@ -15,13 +15,13 @@ def read_gdal_options(rasterio: Any) -> dict[str, Any]:
     if library and (entries := library.CPLGetConfigOptions()):
         for entry in itertools.takewhile(bool, entries):
             name, _, value = entry.decode(errors="replace").partition("=")
-            if name not in _MACHINE_OPTIONS:
+            if name not in MACHINE_OPTIONS:
                 global_options[name] = value
         library.CSLDestroy(entries)
     env_options = None
     if rasterio.env.hasenv():
         items = rasterio.env.getenv().items()
-        env_options = {name: value for name, value in items if name not in _MACHINE_OPTIONS}
+        env_options = {name: value for name, value in items if name not in MACHINE_OPTIONS}
     return {"global": global_options, "env": env_options}
 
 

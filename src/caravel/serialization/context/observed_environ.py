@@ -9,7 +9,7 @@ from caravel.serialization.context.user_code import is_called_by_user
 # Their functions read variables for the caller, as `os.getenv` and `Path.home` do.
 _ACCESSOR_PACKAGES = frozenset(
     {"collections", "decouple", "environs", "getpass", "os", "pathlib", "posixpath", "string"}
-    | {"configparser", "copy"}
+    | {"configparser", "copy", "omegaconf"}
 )
 
 

@@ -37,9 +37,9 @@ def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
     return False
 
 
-def is_requested_by_user() -> bool:
+def is_requested_by_user(frame: FrameType | None = None) -> bool:
     """Whether user code started the current call, not Caravel or the import of a library."""
-    frame: FrameType | None = sys._getframe(1)
+    frame = frame or sys._getframe(1)
     while frame is not None and frame.f_globals.get("__package__") == __package__:
         frame = frame.f_back
     while frame is not None:

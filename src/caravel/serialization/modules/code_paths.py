@@ -23,12 +23,22 @@ ANY_MODULE = GlobalPath("*")
 """Stands for the modules whose names the code computes."""
 ANY_ITEM = "[]"
 """Among `stored_names`, stands for an assignment to an item."""
+ANY_ATTRIBUTE = "*"
+"""In `assigned_paths`, stands for a name that the code computes."""
 
 _NAMESPACE_FUNCTION_NAMES = frozenset({"globals", "eval", "exec"})
 _NAMESPACE_ATTRIBUTE_NAMES = frozenset({"__globals__", "f_globals"})
-_IMPORT_FUNCTION_NAMES = frozenset({"import_module", "__import__", "resolve_name", "entry_points"})
+_IMPORT_FUNCTION_NAMES = frozenset(
+    {"import_module", "__import__", "resolve_name", "entry_points", "find_spec", "import_string"}
+)
+# Their argument is not a module's name, or the code that they run may import any module.
+_LOADING_FUNCTION_NAMES = frozenset({"exec_module", "locate", "run_module", "run_path"})
 _COMPREHENSION_NAMES = frozenset({"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"})
 _QUERY_VARIABLE = re.compile(r"@([^\W\d]\w*)")  # `DataFrame.query` reads its caller's globals.
+_MUTATING_METHOD_NAMES = frozenset({"add", "append", "extend", "insert", "setdefault", "update"})
+_PATCHING_FUNCTION_NAMES = frozenset({"delattr", "patch", "setattr"})
+_MAX_KEY_INSTRUCTION_COUNT = 16
+_DOTTED_NAME = re.compile(r"\w+(\.\w+)+")
 _ATTRIBUTE_LOADS = ("LOAD_ATTR", "LOAD_METHOD")
 
 
@@ -41,6 +51,8 @@ class CodePaths:
         self.closure_paths: dict[GlobalPath, None] = {}  # Those of functions that it may return.
         self.imported_names: dict[str, None] = {}  # `from a import b` gives `a` and `a.b`.
         self.stored_names: set[str] = set()
+        # The attributes that the code assigns. A last name `ANY_ITEM` stands for items.
+        self.assigned_paths: dict[GlobalPath, None] = {}
         self.names = set(code.co_names)
         self.nested_paths: dict[str, CodePaths] = {}  # By the name of a function or class.
         self._module_name = module_name
@@ -52,6 +64,9 @@ class CodePaths:
             elif type(constant) is str and not self.names.isdisjoint(("query", "eval")):
                 for name in _QUERY_VARIABLE.findall(constant):
                     self._add_path(GlobalPath(module_name, (name,)))
+            if type(constant) is str and "patch" in self.names and _DOTTED_NAME.fullmatch(constant):
+                package_name, *names = constant.split(".")
+                self.assigned_paths[GlobalPath(package_name, tuple(names))] = None
         if not _NAMESPACE_ATTRIBUTE_NAMES.isdisjoint(code.co_names):
             self._add_path(GlobalPath(module_name))
 
@@ -69,14 +84,21 @@ class CodePaths:
         )
         self.imported_names |= nested.imported_names
         self.stored_names |= nested.stored_names
+        self.assigned_paths |= nested.assigned_paths
         self.names |= nested.names
 
     def _scan_instructions(self, code: types.CodeType) -> None:
         items = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+        local_imports = dict(_iterate_local_imports(items))
         for index, instruction in enumerate(items):
             operation, name = instruction.opname, instruction.argval
+            if local_imports and "LOAD_FAST" in operation:
+                local_name = name[-1] if type(name) is tuple else name
+                if local_name in local_imports:
+                    self._add_assignment(local_imports[local_name], items, index)
             if operation in ("LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"):
                 self._add_global_load(items, index)
+                self._add_assignment(GlobalPath(self._module_name, (name,)), items, index)
             elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
                 self._add_path(GlobalPath(self._module_name, (name,)))
             elif operation == "IMPORT_NAME":
@@ -89,6 +111,8 @@ class CodePaths:
                 is_module_table = name == "modules" and items[index - 1].argval == "sys"
                 if is_module_table or name in _IMPORT_FUNCTION_NAMES:
                     self._add_dynamic_import(items[index + 1 : index + 4])
+                elif name in _LOADING_FUNCTION_NAMES:
+                    self._add_dynamic_import([])
 
     def _add_global_load(self, items: list[dis.Instruction], start: int) -> None:
         stop = start + 1
@@ -100,6 +124,35 @@ class CodePaths:
         self._add_path(GlobalPath(self._module_name, names), not is_called)
         if names[0] in _NAMESPACE_FUNCTION_NAMES:
             self._add_path(GlobalPath(self._module_name))
+
+    def _add_assignment(self, root: GlobalPath, items: list[dis.Instruction], index: int) -> None:
+        """Record what the expression changes, if anything, that starts with `root` at `index`."""
+        names = list(root.names)
+        is_setattr_owner = "setattr" in self.names and any(
+            item.argval == "setattr" for item in items[max(index - 2, 0) : index]
+        )
+        while items[index := index + 1].opname in _ATTRIBUTE_LOADS:
+            names.append(items[index].argval)
+        operation, argument = items[index].opname, items[index].argval
+        is_patched = (
+            operation == "LOAD_CONST"
+            and type(argument) is str
+            and argument.isidentifier()
+            and not _PATCHING_FUNCTION_NAMES.isdisjoint(self.names)
+        )
+        if len(names) > 1 and names[-1] in _MUTATING_METHOD_NAMES:
+            names[-1] = ANY_ITEM
+        elif _is_item_assignment(items, index):
+            names.append(ANY_ITEM)
+        elif is_patched or operation in ("STORE_ATTR", "DELETE_ATTR"):
+            names.append(argument)
+        elif operation == "COPY" and items[index + 1].opname == "LOAD_ATTR":  # As in `a.b += 1`.
+            names.append(items[index + 1].argval)
+        elif is_setattr_owner:
+            names.append(ANY_ATTRIBUTE)
+        else:
+            return
+        self.assigned_paths[GlobalPath(root.module_name, tuple(names))] = None
 
     def _add_import(self, relative_name: str, from_names: tuple[str, ...] | None) -> None:
         try:
@@ -129,6 +182,32 @@ class CodePaths:
             case _:
                 self._add_path(ANY_MODULE)
                 self.imported_names[ANY_MODULE.module_name] = None
+
+
+def _iterate_local_imports(items: list[dis.Instruction]) -> Iterator[tuple[str, GlobalPath]]:
+    """Yield each local variable that an import statement binds, with its value."""
+    module_name, is_from_import = "", False
+    for index, item in enumerate(items):
+        if item.opname == "IMPORT_NAME":
+            module_name, is_from_import = item.argval, bool(items[index - 1].argval)
+            path = GlobalPath(module_name.partition(".")[0])
+        elif item.opname == "IMPORT_FROM":
+            path = GlobalPath(module_name, (item.argval,) if is_from_import else ())
+        else:
+            continue
+        if (following := items[index + 1]).opname.startswith("STORE_FAST"):
+            name = following.argval
+            yield name[0] if type(name) is tuple else name, path
+
+
+def _is_item_assignment(items: list[dis.Instruction], start: int) -> bool:
+    """Return whether the instructions from `start` on compute a key, and then store its item."""
+    depth = 0
+    for item in items[start : start + _MAX_KEY_INSTRUCTION_COUNT]:
+        if item.opname.startswith("STORE_") or depth < 0:
+            return item.opname == "STORE_SUBSCR" and depth == 1
+        depth += dis.stack_effect(item.opcode, item.arg)
+    return False
 
 
 def _iterate_call_flags(

@@ -76,24 +76,30 @@ def get_import_closure(name: str) -> ImportClosure:
 
 def list_configuring_imports() -> list[str]:
     """Return the script's local imports that act on installed packages, such as plugins."""
+    return [source.name for source in list_script_sources() if source.registered_names]
+
+
+def list_script_sources() -> list[ModuleSource]:
+    """Return the local modules that the script has imported, directly or not."""
     sizes = [len(get_namespace(sys.modules.get(name))) for name in SCRIPT_NAMES]
-    return _list_configuring_imports(len(sys.modules), *sizes)
+    return _list_script_sources(len(sys.modules), *sizes)
 
 
 @functools.lru_cache(1)
-def _list_configuring_imports(*cache_key: int) -> list[str]:
+def _list_script_sources(*cache_key: int) -> list[ModuleSource]:
     names = set()
     for script_name in SCRIPT_NAMES:
         for value in list(get_namespace(sys.modules.get(script_name)).values()):
             is_definition = issubclass(type(value), type | types.FunctionType)
             names.add(value.__module__ if is_definition else get_namespace(value).get("__name__"))
-    return [
-        source.name
+    sources = (
+        source
         for name in list_local_modules()
         if not names.isdisjoint((name, name.partition(".")[0]))
         for source in get_import_closure(name).list_sources()
-        if source.registered_names and source.name in sys.modules
-    ]
+        if source.name in sys.modules
+    )
+    return list(dict.fromkeys(sources))
 
 
 def order_imports(names: Iterable[str]) -> list[str]:

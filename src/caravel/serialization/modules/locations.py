@@ -6,6 +6,7 @@ import glob
 import importlib.machinery
 import importlib.util
 import os
+import re
 import sys
 import types
 from typing import Any
@@ -18,6 +19,7 @@ SCRIPT_NAMES = frozenset({"__main__", "__mp_main__", PIPELINE_MODULE_NAME})
 
 _STANDARD_LIBRARY_PREFIX = os.path.dirname(os.__file__) + os.sep
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
+_RUNTIME_MODULE_NAME = re.compile("^_|runtime")  # Cython and SWIG create these in memory.
 
 Location = tuple[str | None, list[str] | None]
 """A module's file and its submodule search paths."""
@@ -98,6 +100,9 @@ def locate_local_module(name: str) -> Location | None:
     if name in sys.modules:
         namespace = get_namespace(sys.modules[name])
         file_path, search_paths = namespace.get("__file__"), namespace.get("__path__")
+        is_synthetic = namespace and not (file_path or parent_name or namespace.get("__spec__"))
+        if is_synthetic and not _RUNTIME_MODULE_NAME.search(name):
+            return None, None  # From `types.ModuleType`: it has values and no source.
     else:
         if not parent_name:
             spec = importlib.util.find_spec(name)

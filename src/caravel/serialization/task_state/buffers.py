@@ -25,10 +25,6 @@ class ArrayMonitor:
         self._edges: list[memoryview] = []  # They share their pages with other objects.
         self._edge_copies: list[bytes] = []
 
-    def get_cost(self) -> int:
-        """Return the number of bytes that `compute_digest` reads if nothing has changed."""
-        return 0 if self._range is not None else int(self._array.nbytes)
-
     def compute_digest(self) -> bytes:
         if (
             self._range is not None

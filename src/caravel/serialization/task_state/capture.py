@@ -74,9 +74,7 @@ class FunctionCapture:
         if self._error is not None:
             raise self._error
         if self.monitor is not None:
-            self.monitor.raise_if_change_was_missed()
-        for copy in self._copies:
-            copy.monitor.raise_if_change_was_missed()
+            self.monitor.warn_if_slow()
 
     def _serialize_state(self) -> None:
         search = ResourceSearch()
@@ -153,17 +151,19 @@ class FunctionCapture:
             collector.namespaces,
             [*search.replacements, *(id(copy.collection) for copy in self._copies)],
         )
-        snapshot.near.add_length(sys.modules)
+        snapshot.add_length(sys.modules)
         for function in snapshot.cached_functions:
-            snapshot.near.add_cache(function)
+            snapshot.add_cache(function)
+        for get_fingerprint in dict.fromkeys(collector.fingerprints):
+            snapshot.add_fingerprint(get_fingerprint)
         for _, value in search.resources:
-            snapshot.near.add_fingerprint(functools.partial(describe_resource, value))
+            snapshot.add_fingerprint(functools.partial(describe_resource, value))
         for copy in self._copies:
-            snapshot.near.add_fingerprint(copy.monitor.is_current)
+            snapshot.add_fingerprint(copy.monitor.is_current)
         for closure in collector.closures:
             if closure.may_change:
-                snapshot.near.add_fingerprint(closure.list_sources)
-        snapshot.near.record_references()
+                snapshot.add_fingerprint(closure.list_sources)
+        snapshot.record_references()
         return snapshot
 
 

@@ -2,9 +2,11 @@
 
 import contextlib
 import enum
+import itertools
 import operator
 import sys
 import types
+import typing
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
@@ -18,6 +20,7 @@ from caravel.serialization.task_state.live_state import (
 
 _NATIVE_DESCRIPTOR_TYPES = types.MemberDescriptorType, types.GetSetDescriptorType
 _METHOD_PACKAGE_NAMES = frozenset({"builtins", "functools", "caravel", "abc"})
+_FIELD_SETTING_NAMES = "default", "alias", "validation_alias", "serialization_alias"
 _CONSTRUCTOR_NAMES = "__init__", "__new__"
 
 
@@ -72,6 +75,12 @@ def can_copy_class(cls: type) -> bool:
     )
 
 
+def list_virtual_subclasses(cls: type) -> list[type]:
+    """Return the arguments of the abstract class's `register`, which has no public accessor."""
+    references = sys.modules["_abc"]._get_dump(cls)[0]
+    return sorted(filter(None, map(operator.call, references)), key=repr)
+
+
 def collect_member_attributes(cls: type) -> dict[str, dict[str, Any]]:
     """Return the value and the user's attributes of each member, if `cls` is an enum."""
     return {
@@ -85,7 +94,7 @@ def collect_member_attributes(cls: type) -> dict[str, dict[str, Any]]:
 
 
 def collect_defaults(cls: type, attributes: dict[str, Any]) -> tuple[dict[str, Any], ...]:
-    """Return the defaults of generated constructors, and those of a Pydantic model's fields."""
+    """Return the defaults of generated constructors, and the settings of Pydantic fields."""
     constructors = {name: get_plain_function(vars(cls).get(name)) for name in _CONSTRUCTOR_NAMES}
     constructor_defaults = {
         name: (function.__defaults__, function.__kwdefaults__)
@@ -93,7 +102,19 @@ def collect_defaults(cls: type, attributes: dict[str, Any]) -> tuple[dict[str, A
         if function is not None and name not in attributes and not issubclass(cls, enum.Enum)
     }
     fields = vars(cls).get("__pydantic_fields__", {}) if hasattr(cls, "model_rebuild") else {}
-    return constructor_defaults, {name: field.default for name, field in fields.items()}
+    return constructor_defaults, {name: _read_field(field) for name, field in fields.items()}
+
+
+def _read_field(field: Any) -> dict[str, Any]:
+    """Return the settings of a Pydantic field that a module may compute from its globals."""
+    settings = {name: getattr(field, name) for name in _FIELD_SETTING_NAMES}
+    if typing.get_origin(field.annotation) is typing.Literal:
+        settings["annotation"] = field.annotation
+    return settings | {"metadata": list(filter(_is_constraint, field.metadata))}
+
+
+def _is_constraint(item: object) -> bool:
+    return type(item).__module__ == "annotated_types" and not hasattr(item, "func")
 
 
 def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
@@ -120,9 +141,14 @@ def _set_defaults(
         function = get_plain_function(vars(cls).get(name))
         if function and repr(defaults) != repr((function.__defaults__, function.__kwdefaults__)):
             function.__defaults__, function.__kwdefaults__ = defaults
-    for name, default in field_defaults.items():
-        if repr((field := cls.__pydantic_fields__[name]).default) != repr(default):
-            field.default = default
+    for name, settings in field_defaults.items():
+        if repr(_read_field(field := cls.__pydantic_fields__[name])) != repr(settings):
+            metadata = [
+                *settings["metadata"],
+                *itertools.filterfalse(_is_constraint, field.metadata),
+            ]
+            for key, value in (settings | {"metadata": metadata}).items():
+                setattr(field, key, value)
             cls.model_rebuild(force=True)
 
 

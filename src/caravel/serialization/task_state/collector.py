@@ -3,6 +3,7 @@
 One pickle holds them all, so aliases survive. Loading it assigns them. See journal/live-state.md.
 """
 
+import abc
 import collections
 import functools
 import importlib
@@ -12,13 +13,14 @@ import re
 import sys
 import types
 import typing
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from caravel.serialization.annotations import get_annotations
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
 from caravel.serialization.modules.code_paths import (
+    ANY_ITEM,
     ANY_MODULE,
     CodePaths,
     GlobalPath,
@@ -49,11 +51,12 @@ from caravel.serialization.reducers import (
     reduce_empty_cache,
     reduce_single_dispatch,
 )
-from caravel.serialization.task_state import class_state
+from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.live_state import (
     ABSENT,
     assign_global,
     get_class_namespace,
+    read_value,
     remove_other_names,
     resolve_namespace,
 )
@@ -65,13 +68,17 @@ from caravel.serialization.task_state.references import (
     reduce_wrapper,
     unwrap_function,
 )
-from caravel.serialization.task_state.resource_search import ResourceSearch, require_portable_type
+from caravel.serialization.task_state.resource_search import (
+    ResourceSearch,
+    find_pickling_error,
+    require_portable_type,
+)
 from caravel.serialization.task_state.resources import UnavailableValue, resolve_optional_import
 from caravel.serialization.task_state.state_reducers import (
-    STATE_REDUCERS,
     Call,
     create_filled_cache,
     fill_cache,
+    find_state_reducer,
     list_cache_entries,
     reduce_function,
 )
@@ -100,6 +107,7 @@ class StateCollector(ReferenceCollector):
         super().__init__()
         self.values: list[object] = []  # With `lookups` and `namespaces`, all that was read.
         self.namespaces: list[dict[str, Any]] = []
+        self.fingerprints: list[Callable[[], object]] = []  # They read all other state.
         self.output_roots: dict[Root, None] = {}  # The code that the function may return.
         self.sources: dict[str, ModuleSource] = {}
         self.closures: list[ImportClosure] = []
@@ -125,6 +133,9 @@ class StateCollector(ReferenceCollector):
         self._pending_items += [Call(setattr, *item) for item in list_accessors(SCRIPT_NAMES)]
         if self._search is not None:
             self._search.search_value(function, None)
+        for target in installed_changes.list_targets():
+            self._pending_items += self._read_target(target)
+        self.fingerprints += installed_changes.list_version_getters()
         return [function, _Remainder(), self.instances.values(), self.generators]
 
     def _add_root(self, root: Root) -> None:
@@ -133,7 +144,7 @@ class StateCollector(ReferenceCollector):
             self._pending_roots.append(root)
 
     def _reduce_remainder(self) -> Any:
-        if not (self._pending_roots or self._pending_items):
+        if is_idle := not (self._pending_roots or self._pending_items):
             if self._search is not None:
                 self._search.is_optional = True
                 self._optional_roots += self._search.module_names
@@ -149,7 +160,7 @@ class StateCollector(ReferenceCollector):
                 self._add_module(root)
             else:
                 items.append(root)
-        is_complete = not (items or self._pending_items or self._optional_roots)
+        is_complete = is_idle and not (items or self._pending_items or self._optional_roots)
         return (tuple, ()) if is_complete else (len, ([*items, _Remainder()],))
 
     def _list_subclasses(self) -> list[type]:
@@ -181,7 +192,8 @@ class StateCollector(ReferenceCollector):
                 ]
         if name in self.sources and name not in sys.modules:
             self._add_root(name.rpartition(".")[0])
-            self._read_code(self.sources[name].code_paths, {})  # The task runs its top level.
+            # The task runs its top level.
+            self._pending_items += self._read_code(self.sources[name].code_paths, {})
 
     def _read_code(self, code_paths: CodePaths, namespace: dict[str, Any]) -> list[object]:
         """Return the assignments that code with the globals `namespace` needs."""
@@ -217,6 +229,8 @@ class StateCollector(ReferenceCollector):
         items = self._read_global(namespace, names[0])
         value = namespace.get(names[0], ABSENT)
         self._check_unpickling(value)
+        if value is importlib.import_module and names[0] != "import_module":
+            self._add_root(ANY_MODULE)
         if module_name := get_registered_name(get_namespace(value)):
             if get_module_kind(module_name) not in USER_KINDS:
                 return items + self._read_installed_path(module_name, names[1:])
@@ -256,6 +270,33 @@ class StateCollector(ReferenceCollector):
             elif callable(value):
                 self.lookups.append((namespace, name))
         return items
+
+    def _read_target(self, target: installed_changes.Target) -> list[object]:
+        """Return the assignments that repeat a change to an installed package."""
+        owner, name = target.resolve_owner(), target.names[-1]
+        if name == ANY_ITEM and type(owner) in (list, set):
+            return self._read_target(target._replace(names=target.names[:-1]))
+        if name == ANY_ITEM and isinstance(owner, dict):
+            self.namespaces.append(owner)
+            items = installed_changes.select_items(owner, target)
+            items = [item for item in items if not find_pickling_error(item, False)]
+            self.values += items
+            return [Call(installed_changes.assign_items, target, items)]
+        if name == ANY_ITEM or owner is ABSENT:
+            return []
+        if isinstance(owner, dict | type):
+            namespace = owner if isinstance(owner, dict) else get_class_namespace(owner)
+            self.lookups.append((namespace, name))
+        else:
+            self.fingerprints.append(lambda: [read_value(owner, name)])
+        value = read_value(owner, name)
+        if value is ABSENT or installed_changes.is_original_definition(value, target):
+            return []
+        missing_resources = self._search.missing_resources if self._search else []
+        missing_count = len(missing_resources)
+        self._add_value(Call(target.resolve_owner), target.module_name, name, value)
+        del missing_resources[missing_count:]  # Only a task that uses such a value fails.
+        return [Call(installed_changes.assign_attribute, target, value)]
 
     def _check_unpickling(self, value: Any) -> None:
         """A file that a task unpickles may hold instances of any of the user's classes."""
@@ -363,6 +404,10 @@ class StateCollector(ReferenceCollector):
         attributes = class_state.select_attributes(cls)
         for name, value in attributes.items():
             self._add_value(cls, None if is_copied else cls.__module__, name, value)
+        if isinstance(cls, abc.ABCMeta):
+            self.fingerprints.append(abc.get_cache_token)
+            for subclass in class_state.list_virtual_subclasses(cls):
+                self._pending_items.append(Call(abc.ABCMeta.register, cls, subclass))
         members = class_state.collect_member_attributes(cls)
         self.values += [getattr(cls, name) for name in members]
         names = sorted(
@@ -430,7 +475,7 @@ class StateCollector(ReferenceCollector):
 
     def _reduce_library_object(self, value: Any) -> Any:
         cls: Any = type(value)
-        if (reducer := STATE_REDUCERS.get(cls)) is not None:
+        if (reducer := find_state_reducer(cls)) is not None:
             return reducer(value)
         if cls is typing.TypeVar and get_module_kind(value.__module__) is not ModuleKind.INSTALLED:
             # cloudpickle would add a random ID.

@@ -20,8 +20,8 @@ class ABSENT:
     """The value of a name that is not bound."""
 
 
-Owner = dict[str, Any] | type
-"""A module's namespace or a class."""
+Owner = Any
+"""A module's namespace or another dict, a class, or an object of an installed package."""
 
 
 class LiveState:
@@ -34,10 +34,13 @@ class LiveState:
         self.instances: list[object] = []  # Arguments refer to these by index.
         self.resources: list[tuple[Any, object]] = []  # Each `Resource` and its value here.
         self.errors: list[Exception] = []  # Of the unavailable resources that a task has used.
+        self._object_assignments: list[tuple[Owner, str, object]] = []  # No snapshot has them.
         self._originals: dict[tuple[int, str], tuple[Owner, object]] = {}
 
     def assign_value(self, owner: Owner, name: str, value: object) -> None:
         self.assignments.append((owner, name, value))
+        if not isinstance(owner, dict | type):
+            self._object_assignments.append((owner, name, value))
         self._write_value(owner, name, value)
 
     def get_original(self, owner: Owner, name: str) -> object:
@@ -50,6 +53,10 @@ class LiveState:
             active.state = self
             for assignment in self.assignments:
                 self._write_value(*assignment)
+            return
+        for owner, name, value in self._object_assignments:
+            if [read_value(owner, name)] != [value]:
+                self._write_value(owner, name, value)
 
     def undo_assignments(self) -> None:
         for (_, name), (owner, value) in self._originals.items():
@@ -57,7 +64,7 @@ class LiveState:
         self._originals.clear()
 
     def _write_value(self, owner: Owner, name: str, value: object) -> None:
-        if isinstance(owner, dict) or not is_copied_class(owner):
+        if not (isinstance(owner, type) and is_copied_class(owner)):
             self._originals.setdefault((id(owner), name), (owner, read_value(owner, name)))
         _write_value(owner, name, value)
 
@@ -94,6 +101,8 @@ def isolate_state() -> Iterator[None]:
 
 
 def read_value(owner: Owner, name: str) -> Any:
+    if not isinstance(owner, dict | type):
+        return getattr(owner, name, ABSENT)
     return (owner if isinstance(owner, dict) else vars(owner)).get(name, ABSENT)
 
 
@@ -103,12 +112,13 @@ def _write_value(owner: Owner, name: str, value: object) -> None:
             owner.pop(name, None)
         else:
             owner[name] = value
-    elif vars(owner).get(name, ABSENT) is not value:
+    elif read_value(owner, name) is not value:
         # The hooks of a metaclass have already run in the client.
+        cls: Any = type if isinstance(owner, type) else type(owner)
         if value is ABSENT:
-            type.__delattr__(owner, name)
+            cls.__delattr__(owner, name)
         else:
-            type.__setattr__(owner, name, value)
+            cls.__setattr__(owner, name, value)
 
 
 def get_class_namespace(cls: type) -> dict[str, Any]:
@@ -125,6 +135,11 @@ def resolve_namespace(module_name: str) -> dict[str, Any]:
 
 def resolve_global(module_name: str, name: str) -> object:
     return resolve_namespace(module_name)[name]
+
+
+def resolve_original(module_name: str, name: str) -> object:
+    """Return a global of an installed module as it is without the client's assignment."""
+    return get_active_state().get_original(resolve_namespace(module_name), name)
 
 
 def resolve_instance(index: int) -> object:

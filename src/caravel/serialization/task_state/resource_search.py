@@ -16,7 +16,7 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.pickler import CodePickler
 from caravel.serialization.reducers import is_installed
-from caravel.serialization.task_state.live_state import resolve_namespace
+from caravel.serialization.task_state.live_state import resolve_namespace, resolve_original
 from caravel.serialization.task_state.references import ReferenceCollector, reduce_wrapper
 from caravel.serialization.task_state.resources import (
     Resource,
@@ -25,7 +25,7 @@ from caravel.serialization.task_state.resources import (
     list_children,
     resolve_resource,
 )
-from caravel.serialization.task_state.state_reducers import STATE_REDUCERS, Call
+from caravel.serialization.task_state.state_reducers import Call, find_state_reducer
 
 # Copies of these would pickle, but lose their connection, their file or their mapped classes.
 _PROCESS_BOUND_PREFIXES = ("sqlalchemy.", "botocore.client.", "boto3.", "numpy.memmap")
@@ -42,7 +42,7 @@ def require_portable_type(value: object) -> None:
 
 class _TrialCollector(ReferenceCollector):
     def _reduce_library_object(self, value: object) -> Any:
-        reduction = STATE_REDUCERS.get(type(value), reduce_wrapper)(value)
+        reduction = (find_state_reducer(type(value)) or reduce_wrapper)(value)
         return super()._reduce_library_object(value) if reduction is NotImplemented else reduction
 
 
@@ -83,7 +83,7 @@ class ResourceSearch:
         if children is not None:
             for step, child in children:
                 self.search_value(child, binding, (*steps, step))
-        elif (error := _find_pickling_error(value, is_in_module)) is not None:
+        elif (error := find_pickling_error(value, is_in_module)) is not None:
             self._add_resource(value, binding, steps, error)
 
     def _add_resource(
@@ -98,6 +98,9 @@ class ResourceSearch:
         if binding is None:
             return
         owner, owner_name, name = binding
+        if get_module_kind(owner_name) is not ModuleKind.LOCAL and (patch := _find_patch(value)):
+            self.replacements[id(value)] = Call(resolve_original, *patch)
+            return
         owner_name = owner.__qualname__ if isinstance(owner, type) else owner_name
         texts = [f".{key}" if kind == "attribute" else f"[{key!r:.80}]" for kind, key in steps]
         path = ".".join(filter(None, (owner_name, name))) + "".join(texts)
@@ -117,7 +120,17 @@ class ResourceSearch:
             self.missing_resources.append((resource, error))
 
 
-def _find_pickling_error(value: object, is_in_module: bool) -> Exception | None:
+def _find_patch(value: Any) -> tuple[str, str] | None:
+    """Return the module and name of a native function that the user's code has replaced there."""
+    if type(value).__name__ not in ("builtin_function_or_method", "ufunc"):
+        return None
+    module_name = getattr(value, "__module__", None) or ""
+    namespace = get_namespace(sys.modules.get(module_name))
+    is_replaced = namespace.get(value.__name__, value) is not value
+    return (module_name, value.__name__) if is_replaced else None
+
+
+def find_pickling_error(value: object, is_in_module: bool) -> Exception | None:
     try:
         if is_in_module:
             require_portable_type(value)

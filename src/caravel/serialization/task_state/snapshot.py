@@ -21,7 +21,7 @@ from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import get_namespace, get_registered_name
 from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed, is_process_singleton
-from caravel.serialization.task_state.buffers import ArrayMonitor, get_array_monitor, is_array
+from caravel.serialization.task_state.buffers import get_array_monitor, is_array
 from caravel.serialization.task_state.live_state import ABSENT
 
 _SKIPPED_TYPES = SCALAR_TYPES | {
@@ -53,9 +53,6 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
 }
 _TRAVERSABLE_MODULE_NAMES = frozenset({"typing", "pandas._libs.internals", "pandas._libs.arrays"})
 _MIN_TABLE_LENGTH = 32  # The dict of an instance with fewer attributes may share its keys.
-# A unit of cost is the comparison of one reference, or of this many bytes.
-_SIZE_PER_COST = 256
-_PICKLED_SIZE_PER_COST = 16
 
 _get_array_layout = operator.attrgetter("shape", "strides", "dtype", "flags.writeable")
 
@@ -68,10 +65,9 @@ class UntrackedState:
 
 
 class Comparison:
-    """A part of the recorded state."""
+    """Recorded state, and the checks that it is unchanged."""
 
     def __init__(self) -> None:
-        self.cost = 0
         self._namespaces: list[dict[str, Any]] = []
         self._names: list[str] = []
         self._objects: list[object] = []
@@ -84,7 +80,6 @@ class Comparison:
         self._table_items: list[object] = []  # Keeps the addresses in `_region_copies` in use.
         self._getters: list[Callable[[], object]] = []
         self._fingerprints: list[object] = []
-        self._array_monitors: list[ArrayMonitor] = []
 
     def is_current(self) -> bool:
         references = self._list_references()
@@ -98,9 +93,6 @@ class Comparison:
             )
             and (not self._getters or list(map(operator.call, self._getters)) == self._fingerprints)
         )
-
-    def compute_cost(self) -> int:
-        return self.cost + sum(map(ArrayMonitor.get_cost, self._array_monitors)) // _SIZE_PER_COST
 
     def record_references(self) -> None:
         self._references = self._list_references()
@@ -129,7 +121,6 @@ class Comparison:
             self._table_items += value, referents, list(value)
             return referents
         self._objects.append(value)
-        self.cost += len(referents) + 1
         if issubclass(value_type, dict):
             keys = value if value_type is dict else dict.keys(value)
             self.add_length(keys)
@@ -152,12 +143,10 @@ class Comparison:
             region = memoryview((ctypes.c_char * region_size).from_address(address))
             self._regions.append(region)
             self._region_copies.append(bytes(region))
-        self.cost += size // _SIZE_PER_COST
 
     def add_fingerprint(self, get_fingerprint: Callable[[], Any]) -> Any:
         self._getters.append(get_fingerprint)
         self._fingerprints.append(fingerprint := get_fingerprint())
-        self.cost += 1
         return fingerprint
 
     def add_cache(self, cached_function: object) -> None:
@@ -171,20 +160,12 @@ class Comparison:
         if array.dtype.hasobject:
             self.add_fingerprint(array.tobytes)
             self._table_items.append(array.copy())
-            self.cost += array.nbytes // _SIZE_PER_COST
         else:
-            self._array_monitors.append(monitor := get_array_monitor(array))
-            self.add_fingerprint(monitor.compute_digest)
+            self.add_fingerprint(get_array_monitor(array).compute_digest)
 
 
-class StateSnapshot:
-    """The state of `roots` and of all that they refer to, except classes and modules.
-
-    `near` has the small objects closest to the roots, and `far` the rest, if there is any.
-    """
-
-    _MAX_NEAR_COST = 4096
-    _MAX_NEAR_OBJECT_COST = 256
+class StateSnapshot(Comparison):
+    """The state of `roots` and of all that they refer to, except classes and modules."""
 
     def __init__(
         self,
@@ -194,14 +175,13 @@ class StateSnapshot:
         skipped_ids: Collection[int] = (),
     ) -> None:
         """The bindings of `lookups` and `namespaces` are recorded, and their values are not."""
+        super().__init__()
         self.cached_functions: list[Any] = []  # Their caches are not part of the snapshot.
         self.mutable_ids: set[int] = set()
-        self.near = Comparison()
-        self._far = Comparison()
         for namespace, name in lookups:
-            self.near.add_lookup(namespace, name)
+            self.add_lookup(namespace, name)
         for namespace in namespaces:
-            self.near.add_references(namespace, min_table_length=1)
+            self.add_references(namespace, min_table_length=1)
         visited_ids = set(skipped_ids)
         pending = list(roots)
         for value in pending:
@@ -210,16 +190,7 @@ class StateSnapshot:
                 referents = self._add_object(value)
                 if not all(map(_is_skipped_type, set(map(type, referents)))):
                     pending += referents
-        self.near.record_references()
-        self._far.record_references()
-        self.far = self._far if self._far.cost else None
-
-    def is_current(self) -> bool:
-        return self.near.is_current() and (self.far is None or self.far.is_current())
-
-    def _select_comparison(self, cost: int = 0) -> Comparison:
-        is_near = cost <= self._MAX_NEAR_OBJECT_COST and self.near.cost <= self._MAX_NEAR_COST
-        return self.near if is_near else self._far
+        self.record_references()
 
     def _add_object(self, value: Any) -> list[Any]:
         """Return the objects that `value` refers to."""
@@ -228,12 +199,11 @@ class StateSnapshot:
             return list(value)
         self.mutable_ids.add(id(value))
         if value_type in (dict, list, set):
-            cost = len(value) if value_type is set else value.__sizeof__() // _SIZE_PER_COST
-            return self._select_comparison(cost).add_references(value)
+            return self.add_references(value)
         if issubclass(value_type, types.ModuleType):
             if get_registered_name(namespace := get_namespace(value)):
                 return []
-            self.near.add_references(namespace)
+            self.add_references(namespace)
             return [item for name, item in namespace.items() if not name.startswith("__")]
         if (callable(value) and is_installed(value)) or is_process_singleton(value):
             return []
@@ -249,41 +219,35 @@ class StateSnapshot:
         if value_type is CACHED_FUNCTION_TYPE:
             self.cached_functions.append(value)
         elif value_type is contextvars.ContextVar:
-            self.near.add_fingerprint(lambda: id(value.get(None)))
+            self.add_fingerprint(lambda: id(value.get(None)))
             referents.append(value.get(None))
-            self.near.add_references(referents)  # Keeps that `id` in use.
+            self.add_references(referents)  # Keeps that `id` in use.
         elif is_array(value) and value.dtype.kind != "T":
-            self._select_comparison(value.nbytes // _SIZE_PER_COST).add_array(value)
+            self.add_array(value)
             referents += value.ravel().tolist() if value.dtype.hasobject else []
         elif _is_traversable_type(value_type):
-            referents += self._select_comparison().add_references(value)
+            referents += self.add_references(value)
         else:
-            self._add_native_object(value)
+            self.add_fingerprint(functools.partial(_compute_pickle_fingerprint, value))
         return referents
 
     def _add_function(self, function: types.FunctionType) -> list[Any]:
         referents: list[Any] = [function.__defaults__, function.__kwdefaults__, vars(function)]
-        self._select_comparison().add_references(function)
+        self.add_references(function)
         if get_registered_name(function.__globals__) is None:
             for path in scan_function(function, "").paths:
                 if path.names and not path.module_name:
-                    self.near.add_lookup(function.__globals__, path.names[0])
+                    self.add_lookup(function.__globals__, path.names[0])
                     referents.append(function.__globals__.get(path.names[0]))
         return [*referents, function.__closure__]
 
-    def _add_native_object(self, value: object) -> None:
-        cost = _compute_pickle_fingerprint(value)[0] // _PICKLED_SIZE_PER_COST
-        comparison = self._select_comparison(cost)
-        comparison.add_fingerprint(functools.partial(_compute_pickle_fingerprint, value))
-        comparison.cost += cost
 
-
-def _compute_pickle_fingerprint(value: object) -> tuple[int, bytes]:
+def _compute_pickle_fingerprint(value: object) -> bytes:
     try:
         data = pickle.dumps(value, PICKLE_PROTOCOL)
     except Exception:
-        return 0, repr(list(map(id, gc.get_referents(value)))).encode()
-    return len(data), compute_digest(data)
+        return repr(list(map(id, gc.get_referents(value)))).encode()
+    return compute_digest(data)
 
 
 @functools.lru_cache(1024)

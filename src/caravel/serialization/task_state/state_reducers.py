@@ -6,6 +6,10 @@ Stored pickles call the functions of this module by name.
 import contextvars
 import functools
 import gc
+import io
+import operator
+import os
+import pkgutil
 import sys
 import threading
 import types
@@ -174,11 +178,71 @@ def _reduce_weak_mapping(mapping: Any) -> Any:
     return type(mapping), (), None, None, iter(list(mapping.items()))
 
 
-STATE_REDUCERS: dict[type, Callable[[Any], Any]] = {
+def _reduce_dict_view(view: Any) -> Any:
+    """Unlike cloudpickle's, this reduction keeps the view attached to its mapping."""
+    (mapping,) = gc.get_referents(view)
+    if type(view) is types.MappingProxyType:
+        return types.MappingProxyType, (mapping,)
+    return operator.methodcaller(type(view).__name__.removeprefix("dict_")), (mapping,)
+
+
+def _reduce_thread_pool(pool: Any) -> Any:
+    if pool._shutdown or not hasattr(pool, "_initializer"):
+        return NotImplemented
+    arguments = pool._max_workers, pool._thread_name_prefix, pool._initializer, pool._initargs
+    return type(pool), arguments
+
+
+def _reduce_array_archive(archive: Any) -> Any:
+    """Reduce the result of `numpy.load("a.npz")` to the content of its file."""
+    if archive.zip is None or not hasattr(os, "pread") or not archive.zip.filename:
+        return NotImplemented
+    descriptor = archive.zip.fp.fileno()
+    file = Call(io.BytesIO, os.pread(descriptor, os.fstat(descriptor).st_size, 0))
+    return type(archive), (file, True, archive.allow_pickle, archive.pickle_kwargs)
+
+
+def _reduce_csv_dialect(dialect: Any) -> Any:
+    options = {name: getattr(dialect, name) for name in dir(dialect) if not name.startswith("_")}
+    return functools.partial(dialect.__class__, **options), ()
+
+
+def _reduce_joblib_default(sentinel: object) -> Any:
+    defaults = sys.modules["joblib.parallel"].default_parallel_config
+    name = next(name for name, item in defaults.items() if item is sentinel)
+    reference = Call(pkgutil.resolve_name, "joblib.parallel:default_parallel_config")
+    return operator.getitem, (reference, name)
+
+
+def _reduce_crs(crs: Any) -> Any:
+    """Rasterio's own pickle has only the WKT, which changes the `repr`."""
+    if (code := getattr(crs, "_epsg", None)) and crs.from_epsg(code).to_wkt() == crs.to_wkt():
+        return operator.methodcaller("from_epsg", code), (type(crs),)
+    return NotImplemented
+
+
+_STATE_REDUCERS: dict[type, Callable[[Any], Any]] = {
     type(threading.Lock()): lambda _: (create_lock, ()),
     type(threading.RLock()): lambda _: (threading.RLock, ()),
     threading.local: lambda value: (threading.local, (), vars(value)),
     contextvars.ContextVar: _reduce_context_variable,
     weakref.WeakKeyDictionary: _reduce_weak_mapping,
     weakref.WeakValueDictionary: _reduce_weak_mapping,
+    types.MappingProxyType: _reduce_dict_view,
 }
+# By package and class name.
+_LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
+    **{("builtins", f"dict_{name}"): _reduce_dict_view for name in ("keys", "values", "items")},
+    ("concurrent", "ThreadPoolExecutor"): _reduce_thread_pool,
+    ("numpy", "NpzFile"): _reduce_array_archive,
+    ("shapely", "PreparedGeometry"): lambda value: (type(value), (value.context,)),
+    ("rich", "ConsoleThreadLocals"): lambda value: (type(value), (value.theme_stack,)),
+    ("_csv", "Dialect"): _reduce_csv_dialect,
+    ("joblib", "_Sentinel"): _reduce_joblib_default,
+    ("rasterio", "CRS"): _reduce_crs,
+}
+
+
+def find_state_reducer(cls: type) -> Callable[[Any], Any] | None:
+    key = str(cls.__module__).partition(".")[0], cls.__name__
+    return _STATE_REDUCERS.get(cls) or _LIBRARY_REDUCERS.get(key)
