@@ -74,6 +74,8 @@ class _ActiveState(threading.local):
 
 
 active = _ActiveState()
+# For `run_sequential`: the native functions that the client has replaced, by module and name.
+replaced_functions: dict[tuple[str, str], object] = {}
 _isolation_lock = threading.RLock()  # All threads share the modules.
 
 
@@ -139,7 +141,8 @@ def resolve_global(module_name: str, name: str) -> object:
 
 def resolve_original(module_name: str, name: str) -> object:
     """Return a global of an installed module as it is without the client's assignment."""
-    return get_active_state().get_original(resolve_namespace(module_name), name)
+    original = get_active_state().get_original(resolve_namespace(module_name), name)
+    return replaced_functions.get((module_name, name), original)
 
 
 def resolve_instance(index: int) -> object:

@@ -16,7 +16,11 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.pickler import CodePickler
 from caravel.serialization.reducers import is_installed
-from caravel.serialization.task_state.live_state import resolve_namespace, resolve_original
+from caravel.serialization.task_state.live_state import (
+    replaced_functions,
+    resolve_namespace,
+    resolve_original,
+)
 from caravel.serialization.task_state.references import ReferenceCollector, reduce_wrapper
 from caravel.serialization.task_state.resources import (
     Resource,
@@ -99,6 +103,7 @@ class ResourceSearch:
             return
         owner, owner_name, name = binding
         if get_module_kind(owner_name) is not ModuleKind.LOCAL and (patch := _find_patch(value)):
+            replaced_functions[patch] = value
             self.replacements[id(value)] = Call(resolve_original, *patch)
             return
         owner_name = owner.__qualname__ if isinstance(owner, type) else owner_name

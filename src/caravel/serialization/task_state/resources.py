@@ -35,7 +35,7 @@ Step = tuple[str, Any]
 """`("attribute", name)`, `("item", key)` or `("call", (args, kwargs))`."""
 
 _IDENTIFYING_ATTRIBUTES = (
-    *("name", "mode", "filename", "url", "base_url", "host", "port", "dsn", "gi_suspended"),
+    *("name", "mode", "filename", "url", "base_url", "host", "port", "dsn"),
     *("bind.url", "engine.url", "meta.endpoint_url", "meta.region_name"),
 )
 _ATTRIBUTE_NAMES: dict[type, tuple[str, ...]] = {
@@ -137,7 +137,9 @@ def resolve_resource(resource: Resource, lazy_names: frozenset[str]) -> object:
         if resource.get_stored_name() not in lazy_names:
             value = UnavailableValue(resource.message)
     elif (key := (id(value), resource.description)) not in _verified_resources:
-        if describe_resource(value) == resource.description:
+        # A task would advance a generator for the executor's later tasks.
+        is_reusable = type(value) is not types.GeneratorType
+        if is_reusable and describe_resource(value) == resource.description:
             _verified_resources[key] = value
         else:
             value = UnavailableValue(resource.message)

@@ -187,10 +187,11 @@ def _reduce_dict_view(view: Any) -> Any:
 
 
 def _reduce_thread_pool(pool: Any) -> Any:
-    if pool._shutdown or not hasattr(pool, "_initializer"):
-        return NotImplemented
-    arguments = pool._max_workers, pool._thread_name_prefix, pool._initializer, pool._initargs
-    return type(pool), arguments
+    if hasattr(pool, "_create_worker_context"):  # From Python 3.14 on.
+        setup = operator.attrgetter("initializer", "initargs")(pool._create_worker_context())
+    else:
+        setup = pool._initializer, pool._initargs
+    return type(pool), (pool._max_workers, pool._thread_name_prefix, *setup)
 
 
 def _reduce_array_archive(archive: Any) -> Any:
