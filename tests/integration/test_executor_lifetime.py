@@ -15,15 +15,16 @@ import psutil
 import pytest
 
 import caravel
-from caravel.protocol import executor_limits, limits
+from caravel.protocol import limits
 from tests.support import wait_until
 
 TIMEOUT_S = 120
+MEMORY_LIMIT = 320 * limits.MIB
 
 
 @pytest.fixture(scope="module")
 def cluster():
-    with caravel.LocalCluster(workers=1, slots=1, shards=1, memory_limit=limits.GIB) as cluster:
+    with caravel.LocalCluster(workers=1, slots=1, shards=1, memory_limit=MEMORY_LIMIT) as cluster:
         yield cluster
 
 
@@ -149,7 +150,7 @@ def test_busy_native_thread_ends_its_executor(client):
         return os.getpid()
 
     pid = run_function(client, start_busy_thread)
-    wait_until(lambda: not is_running(pid), executor_limits.EXECUTOR_IDLE_TIMEOUT_S / 2)
+    wait_until(lambda: not is_running(pid), limits.EXECUTOR_IDLE_TIMEOUT_S / 2)
 
 
 def test_scratch_directory_ends_with_its_executor(client):
@@ -170,9 +171,10 @@ def test_idle_executors_are_bounded(cluster):
         with cluster.connect() as client:
             pids.append(run_function(client, os.getpid))
     assert len(set(pids)) == 12
+    max_count = MEMORY_LIMIT * limits.IDLE_EXECUTOR_MEMORY_FRACTION / limits.MIN_EXECUTOR_SIZE
     wait_until(
-        lambda: sum(map(is_running, pids)) <= executor_limits.MAX_IDLE_EXECUTORS_PER_SLOT,
-        executor_limits.EXECUTOR_IDLE_TIMEOUT_S / 2,
+        lambda: sum(map(is_running, pids)) <= max_count,
+        limits.EXECUTOR_IDLE_TIMEOUT_S / 2,
     )
 
 

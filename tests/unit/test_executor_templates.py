@@ -10,7 +10,7 @@ import pytest
 import uvloop
 
 from caravel.executor.fork_server import ForkServer
-from caravel.protocol import executor_limits, limits
+from caravel.protocol import limits
 from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest
 from caravel.serialization.values import deserialize_value
 from caravel.worker.execution.executor_launcher import ExecutorLauncher
@@ -153,7 +153,7 @@ def test_templates_are_bounded(fork_server):
         variables = ((b"TILE_MODE", b"fast"),)
         requests = [
             SpawnerRequest(ExecutorSettings(limits.MIB), ("reader",), (), variables, str(index))
-            for index in range(executor_limits.MAX_TEMPLATE_COUNT + 1)
+            for index in range(limits.MAX_TEMPLATE_COUNT + 1)
         ]
         return [await launcher.find_spawner(request) for request in requests]
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec import msgpack
 
 import caravel.store
-from caravel.protocol import executor_limits, limits
+from caravel.protocol import limits
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.commands import decode_batch, encode_batch
 from caravel.store.state import ShardSnapshot, ShardState
@@ -62,7 +62,7 @@ def test_retuned_constants_change_no_replicated_state(release_logs, monkeypatch,
     packages = pkgutil.walk_packages(caravel.store.__path__, "caravel.store.")
     for module in [
         limits,
-        executor_limits,
+        limits,
         *(importlib.import_module(item.name) for item in packages),
     ]:
         for name, value in vars(module).items():

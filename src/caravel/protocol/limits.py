@@ -86,6 +86,10 @@ MAX_ERROR_SIZE = 32 * KIB
 # Of a task's standard output and standard error, the first and last half of this size are kept.
 MAX_TASK_LOG_SIZE = 16 * KIB
 MAX_RUN_LOG_SIZE = 4 * MIB
+# A run's successful attempts and its failed ones each have `MAX_RUN_LOG_SIZE`. Further failed
+# attempts keep the end of their log, up to the total. The failure that ends the run always does.
+MIN_FAILURE_LOG_LENGTH = 1024
+MAX_TOTAL_RUN_LOG_SIZE = 16 * MIB
 
 # --- Recovery ---
 
@@ -175,6 +179,25 @@ MAX_CONCURRENT_BLOB_READS = 4
 # limit, but no sooner than at this size.
 MIN_EXECUTOR_GROWTH_LIMIT = 256 * MIB
 MAX_EXECUTOR_GROWTH_LIMIT = 512 * MIB
+# A worker with more executors than slots ends the idle ones, oldest first, beyond these limits.
+MAX_IDLE_EXECUTOR_COUNT = 64
+IDLE_EXECUTOR_MEMORY_FRACTION = 1 / 8  # Of the worker's memory limit.
+MIN_EXECUTOR_SIZE = 6 * MIB  # The pages that a fork copies, and its page tables.
+EXECUTOR_IDLE_TIMEOUT_S = 60.0
+MAX_SPARE_EXECUTOR_COUNT = 4  # Per worker, and one per template.
+MAX_CACHED_ENVIRONMENT_COUNT = 256  # Those whose module names and variables a worker keeps.
+
+# --- Executor templates ---
+
+MAX_TEMPLATE_COUNT = 128  # Per fork server.
+TEMPLATE_MEMORY_FRACTION = 1 / 8  # Of the machine's memory.
+TEMPLATE_IDLE_TIMEOUT_S = 86_400.0
+PRIVATE_TEMPLATE_IDLE_TIMEOUT_S = 300.0
+# Executors import the modules beyond these limits themselves.
+MAX_TEMPLATE_MODULE_COUNT = 1024
+MAX_TEMPLATE_VARIABLES_SIZE = 64 * KIB
+TEMPLATE_IMPORT_TIMEOUT_S = 120.0
+TEMPLATE_IMPORT_RETRY_DELAY_S = 600.0
 
 # --- Worker memory ---
 

@@ -9,8 +9,7 @@ import msgspec
 
 from caravel.executor.templates.pauses import kill_if_paused, kill_process_group
 from caravel.executor.templates.sockets import generate_socket_path
-from caravel.protocol.executor_limits import TEMPLATE_IMPORT_TIMEOUT_S
-from caravel.protocol.limits import MAX_FRAME_SIZE
+from caravel.protocol.limits import MAX_FRAME_SIZE, TEMPLATE_IMPORT_TIMEOUT_S
 from caravel.protocol.template_messages import (
     ExecutorSettings,
     ForkTemplate,

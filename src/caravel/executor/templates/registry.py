@@ -14,7 +14,7 @@ from typing import Any
 from caravel.executor.process_setup import build_library_variables
 from caravel.executor.templates.handles import TemplateHandle, TemplateImportError
 from caravel.executor.templates.import_variables import is_import_variable
-from caravel.protocol import executor_limits
+from caravel.protocol import limits
 from caravel.protocol.template_messages import SpawnerAddress, SpawnerRequest, Variables
 
 # A request needs its template for at most this long after it last selected it.
@@ -98,15 +98,13 @@ class TemplateRegistry:
         total_size = sum(template.get_size() for template in templates)
         count = len(templates)
         for template in templates:
-            is_over_limit = (
-                count > executor_limits.MAX_TEMPLATE_COUNT or total_size > self._max_size
-            )
+            is_over_limit = count > limits.MAX_TEMPLATE_COUNT or total_size > self._max_size
             if is_over_limit:
                 timeout_s = _MIN_LIFETIME_S
             elif template.private_key is not None:
-                timeout_s = executor_limits.PRIVATE_TEMPLATE_IDLE_TIMEOUT_S
+                timeout_s = limits.PRIVATE_TEMPLATE_IDLE_TIMEOUT_S
             else:
-                timeout_s = executor_limits.TEMPLATE_IDLE_TIMEOUT_S
+                timeout_s = limits.TEMPLATE_IDLE_TIMEOUT_S
             if now - template.used_at > timeout_s or not template.is_running():
                 count -= 1
                 total_size -= template.get_size()
@@ -135,7 +133,7 @@ class TemplateRegistry:
                 _mark_used(child)
                 if not parent.is_running() or (module_names and not child.imported_names):
                     child.close()
-            retry_time = time.monotonic() + executor_limits.TEMPLATE_IMPORT_RETRY_DELAY_S
+            retry_time = time.monotonic() + limits.TEMPLATE_IMPORT_RETRY_DELAY_S
             for name in skipped_names:
                 self._retry_times[name, requirements.settings, private_key] = retry_time
 
@@ -168,7 +166,7 @@ def _mark_used(template: TemplateHandle | None) -> None:
         template = template.parent
 
 
-@functools.lru_cache(executor_limits.MAX_TEMPLATE_COUNT)
+@functools.lru_cache(limits.MAX_TEMPLATE_COUNT)
 def _order_modules(module_names: tuple[str, ...]) -> list[str]:
     """Put large packages first and submodules last, so that requests share the slow imports."""
     names: set[str] = set()
@@ -179,7 +177,7 @@ def _order_modules(module_names: tuple[str, ...]) -> list[str]:
     return sorted(names, key=lambda name: ("." in name, -_count_files(name.split(".")[0]), name))
 
 
-@functools.lru_cache(executor_limits.MAX_TEMPLATE_MODULE_COUNT)
+@functools.lru_cache(limits.MAX_TEMPLATE_MODULE_COUNT)
 def _count_files(package_name: str) -> int:
     spec = importlib.machinery.PathFinder.find_spec(package_name)
     directories = (spec and spec.submodule_search_locations) or ()

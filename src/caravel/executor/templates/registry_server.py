@@ -13,8 +13,7 @@ import psutil
 
 from caravel.executor.templates.handles import TemplateHandle
 from caravel.executor.templates.registry import TemplateRegistry
-from caravel.protocol.executor_limits import TEMPLATE_MEMORY_FRACTION
-from caravel.protocol.limits import MAX_FRAME_SIZE
+from caravel.protocol.limits import MAX_FRAME_SIZE, TEMPLATE_MEMORY_FRACTION
 from caravel.protocol.template_messages import SpawnerRequest, TemplateReady, encode_line
 
 _EVICTION_INTERVAL_S = 1.0

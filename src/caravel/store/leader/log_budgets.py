@@ -3,7 +3,7 @@
 import dataclasses
 import weakref
 
-from caravel.protocol import executor_limits
+from caravel.protocol import limits
 from caravel.protocol.limits import MAX_RUN_LOG_SIZE
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.store.runs.run import ActiveRun
@@ -36,7 +36,7 @@ class LogBudgets:
 
     def limit_failure_log(self, command: FailAttempt) -> None:
         budget, text = self._get_budget(command), command.failure.log_text
-        tail_length = executor_limits.MIN_FAILURE_LOG_LENGTH
+        tail_length = limits.MIN_FAILURE_LOG_LENGTH
         if budget.failure_size <= 0 and len(text) > tail_length:
             command.failure.log_text = f"[earlier output omitted]\n{text[-tail_length:]}"
         budget.failure_size -= len(text.encode())

@@ -4,7 +4,7 @@ Each log entry carries the values of its proposer. Log application reads only th
 release computes the same replicated state from one log.
 """
 
-from caravel.protocol import executor_limits, limits, run_data_limits
+from caravel.protocol import limits, run_data_limits
 from caravel.protocol.structs import FrozenRecord
 
 
@@ -31,7 +31,7 @@ class ApplyRules(FrozenRecord, frozen=True):
 
 CURRENT_RULES = ApplyRules(
     version=2,
-    max_run_log_size=executor_limits.MAX_TOTAL_RUN_LOG_SIZE,
+    max_run_log_size=limits.MAX_TOTAL_RUN_LOG_SIZE,
     max_reported_function_count=limits.MAX_REPORTED_FUNCTION_COUNT,
     max_blob_tombstone_count=limits.MAX_BLOB_TOMBSTONE_COUNT,
     max_crash_count=limits.MAX_EXECUTOR_CRASH_COUNT,

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from typing import cast
 
 from caravel.executor.templates.pauses import PauseDetector, kill_process_group
-from caravel.protocol.executor_limits import MIN_EXECUTOR_SIZE
 from caravel.protocol.executor_messages import (
     ExecuteTask,
     ExecutorGreeting,
@@ -18,6 +17,7 @@ from caravel.protocol.executor_messages import (
     encode_task,
 )
 from caravel.protocol.identifiers import BlobId, RunId
+from caravel.protocol.limits import MIN_EXECUTOR_SIZE
 from caravel.transport.framing import FrameDecoder, FrameError
 from caravel.worker.execution.batch_channel import BatchChannel
 from caravel.worker.execution.task_log import TaskLog

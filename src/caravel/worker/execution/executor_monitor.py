@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from caravel.executor.process_status import read_process_status
-from caravel.protocol.executor_limits import EXECUTOR_IDLE_TIMEOUT_S
+from caravel.protocol.limits import EXECUTOR_IDLE_TIMEOUT_S
 from caravel.worker.execution.executor_connection import ExecutorConnection
 from caravel.worker.execution.executor_supply import ExecutorSupply
 

@@ -10,7 +10,6 @@ from typing import Generic, TypeVar
 
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.process_status import read_process_status
-from caravel.protocol.executor_limits import MIN_EXECUTOR_SIZE
 from caravel.protocol.executor_messages import (
     AllocateOutput,
     ExecuteBatch,
@@ -28,6 +27,7 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import (
     MAX_CACHED_FUNCTION_COUNT,
     MIN_CACHED_FUNCTION_COUNT,
+    MIN_EXECUTOR_SIZE,
     MIN_TASK_LOAD_TIMEOUT_S,
     SLOT_MEMORY_PER_CACHED_FUNCTION,
 )

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable
 
 from caravel.configuration.worker_settings import WorkerSettings
-from caravel.protocol import executor_limits
+from caravel.protocol import limits
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.template_messages import SpawnerAddress, SpawnerRequest
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
@@ -34,7 +34,7 @@ class ExecutorSupply:
         self.executors: set[ExecutorConnection] = set()  # All, whatever their state.
         self.launcher = ExecutorLauncher(settings.fork_server_path, arena_descriptor)
         self._slot_count = settings.slots
-        self._max_idle_size = settings.memory_limit * executor_limits.IDLE_EXECUTOR_MEMORY_FRACTION
+        self._max_idle_size = settings.memory_limit * limits.IDLE_EXECUTOR_MEMORY_FRACTION
         self._on_spawn = on_spawn
         self._get_time = asyncio.get_running_loop().time
         # Stacks: the executor that ran last has the warmest caches and mappings.
@@ -111,7 +111,7 @@ class ExecutorSupply:
         """Bound the idle executors. One client may always keep an executor per slot."""
         executors = [executor for stack in self._idle_executors.values() for executor in stack]
         excess_count = len(self.executors) - len(self._spares) - self._slot_count
-        max_count = self._slot_count * executor_limits.MAX_IDLE_EXECUTORS_PER_SLOT
+        max_count = limits.MAX_IDLE_EXECUTOR_COUNT
         total_size = sum([executor.memory_size for executor in executors])
         executors.sort(key=lambda executor: executor.idle_since or 0.0, reverse=True)
         while excess_count > 0 and (len(executors) > max_count or total_size > self._max_idle_size):
@@ -139,7 +139,7 @@ class ExecutorSupply:
             executor.idle_since = self._get_time()
             self._spares[spawner] = executor
         self._pending_spares.remove(spawner)
-        if len(self._spares) > executor_limits.MAX_SPARE_EXECUTOR_COUNT:
+        if len(self._spares) > limits.MAX_SPARE_EXECUTOR_COUNT:
             self.remove_executor(next(iter(self._spares.values())))
 
     async def _spawn_executor(

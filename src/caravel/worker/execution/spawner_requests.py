@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from caravel.protocol import executor_limits, limits
+from caravel.protocol import limits
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.executor_messages import DataSource
 from caravel.protocol.identifiers import BlobId
@@ -54,13 +54,13 @@ class SpawnerRequests:
         module_names, _ = self._get_environment(execution)
         known_names = self._lazy_module_names.pop(module_names, ())
         self._lazy_module_names[module_names] = _limit_names([*known_names, *names])
-        if len(self._lazy_module_names) > executor_limits.MAX_CACHED_ENVIRONMENT_COUNT:
+        if len(self._lazy_module_names) > limits.MAX_CACHED_ENVIRONMENT_COUNT:
             del self._lazy_module_names[next(iter(self._lazy_module_names))]
 
     def _get_environment(self, execution: Execution) -> tuple[_ModuleNames, Variables]:
         blob_id = execution.spec.template.environment_blob_id
         if execution.environment is not None and blob_id not in self._environments:
-            if len(self._environments) >= executor_limits.MAX_CACHED_ENVIRONMENT_COUNT:
+            if len(self._environments) >= limits.MAX_CACHED_ENVIRONMENT_COUNT:
                 del self._environments[next(iter(self._environments))]
             # The executor gets the same error, and reports it as the task's.
             with contextlib.suppress(CaravelError, msgspec.DecodeError, OSError, UnicodeError):
@@ -82,11 +82,11 @@ def _summarize_environment(data: bytes) -> tuple[_ModuleNames, Variables]:
     module_names = spec.context.imported_modules + spec.preloaded_modules
     module_names += tuple(filter(None, map(_KNOWN_LAZY_IMPORTS.get, module_names)))
     variables = dict(spec.context.variables)
-    if len(msgspec.msgpack.encode(variables)) > executor_limits.MAX_TEMPLATE_VARIABLES_SIZE:
+    if len(msgspec.msgpack.encode(variables)) > limits.MAX_TEMPLATE_VARIABLES_SIZE:
         return (), ()  # The executor sets the variables, and then imports everything itself.
     return _limit_names(module_names), tuple(variables.items())
 
 
 def _limit_names(names: Iterable[str]) -> _ModuleNames:
     valid_names = [name for name in dict.fromkeys(names) if len(name) <= limits.MAX_NAME_LENGTH]
-    return tuple(sorted(valid_names[: executor_limits.MAX_TEMPLATE_MODULE_COUNT]))
+    return tuple(sorted(valid_names[: limits.MAX_TEMPLATE_MODULE_COUNT]))
