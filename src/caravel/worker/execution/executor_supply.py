@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import resource
 from collections.abc import Callable
 
 from caravel.configuration.worker_settings import WorkerSettings
@@ -20,6 +21,8 @@ logger = logging.getLogger(__name__)
 _SPAWN_RETRY_DELAYS_S = (0.0, 0.1, 0.5, 1.0, 1.0, 2.0, 4.0)
 # For a fork that was paused before its greeting. It grows, because a long queue looks the same.
 _SPAWN_TIMEOUT_PER_ATTEMPT_S = 5.0
+# Each holds five descriptors, so they take at most an eighth of the worker's.
+_OPEN_FILES_PER_IDLE_EXECUTOR = 40
 
 
 class ExecutorSupply:
@@ -35,6 +38,10 @@ class ExecutorSupply:
         self.launcher = ExecutorLauncher(settings.fork_server_path, arena_descriptor)
         self._slot_count = settings.slots
         self._max_idle_size = settings.memory_limit * limits.IDLE_EXECUTOR_MEMORY_FRACTION
+        open_file_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._max_idle_count = min(
+            limits.MAX_IDLE_EXECUTOR_COUNT, open_file_limit // _OPEN_FILES_PER_IDLE_EXECUTOR
+        )
         self._on_spawn = on_spawn
         self._get_time = asyncio.get_running_loop().time
         # Stacks: the executor that ran last has the warmest caches and mappings.
@@ -111,10 +118,11 @@ class ExecutorSupply:
         """Bound the idle executors. One client may always keep an executor per slot."""
         executors = [executor for stack in self._idle_executors.values() for executor in stack]
         excess_count = len(self.executors) - len(self._spares) - self._slot_count
-        max_count = limits.MAX_IDLE_EXECUTOR_COUNT
         total_size = sum([executor.memory_size for executor in executors])
         executors.sort(key=lambda executor: executor.idle_since or 0.0, reverse=True)
-        while excess_count > 0 and (len(executors) > max_count or total_size > self._max_idle_size):
+        while excess_count > 0 and (
+            len(executors) > self._max_idle_count or total_size > self._max_idle_size
+        ):
             total_size -= executors[-1].memory_size
             excess_count -= 1
             self.remove_executor(executors.pop())
