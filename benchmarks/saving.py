@@ -12,6 +12,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
+
 import caravel
 from benchmarks.engines import add_engine_arguments
 from benchmarks.engines.caravel_engine import start_cluster
@@ -61,6 +63,12 @@ class RunTimer:
         return max(read_times_s)
 
 
+def read_store_traffic() -> int:
+    """Return the bytes that the store hosts of a cluster with `--link-mbit` have received."""
+    links = psutil.net_io_counters(pernic=True).items()
+    return sum(counters.bytes_sent for name, counters in links if name.startswith("server"))
+
+
 def measure_saving(timer: RunTimer, options: argparse.Namespace) -> dict[str, list[float]]:
     samples = {
         "large_run_alone_s": [timer.time_run(options.large_mb)],
@@ -68,7 +76,7 @@ def measure_saving(timer: RunTimer, options: argparse.Namespace) -> dict[str, li
         "small_run_alone_s": [timer.time_run(options.small_mb)],
         "empty_run_alone_s": [timer.time_run(0) for _ in range(10)],
     }
-    stop = threading.Event()
+    stop, start_size = threading.Event(), read_store_traffic()
     with ThreadPoolExecutor(options.maps + 2) as pool:
         small_runs = pool.submit(timer.time_runs, options.small_mb, SMALL_RUN_INTERVAL_S, stop)
         empty_runs = pool.submit(timer.time_runs, 0, EMPTY_RUN_INTERVAL_S, stop)
@@ -77,6 +85,7 @@ def measure_saving(timer: RunTimer, options: argparse.Namespace) -> dict[str, li
         ]
         try:
             samples["map_s"] = [future.result() for future in maps]
+            samples["store_received_mb"] = [(read_store_traffic() - start_size) / 1e6]
         finally:
             stop.set()
     samples |= {"small_run_s": small_runs.result(), "empty_run_s": empty_runs.result()}

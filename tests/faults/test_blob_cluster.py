@@ -15,7 +15,7 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.limits import MIB
 from caravel.store.probe import probe_replica
 from tests.blob_shard import query_table
-from tests.support import wait_until
+from tests.support import list_live_processes, wait_until
 
 SMALL_COUNTS = range(1, 41)
 LARGE_COUNTS = [200, 1500]
@@ -119,3 +119,14 @@ def test_shared_literal_survives_repeated_deletion_with_a_paused_replica(cluster
     finally:
         os.kill(paused_replica.pid, signal.SIGCONT)
     assert run.result(timeout=60) == literal
+
+
+def test_replica_and_its_blob_process_exit_together(cluster, client):
+    run, expected_result = submit_outputs(cluster, client)
+    for victim_index, replica in enumerate(list_replicas(cluster)[:2]):
+        process = psutil.Process(replica.pid)
+        processes = [process, *process.children()]
+        processes[victim_index].kill()
+        wait_until(lambda processes=processes: not list_live_processes(processes))
+        cluster.restart_node(replica.name)
+    assert run.result(timeout=60) == expected_result

@@ -10,9 +10,13 @@ import pytest
 
 import caravel
 from caravel.configuration.cluster_file import ObjectStorageConfig, load_cluster_config
-from caravel.protocol.errors import ClusterUnavailableError, ConfigurationError
+from caravel.protocol.blob_messages import SignUpload
+from caravel.protocol.errors import BlobTransferError, ClusterUnavailableError, ConfigurationError
+from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import MIB
+from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
+from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import generate_blob, open_blob_shard, run_in_event_loop
 from tests.s3_server import S3Server
 from tests.support import wait_until, wait_until_async
@@ -89,7 +93,7 @@ async def test_refused_upload_leaves_no_object_and_no_open_upload(tmp_path, s3_s
 async def test_abort_closes_an_upload_that_the_server_lists_as_open(s3_server):
     blob_id, data = generate_blob(6 * MIB)
     writer = ObjectWriter(open_bucket(s3_server.config, "aborted/0"), "key", blob_id, len(data))
-    await writer.write_chunk(memoryview(data)[:MIB])
+    await writer.write_chunks([memoryview(data)[:MIB]])
     await wait_until_async(s3_server.list_open_multipart_uploads)
     await writer.abort_blob()
     assert "aborted" in str(await writer.task)
@@ -161,3 +165,28 @@ def test_run_completes_only_after_an_outage_ends(tmp_path, s3_server):
         stalled_run.delete()
         cluster_id = load_cluster_config(cluster.cluster_file).cluster_id
         wait_until(lambda: not s3_server.list_keys(cluster_id))
+
+
+@run_in_event_loop
+async def test_worker_uploads_directly_unless_it_cannot_reach_the_bucket(
+    tmp_path, s3_server, mocker
+):
+    (direct_id, direct_data), (relayed_id, relayed_data) = map(generate_blob, [6 * MIB] * 2)
+    write_chunks = mocker.spy(ObjectWriter, "write_chunks")
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        await shard.save_blobs({direct_id: direct_data})
+        write_chunks.assert_not_called()
+        mocker.patch("urllib.request.urlopen", side_effect=ConnectionRefusedError)
+        await shard.save_blobs({relayed_id: relayed_data})
+        write_chunks.assert_called()
+        assert await shard.read_blob(direct_id) == direct_data
+        assert await shard.read_blob(relayed_id) == relayed_data
+
+
+@run_in_event_loop
+async def test_user_gets_no_signed_url(tmp_path, s3_server):
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        link = BlobLink(shard.addresses[0], issue_credentials(shard.config.credentials, "ada"))
+        with pytest.raises(BlobTransferError, match="may not upload to the bucket"):
+            await link.send_request(SignUpload(compute_content_blob_id(b"code")), 60)
+        link.close()

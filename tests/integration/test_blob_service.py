@@ -94,7 +94,7 @@ async def test_inline_blob_is_readable_and_unknown_blob_is_reported(tmp_path):
 async def test_upload_skips_a_blob_that_the_replicas_have(tmp_path, monkeypatch):
     async with open_blob_shard(tmp_path) as shard:
         blob_id, data = await save_on_all_replicas(shard, 2 * BLOB_CHUNK_SIZE)
-        gate = block_method(monkeypatch, PartialFile, "write_chunk")
+        gate = block_method(monkeypatch, PartialFile, "write_chunks")
         receipts = await shard.upload_blobs({blob_id: data}, TIMEOUT_S / 2)
         gate.opened.set()
         assert shard.commit_blobs([blob_id], receipts)
@@ -105,9 +105,11 @@ async def test_upload_skips_a_blob_that_the_replicas_have(tmp_path, monkeypatch)
 async def test_paused_replica_blocks_no_transfer_and_keeps_no_buffer(tmp_path, paused_index):
     async with open_blob_shard(tmp_path) as shard:
         await save_on_all_replicas(shard)
-        link = shard.client._get_link(0, paused_index)
-        await link.connect(TIMEOUT_S)
-        link._connection.pause_reading()
+        links = [link for replica in shard.replicas for link in replica.service._get_peer_links()]
+        for link in [*links, shard.client._get_link(0, paused_index)]:
+            if link.address == shard.addresses[paused_index]:
+                await link.connect(TIMEOUT_S)
+                link._connection.pause_reading()
         blob_id, data = generate_blob(LARGE_SIZE)
         # Closing the map raises `BufferError` if the upload still refers to it.
         with mmap.mmap(-1, len(data)) as buffer:
@@ -282,7 +284,7 @@ async def test_unreachable_blob_delays_completion_until_resolved(tmp_path, resol
 async def test_read_skips_and_repairs_corrupt_copies(tmp_path, size, corrupt_size):
     async with open_blob_shard(tmp_path) as shard:
         blob_id, data = await save_on_all_replicas(shard, size)
-        indices = shard.client._order_replicas(0)[:2]
+        indices = shard.client._order_replicas(0, blob_id[1])[:2]
         replicas = [shard.replicas[index] for index in indices]
         for replica in replicas:
             replica.write_copy(blob_id, bytes(corrupt_size))
@@ -360,7 +362,7 @@ async def test_damaged_table_is_set_aside_and_rebuilt(tmp_path, monkeypatch, int
 async def test_cached_blob_expires_when_idle(monkeypatch):
     monkeypatch.setattr(reader, "CACHE_EXPIRY_INTERVAL_S", 0.001)
     blobs = {compute_content_blob_id(data): Chunk(4, data) for data in (b"idle", b"busy")}
-    storage = AsyncMock(**{"read_chunk.side_effect": lambda blob_id, _: blobs[blob_id]})
+    storage = AsyncMock(**{"read_chunk.side_effect": lambda blob_id, *_: blobs[blob_id]})
     blob_reader = reader.BlobReader(storage, host=None, on_corruption=pytest.fail)
     idle_request, busy_request = (ReadChunk(None, blob_id, 0) for blob_id in blobs)
     for request in (idle_request, busy_request):
@@ -433,6 +435,7 @@ async def test_idle_connections_close_and_reopen(tmp_path, monkeypatch):
     blob_id, data = generate_blob(LARGE_SIZE)
     async with open_blob_shard(tmp_path) as shard:
         await shard.save_blobs({blob_id: data})
+        await shard.save_blobs(dict([generate_blob(10)]))  # A small blob goes to every replica.
         links = shard.client._links._links.values()
         await wait_until_async(lambda: all(item._connection for item in links))
         await wait_until_async(lambda: sum(item._connection.is_closed for item in links) == 3)

@@ -17,6 +17,7 @@ BLOB_CONNECTION_PREFIX = b"B"
 CheckedBlobId = Annotated[BlobId, Meta(min_length=1 + DIGEST_SIZE, max_length=64)]
 BlobIdBatch = Annotated[list[CheckedBlobId], Meta(max_length=MAX_BLOB_BATCH_COUNT)]
 Size = Annotated[int, Meta(ge=0, lt=1 << 62)]
+PositiveSize = Annotated[int, Meta(gt=0, lt=1 << 62)]
 
 
 class ReadChunk(Message):
@@ -40,23 +41,47 @@ class WriteBlobs(Message):
     blobs: Annotated[dict[CheckedBlobId, memoryview], Meta(max_length=MAX_BLOB_BATCH_COUNT)]
 
 
-class WriteChunk(Message):
-    """Chunks are sent in order. Returns `BlobsSaved` for the last one, else `ChunkAccepted`."""
+class UploadBlob(Message):
+    """Answered with `Grant` messages, and at the end with `BlobsSaved`."""
 
     upload_id: int
     blob_id: CheckedBlobId
-    blob_size: Size
-    offset: Size
-    data: memoryview
+    blob_size: PositiveSize
+    available_size: Size
+    is_background: bool
 
 
-UploadBody = FindBlobs | WriteBlobs | WriteChunk
+class RelayBlob(Message):
+    """Sends a stored or arriving blob on to a peer. Returns its `BlobsSaved`, or `RelayFailed`."""
+
+    blob_id: CheckedBlobId
+    blob_size: PositiveSize
+    peer_address: str
+
+
+class SignUpload(Message):
+    """Returns `SignedUpload`. Only for nodes, and only with object storage."""
+
+    blob_id: CheckedBlobId
+
+
+RequestBody = ReadChunk | FindBlobs | WriteBlobs | UploadBlob | RelayBlob | SignUpload
 
 
 class BlobRequest(Message):
     request_id: int
-    body: ReadChunk | UploadBody
+    body: RequestBody
     is_sole_recipient: bool  # No other replica receives this upload.
+
+
+class WriteChunk(Message):
+    upload_id: int
+    data: memoryview
+
+
+class DataAvailable(Message):
+    upload_id: int
+    available_size: Size
 
 
 class AbortUpload(Message):
@@ -76,7 +101,9 @@ class RequestCollection(Message):
     revocation_id: int = 0
 
 
-ClientToBlobServer = BlobRequest | AbortUpload | ReportCorruption | RequestCollection
+ClientToBlobServer = (
+    BlobRequest | WriteChunk | DataAvailable | AbortUpload | ReportCorruption | RequestCollection
+)
 
 
 class Chunk(Message):
@@ -88,8 +115,13 @@ class BlobMissing(Message):
     pass
 
 
-class ChunkAccepted(Message):
-    pass
+class RelayFailed(Message):
+    reason: str
+
+
+class SignedUpload(Message):
+    url: str
+    receipt: BlobReceipt  # It holds once a PUT to `url` has succeeded.
 
 
 class BlobsSaved(Message):
@@ -106,7 +138,13 @@ class RequestRefused(Message):
 
 
 BlobResult = (
-    Chunk | BlobMissing | ChunkAccepted | BlobsSaved | SoleRecipientRequired | RequestRefused
+    Chunk
+    | BlobMissing
+    | RelayFailed
+    | SignedUpload
+    | BlobsSaved
+    | SoleRecipientRequired
+    | RequestRefused
 )
 
 
@@ -119,4 +157,11 @@ class KeepAlive(Message):
     """Sent while requests are pending, so that a slow disk is not taken for a paused replica."""
 
 
-BlobServerToClient = BlobReply | KeepAlive
+class Grant(Message):
+    """The sender may now send the blob's first `granted_size` bytes."""
+
+    upload_id: int
+    granted_size: int
+
+
+BlobServerToClient = BlobReply | Grant | KeepAlive

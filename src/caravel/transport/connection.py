@@ -63,6 +63,10 @@ class Connection(asyncio.Protocol):
             transport.set_write_buffer_limits(_TLS_WRITE_SIZE)
         transport.set_protocol(self)
 
+    @property
+    def transport(self) -> asyncio.Transport:
+        return self._transport
+
     def send(self, message: Any, expects_more: bool = True) -> None:
         """Encode `message`. With `expects_more`, defer the write to the end of the iteration."""
         if self.is_closed:

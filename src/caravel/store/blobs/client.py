@@ -3,27 +3,37 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
+import logging
+import math
 import random
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
+from caravel.protocol.blob_messages import SignedUpload, SignUpload
 from caravel.protocol.errors import (
     BlobTransferError,
     ClusterUnavailableError,
     SharedBlobStorageError,
 )
-from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
+from caravel.protocol.identifiers import BlobId, RunId, get_shard_index, is_output_blob
+from caravel.protocol.limits import MAX_DIRECT_BUCKET_UPLOAD_SIZE
 from caravel.protocol.tasks import BlobReceipt
-from caravel.store.blobs.concurrency import cancel_tasks
+from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
-from caravel.store.blobs.transfers import (
+from caravel.store.blobs.majority_upload import MajorityUpload
+from caravel.store.blobs.sending import (
+    MAX_BATCHED_BLOB_SIZE,
     MAX_UNCONDITIONAL_BATCH_SIZE,
-    Batch,
-    ReplicaDownload,
+    BufferSource,
     ReplicaUpload,
-    split_into_batches,
+    UploadPart,
+    split_into_parts,
 )
 from caravel.transport.credentials import Credentials
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -33,8 +43,7 @@ _Failures = dict[int, str]
 _INITIAL_SILENCE_TIMEOUT_S = 0.5
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
-_STRAGGLER_TIMEOUT_S = 0.5
-_MAX_GROUPED_UPLOAD_SIZE = MAX_UNCONDITIONAL_BATCH_SIZE // 4
+_MAX_BUCKET_RETRY_DELAY_S = 3600.0
 
 
 @dataclasses.dataclass(slots=True)
@@ -55,6 +64,8 @@ class BlobClient:
         self._shards = shards
         self._links = LinkPool(credentials)
         self._uses_object_storage = False
+        self._next_bucket_time = 0.0 if credentials.principal.role == "node" else math.inf
+        self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
         self._replica_offset = random.getrandbits(16)
@@ -67,7 +78,7 @@ class BlobClient:
             return []
         operation = f"uploading blob_count={len(blobs)} to {shard_index=}"
         size = sum(map(len, blobs.values()))
-        if size > _MAX_GROUPED_UPLOAD_SIZE:
+        if size > MAX_BATCHED_BLOB_SIZE:
             async with _limit_duration(operation, timeout_s, {}) as failures:
                 return await self._upload_blobs(shard_index, blobs, failures)
         group = self._open_groups.get(shard_index)
@@ -107,7 +118,8 @@ class BlobClient:
         shard_index = get_shard_index(run_id)
         operation = f"reading blob_id={blob_id.hex()} of run_id={run_id}"
         async with _limit_duration(operation, timeout_s, {}) as failures:
-            indices = self._order_replicas(shard_index)
+            # The tiles of one map come from all replicas.
+            indices = self._order_replicas(shard_index, blob_id[1] * is_output_blob(blob_id))
             return await self._retry_transfer(shard_index, indices, download_blob, failures)
 
     def close(self) -> None:
@@ -125,42 +137,60 @@ class BlobClient:
     async def _upload_blobs(
         self, shard_index: int, blobs: Mapping[BlobId, bytes | memoryview], failures: _Failures
     ) -> list[BlobReceipt]:
-        with split_into_batches(blobs) as batches:
+        with split_into_parts(blobs) as parts:
             if not self._uses_object_storage:
                 with contextlib.suppress(SharedBlobStorageError):
-                    return await self._upload_to_majority(shard_index, batches, failures)
+                    return await self._upload_to_majority(shard_index, parts, failures)
                 self._uses_object_storage = True
-            return [await self._upload_to_any(shard_index, batches, failures)]
+            # A replica that lags behind the log issues stale receipts, so a repeat must try others.
+            indices = self._order_replicas(shard_index, random.getrandbits(16))
+            upload = functools.partial(self._upload_to_bucket, parts)
+            return [await self._retry_transfer(shard_index, indices, upload, failures)]
 
-    async def _upload_to_any(
-        self, shard_index: int, batches: list[Batch], failures: _Failures
+    async def _upload_to_bucket(
+        self, parts: list[UploadPart], link: BlobLink, silence_timeout_s: float
     ) -> BlobReceipt:
-        def upload_batches(link: BlobLink, silence_timeout_s: float) -> Awaitable[BlobReceipt]:
-            upload = ReplicaUpload(link, silence_timeout_s, is_sole_recipient=True)
-            return upload.send_batches(batches)
+        match parts:
+            case [BufferSource() as source] if (
+                is_output_blob(source.blob_id)
+                and source.blob_size <= MAX_DIRECT_BUCKET_UPLOAD_SIZE
+                and time.monotonic() >= self._next_bucket_time
+            ):
+                result = await link.send_request(SignUpload(source.blob_id), silence_timeout_s)
+                if isinstance(result, SignedUpload) and await self._put_object(result.url, source):
+                    return result.receipt
+        upload = ReplicaUpload(link, silence_timeout_s, is_sole_recipient=True)
+        return await upload.send_parts(parts)
 
-        # A replica that lags behind the log issues stale receipts, so a repeat must try others.
-        indices = self._order_replicas(shard_index, random.getrandbits(16))
-        return await self._retry_transfer(shard_index, indices, upload_batches, failures)
+    async def _put_object(self, url: str, source: BufferSource) -> bool:
+        # Imported here because most clusters need no HTTP client.
+        from caravel.store.blobs.bucket_upload import put_object
+
+        try:
+            await put_object(url, source.blob_id, source.data)
+        except BlobTransferError as error:
+            if (now := time.monotonic()) >= self._next_bucket_time:
+                delay_s = min(8 * self._bucket_retry_delay_s, _MAX_BUCKET_RETRY_DELAY_S)
+                self._next_bucket_time, self._bucket_retry_delay_s = now + delay_s, delay_s
+                logger.warning("%s; uploads use the replicas for delay_s=%.0f", error, delay_s)
+            return False
+        self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
+        return True
 
     async def _upload_to_majority(
-        self, shard_index: int, batches: list[Batch], failures: _Failures
+        self, shard_index: int, parts: list[UploadPart], failures: _Failures
     ) -> list[BlobReceipt]:
-        def upload_batches(link: BlobLink, _: float) -> Awaitable[BlobReceipt]:
-            # All replicas are tried at once, so an early timeout would only discard progress.
-            return ReplicaUpload(link, MAX_SILENCE_S, is_sole_recipient=False).send_batches(batches)
-
-        tasks = [
-            asyncio.create_task(
-                self._retry_transfer(shard_index, [index], upload_batches, failures)
+        def retry_upload(
+            index: int, upload: Callable[[BlobLink], Awaitable[BlobReceipt]]
+        ) -> Awaitable[BlobReceipt]:
+            return self._retry_transfer(
+                shard_index, [index], lambda link, _: upload(link), failures
             )
-            for index in self._order_replicas(shard_index)
-        ]
-        try:
-            return await _collect_receipts(tasks)
-        finally:
-            # A replica that has not received everything fetches the blobs once they are referenced.
-            await cancel_tasks(tasks)
+
+        # The random order spreads the load, and lets a repeat avoid a replica with stale receipts.
+        indices = self._order_replicas(shard_index, random.getrandbits(16))
+        links = {index: self._get_link(shard_index, index) for index in indices}
+        return await MajorityUpload(links, parts, retry_upload).collect_receipts()
 
     async def _retry_transfer(
         self,
@@ -201,35 +231,10 @@ class BlobClient:
         return sorted(indices, key=lambda index: self._get_link(shard_index, index).is_suspected)
 
     def _get_link(self, shard_index: int, replica_index: int) -> BlobLink:
+        if replica_index >= len(self._shards[shard_index]):
+            raise BlobTransferError(f"{replica_index=} has left the shard map")
         address = self._shards[shard_index][replica_index]
         return self._links.get_link(shard_index, replica_index, address)
-
-
-async def _collect_receipts(tasks: list[asyncio.Task[BlobReceipt]]) -> list[BlobReceipt]:
-    """Wait for the receipts of a majority of `tasks`."""
-    majority_count = len(tasks) // 2 + 1
-    pending = set(tasks)
-    receipts: list[BlobReceipt] = []
-    while pending:
-        timeout_s = None
-        if len(receipts) >= majority_count:
-            epochs = [receipt.gc_epoch for receipt in receipts]
-            if epochs.count(max(epochs)) >= majority_count:
-                break
-            # A fast replica that lags behind the log would make every attempt's receipts stale.
-            timeout_s = _STRAGGLER_TIMEOUT_S
-        done, pending = await asyncio.wait(
-            pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
-        )
-        if not done:
-            break
-        errors = [error for task in done if (error := task.exception())]
-        receipts += [task.result() for task in done if not task.exception()]
-        for error in errors:
-            is_majority_possible = len(receipts) + len(pending) >= majority_count
-            if isinstance(error, SharedBlobStorageError) or not is_majority_possible:
-                raise error
-    return receipts
 
 
 @contextlib.asynccontextmanager

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from caravel.protocol.blob_messages import Chunk
+from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId, is_blob_intact
 from caravel.protocol.limits import MAX_TABLE_BLOB_SIZE
 from caravel.store.blobs.concurrency import CallBatcher, run_pipelined
@@ -20,7 +21,7 @@ ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")
 
 _READ_THREAD_COUNT = 4
-_FILE_THREAD_COUNT = 4
+_FILE_THREAD_COUNT = 8
 
 
 def _run_in_pool(
@@ -34,8 +35,11 @@ class DiskWriter:
         self._file = file
         self._pool = pool
 
-    async def write_chunk(self, data: memoryview) -> None:
-        await _run_in_pool(self._pool, self._file.write_chunk, data)
+    async def write_chunks(self, chunks: list[memoryview]) -> None:
+        await _run_in_pool(self._pool, self._file.write_chunks, chunks)
+
+    def read_range(self, offset: int, size: int) -> bytes:
+        return self._file.read_range(offset, size)
 
     async def commit_blob(self) -> None:
         await _run_in_pool(self._pool, self._file.commit_blob)
@@ -96,7 +100,7 @@ class DiskStorage:
             row_ids = [blob_id for blob_id in blob_ids if self._verify_row(blob_id) is not None]
             return list({*row_ids, *self._files.find_durable_blobs(blob_ids)})
 
-        return await self._run_operation(self._file_pool, find_blobs)
+        return await self._run_operation(self._read_pool, find_blobs)
 
     async def find_missing_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
         def find_blobs() -> list[BlobId]:
@@ -133,10 +137,15 @@ class DiskStorage:
     def open_writer(self, blob_id: BlobId, blob_size: int) -> DiskWriter:
         return DiskWriter(PartialFile(self._files, blob_id, blob_size), self._file_pool)
 
-    async def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None:
-        if offset == 0 and blob_id in (rows := await self._row_reads.submit_items([blob_id])):
-            return Chunk(len(rows[blob_id]), memoryview(rows[blob_id]))
-        return await _run_in_pool(self._read_pool, self._files.read_chunk, blob_id, offset)
+    async def sign_upload(self, blob_id: BlobId) -> str:
+        raise BlobTransferError("this cluster has no object storage")
+
+    async def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None:
+        if offset < MAX_TABLE_BLOB_SIZE:
+            row = (await self._row_reads.submit_items([blob_id])).get(blob_id)
+            if row is not None:
+                return Chunk(len(row), memoryview(row)[offset : offset + size])
+        return await _run_in_pool(self._read_pool, self._files.read_chunk, blob_id, offset, size)
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
         # Files go first: on a full disk they make room for the table's transaction.

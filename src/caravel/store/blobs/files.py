@@ -1,16 +1,16 @@
 """One file per large blob in a replica's directory. Every call blocks and is thread-safe."""
 
 import contextlib
+import ctypes
 import errno
 import os
 import shutil
 import threading
 from collections.abc import Iterable
-from io import BufferedWriter
 from pathlib import Path
 
 from caravel.configuration.private_files import write_private_file
-from caravel.file_system import sync_path
+from caravel.file_system import sync_path, write_fully
 from caravel.protocol.blob_messages import Chunk
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId
@@ -19,9 +19,13 @@ from caravel.store.blobs.storage import FORMAT_VERSION, PARTITION_COUNT, get_par
 from caravel.store.blobs.verification import BlobVerifier
 from caravel.store.blobs.watcher import IN_DELETE, IN_MOVED_TO, ChangeWatcher
 
-# A WAL sync waits for the device to flush, so a blob never has more unsynced data than this.
-_SYNC_INTERVAL_SIZE = 2 * MIB
+# A WAL sync queues behind the device's writes, so at most this much of a blob is among them.
+_MAX_WRITEBACK_SIZE = 4 * MIB
 _STORAGE_KINDS = {"disk", "object_storage"}
+_SYNC_FILE_RANGE_WAIT_BEFORE, _SYNC_FILE_RANGE_WRITE = 1, 2
+
+_sync_file_range = ctypes.CDLL(None, use_errno=True).sync_file_range
+_sync_file_range.argtypes = ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint
 
 
 class BlobFiles:
@@ -35,8 +39,6 @@ class BlobFiles:
                     f"directory={directory} has blob format {path.name}, but this release reads "
                     f"{FORMAT_VERSION}; run the release that wrote it"
                 )
-        # A WAL sync queues behind the blob syncs in flight, so there is only one at a time.
-        self.sync_lock = threading.Lock()
         self.partial_directory = self._root / "partial"
         self.swept_epoch_path = self._root / "swept-epoch"
         self.table_path = self._root / "small.sqlite"
@@ -103,21 +105,21 @@ class BlobFiles:
         except OSError:
             return None
 
-    def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None:
+    def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None:
         try:
             descriptor = os.open(self.get_path(blob_id), os.O_RDONLY)
         except FileNotFoundError:
             return None
         try:
             blob_size = os.fstat(descriptor).st_size
-            data = os.pread(descriptor, min(blob_size, BLOB_CHUNK_SIZE), offset)
+            data = os.pread(descriptor, min(blob_size, size), offset)
             return Chunk(blob_size, memoryview(data))
         finally:
             os.close(descriptor)
 
     def write_blob(self, blob_id: BlobId, data: memoryview) -> None:
         with contextlib.closing(PartialFile(self, blob_id, len(data))) as file:
-            file.write_chunk(data)
+            file.write_chunks([data])
             file.commit_blob()
 
     def delete_blobs(self, blob_ids: Iterable[BlobId]) -> None:
@@ -147,52 +149,73 @@ class PartialFile:
     def __init__(self, files: BlobFiles, blob_id: BlobId, blob_size: int) -> None:
         self._files = files
         self._blob_id = blob_id
-        self._remaining_size = blob_size
-        self._unsynced_size = 0
+        self._blob_size = blob_size
+        self._written_size = 0
         self._verifier = BlobVerifier(blob_id)
         self._path = files.partial_directory / os.urandom(12).hex()
-        self._file: BufferedWriter | None = None
+        self._descriptor: int | None = None
         self._is_closed = False
         # A cancelled caller closes the file while its last call may still run on another thread.
         self._lock = threading.Lock()
 
-    def write_chunk(self, data: memoryview) -> None:
+    def write_chunks(self, chunks: list[memoryview]) -> None:
         with self._lock:
-            if self._unsynced_size == 0:
-                self._files.check_free_space(self._remaining_size)
-            file = self._open_file()
-            file.write(data)
-            self._verifier.add_chunk(data)
-            self._remaining_size -= len(data)
-            self._unsynced_size += len(data)
-            if self._unsynced_size >= _SYNC_INTERVAL_SIZE:
-                with self._files.sync_lock:
-                    os.fdatasync(file)
-                self._unsynced_size = 0
+            self._files.check_free_space(self._blob_size - self._written_size)
+            descriptor = self._open_file()
+            for data in chunks:
+                write_fully(descriptor, data, self._written_size)
+                self._verifier.add_chunk(data)
+                previous_size, self._written_size = (
+                    self._written_size,
+                    self._written_size + len(data),
+                )
+                if (end := self._written_size // MIB * MIB) > previous_size:
+                    _start_writeback(descriptor, end, _MAX_WRITEBACK_SIZE)
+
+    def read_range(self, offset: int, size: int) -> bytes:
+        """Takes no lock, so it does not wait for a sync."""
+        try:
+            descriptor = os.open(self._path, os.O_RDONLY)
+        except FileNotFoundError:
+            descriptor = os.open(self._files.get_path(self._blob_id), os.O_RDONLY)
+        try:
+            return os.pread(descriptor, size, offset)
+        finally:
+            os.close(descriptor)
 
     def commit_blob(self) -> None:
         with self._lock:
             self._verifier.check_digest()
-            with self._open_file() as file, self._files.sync_lock:
-                file.flush()
-                os.fsync(file)
+            os.fsync(self._open_file())
+            self._close_descriptor()  # After the rename, the watcher would report it as a change.
             final_path = self._files.get_path(self._blob_id)
             with self._files.watcher.expect_event(IN_MOVED_TO, final_path):
                 os.replace(self._path, final_path)
-            self._is_closed = True
             sync_path(final_path.parent)
 
     def close(self) -> None:
         """Delete the file unless it is committed."""
         with self._lock, contextlib.suppress(OSError):
-            was_closed, self._is_closed = self._is_closed, True
-            if self._file is not None and not was_closed:
-                with contextlib.closing(self._file):
-                    self._path.unlink()
+            self._close_descriptor()
+            self._path.unlink()
 
-    def _open_file(self) -> BufferedWriter:
+    def _open_file(self) -> int:
         if self._is_closed:
             raise OSError(errno.ECANCELED, "the upload was aborted")
-        if self._file is None:
-            self._file = self._path.open("xb")
-        return self._file
+        if self._descriptor is None:
+            self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
+        return self._descriptor
+
+    def _close_descriptor(self) -> None:
+        descriptor, self._descriptor, self._is_closed = self._descriptor, None, True
+        if descriptor is not None:
+            os.close(descriptor)
+
+
+def _start_writeback(descriptor: int, end: int, max_pending_size: int) -> None:
+    """Send the first `end` bytes to the device. Unlike a sync, this commits no journal entry."""
+    ranges = [(end - max_pending_size, _SYNC_FILE_RANGE_WAIT_BEFORE), (end, _SYNC_FILE_RANGE_WRITE)]
+    for size, flags in ranges:
+        # An error is reported once, so the final sync would not repeat it.
+        if size > 0 and _sync_file_range(descriptor, 0, size, flags) != 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Callable
 
 from caravel.protocol import limits
 from caravel.protocol.blob_messages import (
@@ -12,9 +13,9 @@ from caravel.protocol.blob_messages import (
     BlobResult,
     BlobServerToClient,
     ClientToBlobServer,
-    ReadChunk,
+    Grant,
+    RequestBody,
     RequestRefused,
-    UploadBody,
 )
 from caravel.protocol.errors import (
     AuthenticationError,
@@ -24,6 +25,7 @@ from caravel.protocol.errors import (
 )
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
+from caravel.transport.large_frames import LargeFrameReader
 
 MAX_SILENCE_S = 10.0
 """After this silence a connection is replaced, since TCP backs off for minutes in a partition."""
@@ -40,7 +42,7 @@ class BlobLink:
     def __init__(self, address: str, credentials: Credentials) -> None:
         self.address = address
         self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
-        self.upload_slots = asyncio.Semaphore(limits.MAX_BLOB_UPLOADS_PER_CONNECTION)
+        self.grant_handlers: dict[int, Callable[[int], None]] = {}  # By upload ID.
         self._credentials = credentials
         self._loop = asyncio.get_running_loop()
         self._connection: Connection | None = None
@@ -65,7 +67,7 @@ class BlobLink:
         return next(self._ids)
 
     async def send_request(
-        self, body: ReadChunk | UploadBody, silence_timeout_s: float, is_sole_recipient: bool = True
+        self, body: RequestBody, silence_timeout_s: float, is_sole_recipient: bool = True
     ) -> BlobResult:
         """Return the replica's answer, or raise `BlobTransferError`."""
         await self.connect(silence_timeout_s)
@@ -84,7 +86,7 @@ class BlobLink:
             del self._replies[request_id]
             self._unsent_requests.pop(request_id, None)
         if isinstance(result, RequestRefused):
-            raise self._record_failure(result.reason)
+            raise self.record_failure(result.reason)
         return result
 
     def send_notice(self, message: ClientToBlobServer) -> None:
@@ -110,12 +112,12 @@ class BlobLink:
         task = self._connect_task
         await asyncio.wait([task], timeout=timeout_s)
         if not task.done() or task.cancelled():
-            raise self._record_failure(f"no connection within {timeout_s=}")
+            raise self.record_failure(f"no connection within {timeout_s=}")
         error = task.result()
         if isinstance(error, REJECTION_ERRORS):
             raise error
         if error is not None or self._connection is None or self._connection.is_closed:
-            raise self._record_failure(repr(error) if error else "the connection closed")
+            raise self.record_failure(repr(error) if error else "the connection closed")
 
     def _schedule_silence_check(self, request_id: int, timeout_s: float, delay_s: float) -> None:
         self._silence_timers[request_id] = self._loop.call_later(
@@ -155,6 +157,7 @@ class BlobLink:
             )
         except CONNECT_ERRORS as error:
             return error
+        LargeFrameReader(self._connection)
         self._unanswered_since = None
         if self._expiry_timer is not None:
             self._expiry_timer.cancel()
@@ -177,13 +180,15 @@ class BlobLink:
             reply = self._replies.get(message.request_id)
             if reply is not None and not reply.done():
                 reply.set_result(message.result)
+        elif isinstance(message, Grant) and message.upload_id in self.grant_handlers:
+            self.grant_handlers[message.upload_id](message.granted_size)
 
     def _handle_close(self) -> None:
         for reply in self._replies.values():
             if not reply.done():
                 reply.set_result(RequestRefused("the connection closed"))
 
-    def _record_failure(self, reason: str) -> BlobTransferError:
+    def record_failure(self, reason: str) -> BlobTransferError:
         self._suspected_until = self._loop.time() + _SUSPICION_S
         return BlobTransferError(f"address={self.address}: {reason}")
 

@@ -32,8 +32,9 @@ from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name
 from caravel.store.blobs.verification import BlobVerifier, check_blob
 
 try:
+    from obstore import sign_async
     from obstore.exceptions import BaseError
-    from obstore.store import ObjectStore, S3Store
+    from obstore.store import S3Store
 except ImportError as error:
     raise ConfigurationError(
         "[object_storage] needs obstore; run `pip install 'caravel-engine[s3]'`"
@@ -43,6 +44,7 @@ _CONCURRENT_REQUEST_COUNT = 16
 _MIN_PART_SIZE = 5 * MIB  # S3's limits on a multipart upload.
 _MAX_PART_COUNT = 10_000
 _CONCURRENT_PART_COUNT = 4
+_URL_LIFETIME = timedelta(minutes=10)
 
 
 class _AccessKey(msgspec.Struct, forbid_unknown_fields=True):
@@ -67,7 +69,7 @@ def _hide_aws_variables() -> Iterator[None]:
 
 
 @_hide_aws_variables()
-def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> ObjectStore:
+def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> S3Store:
     try:
         key = msgspec.toml.decode(Path(config.credentials_file).read_bytes(), type=_AccessKey)
     except (OSError, ValueError, msgspec.DecodeError) as error:
@@ -102,15 +104,19 @@ def _translate_errors() -> Iterator[None]:
 class ObjectWriter:
     """Streams one multipart upload. obstore aborts the upload when its input raises."""
 
-    def __init__(self, bucket: ObjectStore, key: str, blob_id: BlobId, blob_size: int) -> None:
+    def __init__(self, bucket: S3Store, key: str, blob_id: BlobId, blob_size: int) -> None:
         self._verifier = BlobVerifier(blob_id)
         self._chunks: asyncio.Queue[memoryview | None] = asyncio.Queue()  # None ends the input.
         self._is_verified = False
         self.task = asyncio.create_task(self._upload_object(bucket, key, blob_size))
 
-    async def write_chunk(self, data: memoryview) -> None:
-        self._verifier.add_chunk(data)
-        self._chunks.put_nowait(data)
+    def read_range(self, offset: int, size: int) -> bytes:
+        raise BlobTransferError("replicas that share object storage relay no blob")
+
+    async def write_chunks(self, chunks: list[memoryview]) -> None:
+        for data in chunks:
+            self._verifier.add_chunk(data)
+            self._chunks.put_nowait(data)
         consumed = asyncio.create_task(self._chunks.join())
         try:
             await asyncio.wait([consumed, self.task], return_when=asyncio.FIRST_COMPLETED)
@@ -132,9 +138,7 @@ class ObjectWriter:
         if (error := await asyncio.shield(self.task)) is not None:
             raise error
 
-    async def _upload_object(
-        self, bucket: ObjectStore, key: str, blob_size: int
-    ) -> Exception | None:
+    async def _upload_object(self, bucket: S3Store, key: str, blob_size: int) -> Exception | None:
         try:
             with _translate_errors():
                 await bucket.put_async(
@@ -159,7 +163,7 @@ class ObjectWriter:
 class ObjectStorage:
     """A `BlobStorage`. It needs listings that include every completed write, as S3's do."""
 
-    def __init__(self, bucket: ObjectStore, ledger: LedgerView, host: BlobHost) -> None:
+    def __init__(self, bucket: S3Store, ledger: LedgerView, host: BlobHost) -> None:
         self._bucket = bucket
         self._ledger = ledger
         self._host = host
@@ -189,19 +193,23 @@ class ObjectStorage:
         writer.task.add_done_callback(self._uploads.discard)
         return writer
 
-    async def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None:
+    async def sign_upload(self, blob_id: BlobId) -> str:
+        with _translate_errors():
+            return await sign_async(self._bucket, "PUT", self._build_key(blob_id), _URL_LIFETIME)
+
+    async def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None:
         with _translate_errors():
             # Each read looks its object up once, so a key that was deleted is not used again.
             stored_object = self._recent_objects.get(blob_id) if offset else None
             stored_object = stored_object or await self._find_newest_object(blob_id)
             if stored_object is None:
                 return None
-            _, key, size = stored_object
-            if offset >= size:
-                return Chunk(size, memoryview(b""))
-            end = min(size, offset + BLOB_CHUNK_SIZE)
+            _, key, blob_size = stored_object
+            if offset >= blob_size:
+                return Chunk(blob_size, memoryview(b""))
+            end = min(blob_size, offset + size)
             data = await self._bucket.get_range_async(key, start=offset, end=end)
-            return Chunk(size, memoryview(data))
+            return Chunk(blob_size, memoryview(data))
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
         async def delete_blob(blob_id: BlobId) -> None:

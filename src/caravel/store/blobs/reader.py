@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 
 from caravel.protocol.blob_messages import Chunk, ReadChunk
 from caravel.protocol.identifiers import BlobId, is_blob_intact, is_output_blob
-from caravel.protocol.limits import MAX_BLOB_CACHE_SIZE
+from caravel.protocol.limits import BLOB_CHUNK_SIZE, MAX_BLOB_CACHE_SIZE
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.storage import BlobStorage
 
@@ -43,7 +43,7 @@ class BlobReader:
     async def read_chunk(self, request: ReadChunk) -> Chunk | None:
         blob_id = request.blob_id
         try:
-            chunk = await self._storage.read_chunk(blob_id, request.offset)
+            chunk = await self._storage.read_chunk(blob_id, request.offset, BLOB_CHUNK_SIZE)
         except OSError:
             self.report_corruption(blob_id)
             raise

@@ -1,6 +1,7 @@
 """Replaces a replica's missing and corrupt copies with those of its peers."""
 
 import asyncio
+import functools
 import itertools
 import logging
 import random
@@ -9,14 +10,15 @@ from collections.abc import Callable, Collection, Coroutine
 
 from caravel.protocol.errors import BlobMissingError, CaravelError
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.limits import MAX_BLOB_BATCH_COUNT, MAX_BLOB_QUEUE_LENGTH
+from caravel.protocol.limits import BLOB_CHUNK_SIZE, MAX_BLOB_BATCH_COUNT, MAX_BLOB_QUEUE_LENGTH
 from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.disk_storage import DiskStorage
+from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.link import BlobLink
+from caravel.store.blobs.link_scheduler import MAX_DELAY_S, LinkScheduler
 from caravel.store.blobs.queues import DelayQueue
-from caravel.store.blobs.transfers import ReplicaDownload
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +43,7 @@ class BlobRepairer:
         get_peer_links: Callable[[], list[BlobLink]],
         on_copied: Callable[[list[BlobId]], None],
         failures: FailureLog,
+        scheduler: LinkScheduler,
     ) -> None:
         self.suspected_ids: set[BlobId] = set()  # Their copies count only after a verification.
         self.lost_ids: set[BlobId] = set()  # Referenced, and on no replica.
@@ -49,6 +52,9 @@ class BlobRepairer:
         self._get_peer_links = get_peer_links
         self._on_copied = on_copied
         self._failures = failures
+        self._scheduler = scheduler
+        self._batch_deadline = 0.0
+        self._is_behind = False
         self._last_error: str | None = None
         self._queue = DelayQueue(REPAIR_DELAY_S, self.request_scan)
         # The IDs that are queued or in repair, with ascending sequence numbers.
@@ -113,6 +119,10 @@ class BlobRepairer:
     async def _repair_continuously(self) -> None:
         while True:
             blob_ids = await self._queue.take_batch()
+            # Uploads go first, but not for so long that the copies fall ever further behind.
+            if not self._is_behind:
+                self._batch_deadline = asyncio.get_running_loop().time() + MAX_DELAY_S
+            self._is_behind = len(blob_ids) == MAX_BLOB_BATCH_COUNT
             missing_ids = self._host.find_referenced_blobs(await self._find_missing_blobs(blob_ids))
             complete_ids = set(blob_ids) - missing_ids
             self.lost_ids -= complete_ids
@@ -174,13 +184,16 @@ class BlobRepairer:
 
     async def _copy_blob(self, link: BlobLink, blob_id: BlobId) -> None:
         download = ReplicaDownload(link, None, blob_id, _SILENCE_TIMEOUT_S)
+        download.reserve_link = functools.partial(
+            self._scheduler.reserve_link, self._batch_deadline, BLOB_CHUNK_SIZE
+        )
         first_chunk = await download.read_chunk(0)
         if len(first_chunk.data) == first_chunk.blob_size:
             await self._storage.write_blobs({blob_id: first_chunk.data})
             return
         writer = self._storage.open_writer(blob_id, first_chunk.blob_size)
         try:
-            await download.stream_chunks(first_chunk, lambda _, data: writer.write_chunk(data))
+            await download.stream_chunks(first_chunk, lambda _, data: writer.write_chunks([data]))
             await writer.commit_blob()
         except BaseException:
             await writer.abort_blob()

@@ -3,21 +3,26 @@
 import asyncio
 import errno
 import functools
+import socket
+import struct
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from caravel.protocol import blob_messages as messages
 from caravel.protocol import limits
-from caravel.protocol.errors import BlobTransferError
-from caravel.protocol.identifiers import BlobId, is_content_blob
+from caravel.protocol.errors import BlobTransferError, CaravelError
+from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, is_content_blob
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.collector import BlobCollector
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
+from caravel.store.blobs.link import MAX_SILENCE_S, BlobLink
+from caravel.store.blobs.link_scheduler import WINDOW_DURATION_S, Flow, LinkScheduler
 from caravel.store.blobs.reader import BlobReader
+from caravel.store.blobs.sending import ReplicaUpload
 from caravel.store.blobs.storage import BlobStorage
-from caravel.store.blobs.uploads import UploadTable
+from caravel.store.blobs.uploads import IncomingUpload, RelaySource
 from caravel.store.read_tokens import may_read_blob
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Principal
@@ -25,15 +30,21 @@ from caravel.transport.listener import Listener
 
 _KEEP_ALIVE_INTERVAL_S = 0.15
 # Storage that hangs must not hold a client, through keep-alives, that other replicas could serve.
-_READ_TIMEOUT_S = 15.0
-_WRITE_TIMEOUT_S = 120.0
+# The sender of a streamed blob, which may wait long for grants, has its own timeout.
+_TIMEOUTS_S: dict[type, float] = {
+    messages.ReadChunk: 15.0,
+    messages.FindBlobs: 120.0,
+    messages.WriteBlobs: 120.0,
+}
+_TCP_MIN_RTT = struct.Struct("148xI")  # `tcpi_min_rtt` in `struct tcp_info`, in microseconds.
 _REQUEST_OVERHEAD_SIZE = 32 * limits.KIB
 
 
 @dataclass(eq=False)
 class _Session:
     connection: Connection
-    uploads: UploadTable
+    uploads: dict[int, IncomingUpload] = field(default_factory=dict)  # By upload ID.
+    upload_tasks: dict[int, asyncio.Task[None]] = field(default_factory=dict)
     pending_count: int = 0
 
 
@@ -46,7 +57,11 @@ class BlobServer:
         collector: BlobCollector,
         issue_receipt: Callable[[], BlobReceipt],
         failures: FailureLog,
+        scheduler: LinkScheduler,
+        get_peer_links: Callable[[], list[BlobLink]],
     ) -> None:
+        self._scheduler = scheduler
+        self._get_peer_links = get_peer_links
         self._failures = failures
         self._listener = listener
         self._storage = storage
@@ -74,7 +89,7 @@ class BlobServer:
             task.cancel()
 
     def _accept_connection(self, connection: Connection) -> None:
-        session = _Session(connection, UploadTable(self._storage))
+        session = _Session(connection)
         self._sessions.add(session)
         connection.on_message = functools.partial(self._handle_message, session)
         connection.on_close = functools.partial(self._handle_close, session)
@@ -82,7 +97,8 @@ class BlobServer:
     def _handle_close(self, session: _Session) -> None:
         self._sessions.remove(session)
         self._paused_sessions.discard(session)
-        self._start_task(session.uploads.abort_all())
+        for task in session.upload_tasks.values():
+            task.cancel()
 
     def _handle_message(self, session: _Session, message: messages.ClientToBlobServer) -> None:
         principal = session.connection.principal
@@ -90,8 +106,15 @@ class BlobServer:
             session.connection.close()
         elif isinstance(message, messages.BlobRequest):
             self._handle_request(session, message)
+        elif isinstance(message, messages.WriteChunk):
+            if upload := session.uploads.get(message.upload_id):
+                upload.add_chunk(message.data)
+        elif isinstance(message, messages.DataAvailable):
+            if upload := session.uploads.get(message.upload_id):
+                upload.set_available_size(message.available_size)
         elif isinstance(message, messages.AbortUpload):
-            self._start_task(session.uploads.abort_upload(message.upload_id))
+            if task := session.upload_tasks.get(message.upload_id):
+                task.cancel()
         elif isinstance(message, messages.ReportCorruption):
             self._reader.report_corruption(message.blob_id)
         elif principal.role == "node":
@@ -119,13 +142,14 @@ class BlobServer:
             session.connection.pause_reading()
             self._paused_sessions.add(session)
         self._schedule_keep_alives()
-        self._start_task(self._answer_request(session, request, request_size))
+        task = self._start_task(self._answer_request(session, request))
+        task.add_done_callback(lambda _: self._finish_request(session, request_size))
+        if isinstance(body, messages.UploadBlob):
+            session.upload_tasks[upload_id := body.upload_id] = task
+            task.add_done_callback(lambda _: session.upload_tasks.pop(upload_id, None))
 
-    async def _answer_request(
-        self, session: _Session, request: messages.BlobRequest, request_size: int
-    ) -> None:
-        is_read = isinstance(request.body, messages.ReadChunk)
-        timeout_s = _READ_TIMEOUT_S if is_read else _WRITE_TIMEOUT_S
+    async def _answer_request(self, session: _Session, request: messages.BlobRequest) -> None:
+        timeout_s = _TIMEOUTS_S.get(type(request.body))
         try:
             async with asyncio.timeout(timeout_s):
                 result = await self._execute_request(session, request)
@@ -138,8 +162,6 @@ class BlobServer:
                 self._failures.record_failure(f"cannot serve a blob request: {error}")
         except BlobTransferError as error:
             result = messages.RequestRefused(str(error))
-        finally:
-            self._finish_request(session, request_size)
         session.connection.send(messages.BlobReply(request.request_id, result))
 
     async def _execute_request(
@@ -148,27 +170,65 @@ class BlobServer:
         body = request.body
         if isinstance(body, messages.ReadChunk):
             return await self._reader.read_chunk(body) or messages.BlobMissing()
+        principal = session.connection.principal
+        if isinstance(body, messages.RelayBlob):
+            _check_write_permission(principal, [body.blob_id])
+            return await self._relay_blob(session, body)
         # Issued before storage is touched, so that a concurrent sweep invalidates it.
         receipt = self._issue_receipt()
         if receipt.replica_index == OBJECT_STORAGE_INDEX and not request.is_sole_recipient:
             return messages.SoleRecipientRequired()
         if isinstance(body, messages.FindBlobs):
-            _check_write_permission(session.connection.principal, body.blob_ids)
+            _check_write_permission(principal, body.blob_ids)
             durable_ids = await self._storage.find_durable_blobs(body.blob_ids)
             return messages.BlobsSaved(durable_ids, receipt)
         if isinstance(body, messages.WriteBlobs):
             blob_ids: list[BlobId] = list(body.blobs)
-            _check_write_permission(session.connection.principal, blob_ids)
+            _check_write_permission(principal, blob_ids)
             try:
                 await self._storage.write_blobs(body.blobs)
             finally:
                 self._collector.add_unclaimed(blob_ids)
             return messages.BlobsSaved(blob_ids, receipt)
-        _check_write_permission(session.connection.principal, [body.blob_id])
-        result = await session.uploads.write_chunk(body, receipt)
-        if isinstance(result, messages.BlobsSaved):
-            self._collector.add_unclaimed(result.blob_ids)
-        return result
+        if isinstance(body, messages.SignUpload):
+            # A replica cannot verify these bytes, and runs share a user's code and literals.
+            if principal.role != "node":
+                raise BlobTransferError(f"role={principal.role!r} may not upload to the bucket")
+            return messages.SignedUpload(await self._storage.sign_upload(body.blob_id), receipt)
+        _check_write_permission(principal, [body.blob_id])
+        await self._receive_blob(session, body)
+        return messages.BlobsSaved([body.blob_id], receipt)
+
+    async def _receive_blob(self, session: _Session, body: messages.UploadBlob) -> None:
+        _check_request_count(session)
+        connection, blob_id = session.connection, body.blob_id
+        # An output's ID ends in that of its run.
+        user_name = connection.principal.name.encode()
+        group_id = user_name if is_content_blob(blob_id) else blob_id[1 + DIGEST_SIZE :]
+        flow = Flow(
+            self._scheduler.compute_deadline(group_id, body.blob_size, body.is_background),
+            min(body.available_size, body.blob_size),
+            lambda size: connection.send(messages.Grant(body.upload_id, size), expects_more=False),
+            is_distant=_get_min_round_trip_s(connection) > WINDOW_DURATION_S * 3 / 4,
+        )
+        upload = session.uploads[body.upload_id] = IncomingUpload(body, self._scheduler, flow)
+        try:
+            await upload.save_blob(self._storage)
+        finally:
+            session.uploads.pop(body.upload_id, None)
+            self._collector.add_unclaimed([blob_id])
+
+    async def _relay_blob(self, session: _Session, body: messages.RelayBlob) -> messages.BlobResult:
+        _check_request_count(session)
+        uploads = (upload for upload in session.uploads.values() if upload.blob_id == body.blob_id)
+        source = RelaySource(self._storage, body.blob_id, body.blob_size, next(uploads, None))
+        try:
+            for link in self._get_peer_links():
+                if link.address == body.peer_address:
+                    return await ReplicaUpload(link, MAX_SILENCE_S).stream_blob(source)
+        except CaravelError as error:
+            return messages.RelayFailed(str(error))
+        return messages.RelayFailed(f"peer_address={body.peer_address:.300} is not a member")
 
     def _finish_request(self, session: _Session, request_size: int) -> None:
         session.pending_count -= 1
@@ -191,10 +251,27 @@ class BlobServer:
         self._keep_alive_timer = None
         self._schedule_keep_alives()
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        return task
+
+
+def _get_min_round_trip_s(connection: Connection) -> float:
+    if connection.transport.is_closing():
+        raise BlobTransferError("the connection closed")
+    peer_socket = connection.transport.get_extra_info("socket")
+    tcp_info = peer_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_MIN_RTT.size)
+    return float(_TCP_MIN_RTT.unpack(tcp_info)[0] / 1e6)
+
+
+def _check_request_count(session: _Session) -> None:
+    if session.pending_count > limits.MAX_PENDING_BLOB_UPLOADS:
+        raise BlobTransferError(
+            f"the connection has max_upload_count={limits.MAX_PENDING_BLOB_UPLOADS} "
+            "unfinished uploads; finish or abort one"
+        )
 
 
 def _check_write_permission(principal: Principal, blob_ids: list[BlobId]) -> None:
@@ -203,9 +280,9 @@ def _check_write_permission(principal: Principal, blob_ids: list[BlobId]) -> Non
         raise BlobTransferError(f"role={principal.role!r} may upload only code and literals")
 
 
-def _estimate_memory_size(body: messages.ReadChunk | messages.UploadBody) -> int:
+def _estimate_memory_size(body: messages.RequestBody) -> int:
     if isinstance(body, messages.WriteBlobs):
         return _REQUEST_OVERHEAD_SIZE + sum(map(len, body.blobs.values()))
-    if isinstance(body, messages.WriteChunk):
-        return _REQUEST_OVERHEAD_SIZE + len(body.data)
+    if isinstance(body, messages.UploadBlob | messages.RelayBlob):
+        return 0  # They need further input. Grants bound their memory.
     return limits.BLOB_CHUNK_SIZE

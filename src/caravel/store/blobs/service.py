@@ -19,6 +19,7 @@ from caravel.store.blobs.files import BlobFiles
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, CollectBlobs
 from caravel.store.blobs.link import BlobLink, LinkPool
+from caravel.store.blobs.link_scheduler import LinkScheduler
 from caravel.store.blobs.queues import split_ids
 from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.repair import BlobRepairer
@@ -55,6 +56,7 @@ class BlobService:
         self._is_scan_requested = asyncio.Event()
         self._cleanup = contextlib.ExitStack()
         self._failures = FailureLog()
+        self._scheduler = LinkScheduler()
         self._collector = BlobCollector(host, self._get_peer_links, self._is_scan_requested.set)
         files = BlobFiles(directory, "disk" if config.object_storage is None else "object_storage")
         self._cleanup.callback(files.watcher.close)
@@ -65,7 +67,12 @@ class BlobService:
             self._storage = storage = DiskStorage(files)
             # A copy can arrive after the epoch that deleted its blob, so it is a GC candidate.
             self._repairer = BlobRepairer(
-                storage, host, self._get_peer_links, self._collector.add_released, self._failures
+                storage,
+                host,
+                self._get_peer_links,
+                self._collector.add_released,
+                self._failures,
+                self._scheduler,
             )
             self._auditor = BlobAuditor(
                 files, storage, self._repairer, self._collector.revoke_receipts, self._failures
@@ -90,6 +97,8 @@ class BlobService:
             self._collector,
             self._issue_receipt,
             self._failures,
+            self._scheduler,
+            self._get_peer_links,
         )
         self._cleanup.callback(self._links.close)
         self._cleanup.callback(server.close)

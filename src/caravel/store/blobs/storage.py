@@ -18,7 +18,10 @@ def get_partition_name(blob_id: BlobId) -> str:
 class BlobWriter(Protocol):
     """Writes one blob, which stays invisible until it is committed."""
 
-    async def write_chunk(self, data: memoryview) -> None: ...
+    async def write_chunks(self, chunks: list[memoryview]) -> None: ...
+
+    def read_range(self, offset: int, size: int) -> bytes:
+        """Return bytes that were just written, and so are in the page cache."""
 
     async def commit_blob(self) -> None:
         """Verify the blob's digest, then make the blob durable."""
@@ -38,7 +41,10 @@ class BlobStorage(Protocol):
 
     def open_writer(self, blob_id: BlobId, blob_size: int) -> BlobWriter: ...
 
-    async def read_chunk(self, blob_id: BlobId, offset: int) -> Chunk | None: ...
+    async def sign_upload(self, blob_id: BlobId) -> str:
+        """Return a URL at which a PUT request saves the blob."""
+
+    async def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None: ...
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
         """Delete each blob for the GC epoch that it maps to."""

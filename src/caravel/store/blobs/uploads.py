@@ -1,74 +1,105 @@
-"""The unfinished multi-chunk uploads of one connection."""
+"""Receives one streamed blob, and offers its bytes for a relay to another replica."""
 
 import asyncio
-from dataclasses import dataclass, field
 
-from caravel.protocol.blob_messages import BlobsSaved, ChunkAccepted, WriteChunk
+from caravel.protocol.blob_messages import UploadBlob
 from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.limits import MAX_BLOB_UPLOADS_PER_CONNECTION
-from caravel.protocol.tasks import BlobReceipt
+from caravel.protocol.limits import BLOB_CHUNK_SIZE
+from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.storage import BlobStorage, BlobWriter
 
 
-@dataclass
-class _Upload:
-    blob_id: BlobId
-    blob_size: int
-    writer: BlobWriter
-    receipt: BlobReceipt  # Issued before the first write.
-    written_size: int = 0
-    # Waiters acquire it in arrival order, which is the order of the chunks.
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+class IncomingUpload:
+    def __init__(self, request: UploadBlob, scheduler: LinkScheduler, flow: Flow) -> None:
+        self.blob_id, self.blob_size = request.blob_id, request.blob_size
+        self.writer: BlobWriter | None = None
+        self.written_size = 0
+        self.is_finished = False
+        self.has_progress = asyncio.Event()
+        self._scheduler = scheduler
+        self._flow = flow
+        self._chunks: list[memoryview] = []
+        self._counted_size = 0  # The part of the received bytes that counts as unwritten.
+        self._has_chunks = asyncio.Event()
 
+    def set_available_size(self, size: int) -> None:
+        self._flow.available_size = min(size, self.blob_size)
+        self._scheduler.send_grants()
 
-class UploadTable:
-    def __init__(self, storage: BlobStorage) -> None:
-        self._storage = storage
-        self._uploads: dict[int, _Upload] = {}
+    def add_chunk(self, data: memoryview) -> None:
+        """Bytes beyond the grant are dropped, so such an upload never passes verification."""
+        flow = self._flow
+        if flow.received_size + len(data) > flow.granted_size or not data:
+            return
+        self._chunks.append(data)
+        # A blob that is written whole counts once it is complete: it needs grants until then.
+        if self.writer is not None or flow.received_size + len(data) == self.blob_size:
+            self._count_unwritten_size(flow.received_size + len(data) - self.written_size)
+            self._has_chunks.set()
+        self._scheduler.record_arrival(flow, len(data))
 
-    async def write_chunk(
-        self, chunk: WriteChunk, receipt: BlobReceipt
-    ) -> BlobsSaved | ChunkAccepted:
-        upload = self._uploads.get(chunk.upload_id) or self._open_upload(chunk, receipt)
-        is_last = chunk.offset + len(chunk.data) >= upload.blob_size
-        if is_last:
-            # With all data here, finishing is cheaper than a repair even if the sender has left.
-            del self._uploads[chunk.upload_id]
+    async def save_blob(self, storage: BlobStorage) -> None:
         try:
-            async with upload.lock:
-                if chunk.offset != upload.written_size:
-                    raise BlobTransferError(
-                        f"offset={chunk.offset} does not follow written_size={upload.written_size}"
-                    )
-                await upload.writer.write_chunk(chunk.data)
-                upload.written_size += len(chunk.data)
-                if not is_last:
-                    return ChunkAccepted()
-                await upload.writer.commit_blob()
-                return BlobsSaved([upload.blob_id], upload.receipt)
+            if not await storage.find_durable_blobs([self.blob_id]):
+                if self.blob_size > BLOB_CHUNK_SIZE:
+                    self.writer = storage.open_writer(self.blob_id, self.blob_size)
+                with self._scheduler.open_flow(self._flow):
+                    await self._write_chunks(storage)
         except BaseException:
-            self._uploads.pop(chunk.upload_id, None)
-            await upload.writer.abort_blob()
+            self._flow.granted_size = 0
+            if self.writer is not None:
+                await self.writer.abort_blob()
             raise
+        finally:
+            self._count_unwritten_size(0)
+            self.is_finished, self._chunks = True, []
+            self.has_progress.set()
 
-    async def abort_upload(self, upload_id: int) -> None:
-        if (upload := self._uploads.pop(upload_id, None)) is not None:
-            await upload.writer.abort_blob()
+    async def _write_chunks(self, storage: BlobStorage) -> None:
+        while self.written_size < self.blob_size:
+            await self._has_chunks.wait()
+            self._has_chunks.clear()
+            chunks, self._chunks = self._chunks, []
+            if self.writer is None:
+                await storage.write_blobs({self.blob_id: memoryview(b"".join(chunks))})
+                return
+            await self.writer.write_chunks(chunks)
+            self.written_size += sum(map(len, chunks))
+            self._count_unwritten_size(self._flow.received_size - self.written_size)
+            self.has_progress.set()
+            self.has_progress.clear()
+        assert self.writer is not None
+        await self.writer.commit_blob()
 
-    async def abort_all(self) -> None:
-        for upload_id in list(self._uploads):
-            await self.abort_upload(upload_id)
+    def _count_unwritten_size(self, size: int) -> None:
+        difference, self._counted_size = size - self._counted_size, size
+        self._scheduler.add_unwritten_size(difference)
 
-    def _open_upload(self, chunk: WriteChunk, receipt: BlobReceipt) -> _Upload:
-        if chunk.offset != 0:
-            raise BlobTransferError(f"upload_id={chunk.upload_id} was aborted; start it again")
-        if len(self._uploads) >= MAX_BLOB_UPLOADS_PER_CONNECTION:
-            raise BlobTransferError(
-                f"the connection has max_upload_count={MAX_BLOB_UPLOADS_PER_CONNECTION} "
-                "unfinished uploads; finish or abort one"
-            )
-        writer = self._storage.open_writer(chunk.blob_id, chunk.blob_size)
-        upload = _Upload(chunk.blob_id, chunk.blob_size, writer, receipt)
-        self._uploads[chunk.upload_id] = upload
-        return upload
+
+class RelaySource:
+    """A `BlobSource` that reads back what `upload` has written, so a slow peer costs no memory."""
+
+    def __init__(
+        self, storage: BlobStorage, blob_id: BlobId, blob_size: int, upload: IncomingUpload | None
+    ) -> None:
+        self.blob_id, self.blob_size = blob_id, blob_size
+        self._storage = storage
+        self._upload = upload
+
+    def get_available_size(self) -> int:
+        upload = self._upload
+        return self.blob_size if upload is None or upload.is_finished else upload.written_size
+
+    async def wait_for_data(self, offset: int) -> None:
+        while self._upload is not None and self.get_available_size() <= offset:
+            await self._upload.has_progress.wait()
+
+    async def read_range(self, offset: int, size: int) -> memoryview:
+        upload = self._upload
+        if upload is not None and upload.writer is not None and not upload.is_finished:
+            return memoryview(upload.writer.read_range(offset, size))
+        chunk = await self._storage.read_chunk(self.blob_id, offset, size)
+        if chunk is None or chunk.blob_size != self.blob_size:
+            raise BlobTransferError(f"blob_id={self.blob_id.hex()} has not arrived for its relay")
+        return chunk.data

@@ -1,0 +1,112 @@
+"""Reads a blob from one replica."""
+
+import asyncio
+import contextlib
+import ctypes
+import mmap
+import sys
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+
+from caravel.protocol.blob_messages import (
+    Chunk,
+    ReadChunk,
+    ReportCorruption,
+)
+from caravel.protocol.errors import BlobMissingError, BlobTransferError
+from caravel.protocol.identifiers import BlobId, RunId
+from caravel.protocol.limits import (
+    BLOB_CHUNK_SIZE,
+    BLOB_WINDOW_CHUNK_COUNT,
+)
+from caravel.store.blobs.concurrency import run_pipelined
+from caravel.store.blobs.link import BlobLink
+from caravel.store.blobs.verification import BlobVerifier
+
+_MADV_POPULATE_WRITE = 23
+
+
+class ReplicaDownload:
+    """One attempt to read a blob from one replica."""
+
+    def __init__(
+        self,
+        link: BlobLink,
+        run_id: RunId | None,
+        blob_id: BlobId,
+        silence_timeout_s: float,
+        read_token: bytes = b"",
+    ) -> None:
+        self._read_token = read_token
+        self.reserve_link: Callable[[], AbstractAsyncContextManager[None]] = contextlib.nullcontext
+        self._link = link
+        self._run_id = run_id
+        self._blob_id = blob_id
+        self._silence_timeout_s = silence_timeout_s
+
+    async def read_blob(self, allocate: Callable[[int], memoryview] | None) -> memoryview:
+        first_chunk = await self.read_chunk(0)
+        blob_size = first_chunk.blob_size
+        buffer = allocate(blob_size) if allocate else _allocate_buffer(blob_size)
+        if len(buffer) < blob_size:
+            # `allocate` returned a buffer of the committed size, which this copy exceeds.
+            raise self._report_corruption()
+
+        async def copy_chunk(offset: int, data: memoryview) -> None:
+            buffer[offset : offset + len(data)] = data
+
+        await self.stream_chunks(first_chunk, copy_chunk)
+        return buffer[:blob_size]
+
+    async def read_chunk(self, offset: int) -> Chunk:
+        request = ReadChunk(self._run_id, self._blob_id, offset, self._read_token)
+        async with self.reserve_link(), self._link.read_slots:
+            result = await self._link.send_request(request, self._silence_timeout_s)
+        if not isinstance(result, Chunk):
+            raise BlobMissingError(f"address={self._link.address} has no copy")
+        return result
+
+    async def stream_chunks(
+        self, first_chunk: Chunk, on_chunk: Callable[[int, memoryview], Awaitable[None]]
+    ) -> None:
+        """Pass each offset and chunk to `on_chunk` in order, then verify the digest."""
+        verifier = BlobVerifier(self._blob_id)
+        received_size = 0
+
+        async def consume_chunk(chunk: Chunk) -> None:
+            nonlocal received_size
+            if chunk.blob_size != first_chunk.blob_size:
+                raise BlobTransferError(f"address={self._link.address} replaced its copy")
+            verifier.add_chunk(chunk.data)
+            await on_chunk(received_size, chunk.data)
+            received_size += len(chunk.data)
+
+        await consume_chunk(first_chunk)
+        if offsets := range(BLOB_CHUNK_SIZE, first_chunk.blob_size, BLOB_CHUNK_SIZE):
+            await run_pipelined(self.read_chunk, offsets, BLOB_WINDOW_CHUNK_COUNT, consume_chunk)
+        if not verifier.is_intact():
+            raise self._report_corruption()
+
+    def _report_corruption(self) -> BlobMissingError:
+        self._link.send_notice(ReportCorruption(self._blob_id))
+        return BlobMissingError(f"address={self._link.address} has a corrupt copy")
+
+
+def _allocate_buffer(size: int) -> memoryview:
+    # `bytearray` zeroes all its pages at once, which would stall the event loop for a large blob.
+    if size <= BLOB_CHUNK_SIZE:
+        return memoryview(bytearray(size))
+    buffer = mmap.mmap(-1, size, access=mmap.ACCESS_COPY)
+    if sys.platform == "linux":
+        asyncio.get_running_loop().run_in_executor(None, _populate_pages, buffer)
+    return memoryview(buffer)
+
+
+def _populate_pages(buffer: mmap.mmap) -> None:
+    """Take the page faults, half the cost of a read, off the event loop. A failure is harmless."""
+    madvise = ctypes.CDLL(None).madvise
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    # Each call holds a lock that other threads need to allocate memory.
+    for offset in range(0, len(buffer), BLOB_CHUNK_SIZE):
+        size = min(BLOB_CHUNK_SIZE, len(buffer) - offset)
+        madvise(ctypes.c_void_p(address + offset), ctypes.c_size_t(size), _MADV_POPULATE_WRITE)

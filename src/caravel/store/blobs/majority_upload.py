@@ -1,0 +1,117 @@
+"""Makes blobs durable on a majority of a shard's disks, with one copy on the writer's link."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Awaitable, Callable
+
+from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
+from caravel.protocol.tasks import BlobReceipt
+from caravel.store.blobs.concurrency import cancel_tasks
+from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink
+from caravel.store.blobs.sending import BufferSource, ReplicaUpload, UploadPart
+
+# Calls its second argument with the link of a replica index until that succeeds.
+Retrier = Callable[[int, Callable[[BlobLink], Awaitable[BlobReceipt]]], Awaitable[BlobReceipt]]
+
+HEDGE_DELAY_S = 0.3
+_MIN_EXPECTED_RATE = 40e6
+_STRAGGLER_TIMEOUT_S = 0.5
+
+
+class MajorityUpload:
+    """The first of `links` gets the large blobs, and relays them to the rest of a majority.
+
+    The other replicas copy them once they are referenced. If the upload takes long, they get them
+    at the lowest priority. If they finish first even so, or after a failure, the writer sends
+    to every replica itself.
+    """
+
+    def __init__(self, links: dict[int, BlobLink], parts: list[UploadPart], retry: Retrier) -> None:
+        self._links = links
+        self._parts = parts
+        self._retry = retry
+        self._majority_count = len(links) // 2 + 1
+        self._streamed_size = sum(part.blob_size for part in parts if type(part) is BufferSource)
+        self._is_direct = asyncio.Event()
+        self._receipts: dict[int, BlobReceipt] = {}
+
+    async def collect_receipts(self) -> list[BlobReceipt]:
+        first_index, *other_indices = self._links
+        other_indices.sort(key=lambda index: (self._links[index].is_suspected, random.random()))
+        relayed_indices = other_indices[: self._majority_count - 1]
+        if self._streamed_size:
+            uploads = {self._send_directly(first_index): first_index}
+            for index in other_indices:
+                if index in relayed_indices:
+                    uploads[self._send_through_relay(index, first_index)] = index
+                    uploads[self._send_after_failure(index)] = index
+                else:
+                    uploads[self._send_as_hedge(index)] = index
+        else:
+            uploads = {self._send_directly(index): index for index in self._links}
+        tasks = {asyncio.create_task(upload): index for upload, index in uploads.items()}
+        try:
+            await self._wait_for_majority(tasks)
+        finally:
+            await cancel_tasks(tasks)
+        if self._streamed_size:
+            for index in {first_index, *relayed_indices} - self._receipts.keys():
+                self._links[index].record_failure("other replicas were faster")
+        return list(self._receipts.values())
+
+    async def _send_directly(self, index: int, is_background: bool = False) -> BlobReceipt | None:
+        async def send_parts(link: BlobLink) -> BlobReceipt:
+            upload = ReplicaUpload(link, MAX_SILENCE_S, is_background=is_background)
+            try:
+                return await upload.send_parts(self._parts)
+            except (BlobTransferError, *REJECTION_ERRORS):
+                if not is_background:
+                    self._is_direct.set()
+                raise
+
+        return await self._retry(index, send_parts)
+
+    async def _send_through_relay(self, index: int, relay_index: int) -> BlobReceipt | None:
+        link, relay_link = self._links[index], self._links[relay_index]
+        with contextlib.suppress(BlobTransferError, *REJECTION_ERRORS):
+            upload = ReplicaUpload(link, MAX_SILENCE_S, relay_link=relay_link)
+            return await upload.send_parts(self._parts)
+        self._is_direct.set()
+        return None
+
+    async def _send_after_failure(self, index: int) -> BlobReceipt | None:
+        await self._is_direct.wait()
+        return await self._send_directly(index)
+
+    async def _send_as_hedge(self, index: int) -> BlobReceipt | None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HEDGE_DELAY_S + self._streamed_size / _MIN_EXPECTED_RATE):
+                await self._is_direct.wait()
+        receipt = await self._send_directly(index, is_background=not self._is_direct.is_set())
+        asyncio.get_running_loop().call_later(HEDGE_DELAY_S, self._is_direct.set)
+        return receipt
+
+    async def _wait_for_majority(self, tasks: dict[asyncio.Task[BlobReceipt | None], int]) -> None:
+        pending, failed_indices = set(tasks), set()
+        while pending and len(self._receipts) < len(self._links):
+            timeout_s = None
+            if len(self._receipts) >= self._majority_count:
+                epochs = [receipt.gc_epoch for receipt in self._receipts.values()]
+                if self._streamed_size or epochs.count(max(epochs)) >= self._majority_count:
+                    return
+                # A fast replica that lags behind the log would make every attempt's receipts stale.
+                timeout_s = _STRAGGLER_TIMEOUT_S
+            done, pending = await asyncio.wait(
+                pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+            )
+            if not done:
+                return
+            for task in done:
+                if (error := task.exception()) is not None:
+                    failed_indices.add(tasks[task])
+                    is_possible = len(self._links) - len(failed_indices) >= self._majority_count
+                    if isinstance(error, SharedBlobStorageError) or not is_possible:
+                        raise error
+                elif (receipt := task.result()) is not None:
+                    self._receipts[tasks[task]] = receipt

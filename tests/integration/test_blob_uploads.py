@@ -1,0 +1,120 @@
+"""The path and the order of large uploads."""
+
+import asyncio
+import os
+
+import pytest
+
+from caravel.protocol.blob_messages import WriteChunk
+from caravel.protocol.identifiers import build_output_blob_id, compute_digest, generate_run_id
+from caravel.protocol.limits import MIB
+from caravel.store.blobs import majority_upload
+from caravel.store.blobs.files import PartialFile
+from caravel.store.blobs.link import BlobLink
+from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
+from tests.blob_shard import TIMEOUT_S, generate_blob, open_blob_shard, run_in_event_loop
+from tests.integration.test_blob_service import block_method
+from tests.support import wait_until_async
+
+
+@pytest.fixture
+def without_hedging(monkeypatch):
+    monkeypatch.setattr(majority_upload, "HEDGE_DELAY_S", TIMEOUT_S)
+
+
+@pytest.mark.parametrize("size", [100_000, MIB, 9 * MIB + 1])
+@run_in_event_loop
+async def test_writer_sends_one_copy(tmp_path, monkeypatch, without_hedging, size):
+    sent_chunks, send_notice = [], BlobLink.send_notice
+
+    def record_chunk(link, message):
+        if isinstance(message, WriteChunk):
+            sent_chunks.append((link, len(message.data)))
+        send_notice(link, message)
+
+    monkeypatch.setattr(BlobLink, "send_notice", record_chunk)
+    blob_id, data = generate_blob(size)
+    async with open_blob_shard(tmp_path) as shard:
+        receipts = await shard.upload_blobs({blob_id: data})
+        copies = [shard.replicas[receipt.replica_index].read_copy(blob_id) for receipt in receipts]
+        assert copies == [data] * 2
+        writer_links = shard.client._links._links.values()
+        assert sum(chunk_size for link, chunk_size in sent_chunks if link in writer_links) == size
+        assert shard.commit_blobs([blob_id], receipts)
+        await wait_until_async(lambda: shard.count_copies(blob_id) == 3)
+
+
+@pytest.mark.parametrize("fault", ["hung", "failing"])
+@pytest.mark.parametrize("position", [0, 1])
+@run_in_event_loop
+async def test_bad_disk_in_the_chain_stalls_no_upload(tmp_path, monkeypatch, fault, position):
+    write_chunks, disks = PartialFile.write_chunks, []
+    gate = block_method(monkeypatch, PartialFile, "write_chunks")
+    write_when_open = PartialFile.write_chunks
+
+    def write_with_fault(file, chunks):
+        if file._files not in disks:
+            disks.append(file._files)
+        if disks.index(file._files) != position:
+            return write_chunks(file, chunks)
+        if fault == "failing":
+            raise OSError("injected write error")
+        return write_when_open(file, chunks)
+
+    monkeypatch.setattr(PartialFile, "write_chunks", write_with_fault)
+    blob_id, data = generate_blob(3 * MIB)
+    async with open_blob_shard(tmp_path) as shard:
+        try:
+            receipts = await shard.upload_blobs({blob_id: data}, TIMEOUT_S / 2)
+        finally:
+            gate.opened.set()
+        assert shard.commit_blobs([blob_id], receipts)
+        assert await shard.read_blob(blob_id) == data
+
+
+@run_in_event_loop
+async def test_small_run_overtakes_the_tiles_of_a_large_run(tmp_path, monkeypatch, without_hedging):
+    tiles = dict(generate_blob(2 * MIB) for _ in range(90))
+    data = os.urandom(2 * MIB)
+    small_blobs = {build_output_blob_id(generate_run_id(0), compute_digest(data)): data}
+    async with open_blob_shard(tmp_path) as shard:
+        schedulers = [replica.service._scheduler for replica in shard.replicas]
+        gate = block_method(monkeypatch, PartialFile, "write_chunks")
+        uploads = [asyncio.create_task(shard.upload_blobs(dict([tile]))) for tile in tiles.items()]
+        small_upload = asyncio.create_task(shard.upload_blobs(small_blobs))
+        await wait_until_async(lambda: sum(len(item._flows) for item in schedulers) > len(tiles))
+        gate.opened.set()
+        await small_upload
+        assert sum(not upload.done() for upload in uploads) > len(tiles) / 3
+        await asyncio.gather(*uploads)
+
+
+@run_in_event_loop
+async def test_grants_are_bounded_and_pass_over_silent_senders():
+    scheduler = LinkScheduler()
+    flows = [Flow(deadline, 100 * MIB, lambda _: None) for deadline in range(4)]
+    with (
+        scheduler.open_flow(flows[0]),
+        scheduler.open_flow(flows[1]),
+        scheduler.open_flow(flows[3]),
+        scheduler.open_flow(flows[2]),
+    ):
+        assert 0 < sum(flow.granted_size for flow in flows) <= 2 * MIB
+        assert flows[2].granted_size == 0
+        await wait_until_async(lambda: flows[3].granted_size)
+        assert flows[2].granted_size >= flows[3].granted_size
+
+
+@run_in_event_loop
+async def test_cancelled_upload_leaves_no_file_and_no_grant(tmp_path, monkeypatch):
+    async with open_blob_shard(tmp_path) as shard:
+        gate = block_method(monkeypatch, PartialFile, "write_chunks")
+        upload = asyncio.create_task(shard.upload_blobs(dict([generate_blob(40 * MIB)])))
+        await wait_until_async(lambda: gate.callers)
+        upload.cancel()
+        gate.opened.set()
+        schedulers = [replica.service._scheduler for replica in shard.replicas]
+        await wait_until_async(
+            lambda: not any(item._flows or item._unwritten_size for item in schedulers)
+        )
+        await wait_until_async(lambda: not list(tmp_path.glob("*/v1/partial/*")))
