@@ -141,6 +141,7 @@ class Environment:
         assert error is not None
         if not self._is_repeating_imports or error is self._error or type(error) is MemoryError:
             raise error
+        self._file_protection.trace_library_calls()
         self._has_missing_package |= isinstance(error, ImportError)
         cause = "".join(traceback.format_exception_only(error)).strip()
         text = f"{frame.f_code.co_filename}:{frame.f_lineno} fails on this worker ({cause:.500})"

@@ -10,17 +10,43 @@ from types import FrameType
 from typing import Any
 
 from caravel.executor.mappings import create_memfd
-from caravel.serialization.context.user_code import is_requested_by_user
+from caravel.serialization.context.user_code import is_requested_by_user, is_user_file
 
 _open_file = builtins.open
 _REMOVAL_EVENTS = frozenset({"os.remove", "os.rmdir", "os.rename", "os.truncate", "shutil.rmtree"})
 _TRANSPARENT_PACKAGE_NAMES = frozenset({"codecs", "gzip", "os", "pathlib", "shutil"})
+_MODE_PARAMETER_NAMES = frozenset({"kwargs", "mode", "overwrite"})
+_OVERWRITING_MODES = frozenset({"w", "w+", "wb", "wt", "w+b"})
 # Bytecode without these words calls no function that the hook would stop.
 _OPERATION_WORDS = b"open write_ save rm move unlink rename replace copy".split()
 
 
 class RepeatedWriteError(RuntimeError):
     """Not an `OSError`, which `shutil.rmtree(ignore_errors=True)` would suppress."""
+
+
+def _refuse_overwriting_call(frame: FrameType, event: str, argument: object) -> None:
+    """Stop a call such as `rasterio.open(path, "w")`, whose native or remote write has no hook."""
+    code = frame.f_code
+    if _MODE_PARAMETER_NAMES.isdisjoint(code.co_varnames) or is_user_file(code.co_filename):
+        return
+    package_name = str(frame.f_globals.get("__name__")).partition(".")[0]
+    if package_name in sys.stdlib_module_names or package_name == "caravel":
+        return
+    arguments = dict(frame.f_locals)
+    if type(arguments.get("kwargs")) is dict:  # Zarr unpacks them in another thread.
+        arguments |= arguments.pop("kwargs")
+    mode = arguments.pop("mode", None)
+    if (type(mode) is str and mode in _OVERWRITING_MODES) or arguments.get("overwrite") is True:
+        for path in filter(_is_existing_path, arguments.values()):
+            if is_requested_by_user(frame):
+                raise RepeatedWriteError(f"workers do not repeat {code.co_name} of path={path!r}")
+
+
+def _is_existing_path(value: object) -> bool:
+    if not isinstance(value, str | os.PathLike):
+        return False
+    return "://" in str(value) or (os.path.exists(value) and os.path.getsize(value) > 0)
 
 
 class FileProtection:
@@ -37,9 +63,12 @@ class FileProtection:
         """Discard what the block writes to existing files. Those left open then serve tasks."""
         self._is_enabled = True
         vars(builtins)["open"] = vars(io)["open"] = self._open_diverted_file
+        previous_tracer = sys.gettrace()
+        self.trace_library_calls()
         try:
             yield
         finally:
+            sys.settrace(previous_tracer)
             self._is_enabled = False
             for namespace in (vars(builtins), vars(io)):
                 if namespace["open"] == self._open_diverted_file:
@@ -50,6 +79,11 @@ class FileProtection:
                     file.flush()
                     os.dup2(descriptor, file.fileno(), inheritable=False)
                 os.close(descriptor)
+
+    def trace_library_calls(self) -> None:
+        """Call this again after each error, since Python then removes the trace function."""
+        if self._is_enabled:
+            sys.settrace(_refuse_overwriting_call)
 
     def _open_diverted_file(self, file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
         if not (

@@ -70,7 +70,9 @@ class _ProcessSettings:
         if "levels" not in cache:
             loggers: dict[str, Any] = {"": logging.root, **logging.root.manager.loggerDict}
             cache["levels"] = {
-                name: item.level for name, item in loggers.items() if getattr(item, "level", 0)
+                name: item.level
+                for name, item in sorted(loggers.items())
+                if getattr(item, "level", 0)
             }
         levels: dict[str, int] = cache["levels"]
         return levels

@@ -240,6 +240,7 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     ("rich", "ConsoleThreadLocals"): lambda value: (type(value), (value.theme_stack,)),
     ("_csv", "Dialect"): _reduce_csv_dialect,
     ("joblib", "_Sentinel"): _reduce_joblib_default,
+    ("loguru", "Core"): lambda _: (pkgutil.resolve_name, ("loguru:logger._core",)),
     ("rasterio", "CRS"): _reduce_crs,
 }
 
