@@ -21,7 +21,8 @@ Figures in this table are from single trials on a loaded machine.
 | | Asynchronous write protection of userfaultfd, read with `PAGEMAP_SCAN` | Chosen: 3 µs with huge pages and 15 µs without. It sees writes by system calls too. |
 
 The scan is skipped while the process has had no page fault. Shared mappings are always read in full. A value
-that is costly to compare keeps the intervals of 0.2.1, but only after about 0.2 s of exact comparisons.
+that is costly to compare first kept the intervals of 0.2.1 after about 0.2 s of exact comparisons. That could still miss a
+change, so [every bind now compares](direct-call-check.md).
 
 ## Cost
 

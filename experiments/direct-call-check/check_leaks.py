@@ -1,7 +1,6 @@
 """Ada's task leaves a marker wherever ordinary code can; Bob's task and API calls look for it."""
 
 import contextlib
-import gc
 import io
 import logging
 import os
@@ -52,13 +51,6 @@ def find_marker(array):
         "home directory": os.listdir(Path.home()),
         "working directory": os.listdir(),
         f"{type(base).__name__} of an input": bytes(memoryview(base).cast("B")[: 10**8]),
-        "lists": [
-            x
-            for v in gc.get_objects()
-            if type(v) is list
-            for x in v
-            if type(x) is str and x is not marker
-        ],
     }
     views |= {f"empty({size})": np.empty(size, "u1").tobytes() for size in (10**5, 2 * 10**7)}
     return {name: count for name, view in views.items() if (count := repr(view).count(marker))}

@@ -215,6 +215,11 @@ def _reduce_joblib_default(sentinel: object) -> Any:
     return operator.getitem, (reference, name)
 
 
+def _reduce_mock_call(call: Any) -> Any:
+    arguments = Call(getattr, tuple, "__new__"), type(call), tuple(call)
+    return operator.call, arguments, (vars(call), None), None, None, set_instance_state
+
+
 def _reduce_crs(crs: Any) -> Any:
     """Rasterio's own pickle has only the WKT, which changes the `repr`."""
     if (code := getattr(crs, "_epsg", None)) and crs.from_epsg(code).to_wkt() == crs.to_wkt():
@@ -241,6 +246,7 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     ("_csv", "Dialect"): _reduce_csv_dialect,
     ("joblib", "_Sentinel"): _reduce_joblib_default,
     ("loguru", "Core"): lambda _: (pkgutil.resolve_name, ("loguru:logger._core",)),
+    ("unittest", "_Call"): _reduce_mock_call,
     ("rasterio", "CRS"): _reduce_crs,
 }
 
