@@ -14,7 +14,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from caravel.protocol import limits
 
 MAX_DELAY_S = 20.0
-"""After this wait, a transfer of the lowest priority precedes every new one."""
+"""After this wait, a transfer of the lowest priority precedes those of new large runs."""
 
 # The bytes in flight are those that arrive in this time, which therefore bounds the link's queue.
 WINDOW_DURATION_S = 0.01
@@ -27,6 +27,7 @@ _RATE_DECAY = 0.9
 _NOMINAL_RATE = 50e6
 # A grant that is still unused after this time does not count: its sender is slow or paused.
 _GRANT_TIMEOUT_S = 0.1
+_MIN_REPAIR_DELAY_S = 1.0  # Even an overdue repair yields to a small run.
 _MIN_GRANT_SIZE = 128 * limits.KIB
 
 
@@ -78,14 +79,15 @@ class LinkScheduler:
 
     @contextlib.asynccontextmanager
     async def reserve_link(self, deadline: float, size: int) -> AsyncIterator[None]:
-        """Wait until a reply of `size` bytes may be requested."""
+        """Wait until a repair may request a reply of `size` bytes."""
         is_granted = asyncio.Event()
 
         def take_whole_size(_: int) -> None:
             flow.granted_size = size
             is_granted.set()
 
-        flow = Flow(deadline, size, take_whole_size)
+        min_deadline = asyncio.get_running_loop().time() + _MIN_REPAIR_DELAY_S
+        flow = Flow(max(deadline, min_deadline), size, take_whole_size)
         with self.open_flow(flow):
             await is_granted.wait()
             yield
