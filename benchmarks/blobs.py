@@ -13,6 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import uvloop
 
 import caravel
@@ -109,6 +110,7 @@ async def measure_case(cluster, client, samples, case_name):
     latencies_s = collect_latencies(samples, started_at, started_at + upload_s)
     read_s = await time_call(run_pipelined(read_blob, list(blobs), window_size))
     replica_pids = [node.pid for node in cluster.list_nodes() if node.role == "store"]
+    replica_pids += [child.pid for pid in replica_pids for child in psutil.Process(pid).children()]
     replica_peak_mb = max(map(read_peak_memory_size, replica_pids)) / 1e6
     print(
         f"{case_name:6} {plain_s=:.3f} {upload_s=:.3f} {read_s=:.3f} {replica_peak_mb=:.0f} "

@@ -16,7 +16,9 @@ def build_ring_reports(leader_indices, unverified_host_index=None):
         for replica_index in range(3):
             host_index = (shard_index + replica_index) % len(leader_indices)
             is_verified = host_index != unverified_host_index
-            status = Mock(term=1, is_leader=replica_index == leader_index, is_verified=is_verified)
+            status = Mock(
+                term=1, is_leader=replica_index == leader_index, is_log_verified=is_verified
+            )
             status.is_disk_full = False
             address = f"host-{host_index}:{7400 + shard_index}"
             reports.append(ReplicaReport(shard_index, replica_index, address, status, None))

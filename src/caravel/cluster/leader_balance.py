@@ -107,7 +107,7 @@ def _start_transfers(config: ClusterConfig, targets: list[ReplicaReport]) -> Non
 def _can_lead(report: ReplicaReport) -> bool:
     return (
         (status := report.status) is not None
-        and status.is_verified
+        and status.is_log_verified
         and status.leader_index is not None  # None if it is partitioned from the leader.
         and not status.is_disk_full
     )

@@ -121,7 +121,6 @@ BLOB_CHUNK_SIZE = 1 * MIB
 BLOB_WINDOW_CHUNK_COUNT = 8
 MAX_BLOB_BATCH_COUNT = 512  # Blob IDs in one request, GC entry or reference query.
 MAX_BLOB_READS_PER_CONNECTION = 32
-MAX_BLOB_UPLOADS_PER_CONNECTION = 8  # Unfinished uploads of blobs that span several chunks.
 MAX_PENDING_BLOB_UPLOADS = 8192  # Per connection. One that waits for a grant holds no data.
 MAX_UNWRITTEN_BLOB_SIZE = 16 * MIB  # Per replica; past it the replica grants no further bytes.
 MAX_CONCURRENT_BUCKET_UPLOADS = 8  # Per worker.
