@@ -24,26 +24,6 @@ TEST_MODULES = [
     "xarray.tests.test_dask",
 ]
 EXCLUSIONS = {
-    "stores into an in-memory array, which is refused": [
-        "test_memmap",
-        "test_store",
-        "test_store_compute_false",
-        "test_store_delayed_target",
-        "test_store_locks_count_calls[False]",
-        "test_store_locks_count_calls[True]",
-        "test_store_regions",
-        "test_zarr_existing_array",
-        "test_zarr_regions",
-        "test_zarr_risky_shards_warns",
-        *(f"test_zarr_to_zarr_shards[{region}]" for region in ("None", "all", "half")),
-    ],
-    "passes a thread lock to a task": [
-        "test_from_array_with_lock[False]",
-        "test_from_array_with_lock[True]",
-        "test_normalize_token_with_backend",
-        "test_zarr_sharding_roundtrip[chunks0-shards0]",
-        "test_zarr_sharding_roundtrip[chunks1-shards1]",
-    ],
     "expects a task to assign a variable of the client": [
         "test_from_array_getitem[False-True]",
         "test_from_array_getitem[True-True]",

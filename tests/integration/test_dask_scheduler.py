@@ -2,7 +2,7 @@ import dataclasses
 import errno
 import operator
 import pickle
-from pathlib import Path
+import warnings
 
 import dask
 import dask.array as da
@@ -71,39 +71,71 @@ def test_dataframe_shuffles_need_no_configuration(build_frame):
     assert dask.compute(frame.size, frame.index.size) == (expected.size, len(expected))
 
 
-def test_bag_shuffle_through_local_disk_is_refused():
-    numbers = db.from_sequence(range(10), npartitions=3)
-    with pytest.raises(caravel.GraphError, match="local disk"):
-        numbers.groupby(lambda number: number % 2).compute()
-    with dask.config.set({"dataframe.shuffle.method": "tasks"}):
-        groups = numbers.groupby(lambda number: number % 2).compute()
-    assert {key: sum(items) for key, items in groups} == {0: 20, 1: 25}
+@pytest.mark.parametrize(("input_count", "output_count"), [(1, 1), (3, 3), (20, 2), (18, 37)])
+def test_bag_groupby_needs_no_configuration(input_count, output_count):
+    @dataclasses.dataclass(frozen=True)
+    class TileKey:
+        zone: str
+
+    numbers = db.range(200, npartitions=input_count).map(abs)
+    groups = numbers.groupby(lambda number: TileKey(str(number % 7)), npartitions=output_count)
+    expected = [(str(zone), list(range(zone, 200, 7))) for zone in range(7)]
+    assert sorted(groups.starmap(lambda key, items: (key.zone, items))) == expected
 
 
-def test_store_refuses_lost_and_unsynchronized_writes(tmp_path):
-    class MemoryTarget(list):
-        def __setitem__(self, index, chunk):
-            self.append(chunk)
+def test_shuffled_dataframe_converts_to_other_collections(tmp_path):
+    table = pd.DataFrame({"key": np.arange(100) * 37 % 101, "value": np.arange(100)})
+    frame = dd.from_pandas(table, npartitions=4).set_index("key")
+    expected = table.set_index("key").sort_index()
+    assert frame.value.to_dask_array().compute().tolist() == expected.value.tolist()
+    frame.to_csv(tmp_path / "table.csv", single_file=True)
+    pd.testing.assert_frame_equal(pd.read_csv(tmp_path / "table.csv", index_col="key"), expected)
 
-    @dataclasses.dataclass
-    class DirectoryTarget:
-        directory: Path
 
-        def __setitem__(self, index, chunk):
-            self.is_open = True  # Zarr arrays also change their state when they are written.
-            np.save(self.directory / f"{index[0].start}.npy", chunk)
+@pytest.mark.parametrize(
+    "build_collection",
+    [
+        lambda bag: bag,
+        lambda bag: bag.sum(),
+        lambda bag: bag.repartition(2),
+        lambda bag: bag.persist().map(str),
+        lambda bag: db.concat([bag, db.range(3, npartitions=1)]),
+        lambda bag: dask.delayed(sorted)(bag.groupby(bool).pluck(1).map(sorted)),
+    ],
+)
+def test_partitions_may_be_generators(build_collection):
+    bag = db.range(12, npartitions=4)
+    lazy_bag = bag.map_partitions(lambda items: (item * 2 for item in items))
+    with dask.config.set(scheduler="sync"):
+        expected = build_collection(bag.map(operator.mul, 2)).compute()
+    assert build_collection(lazy_bag).compute() == expected
 
-        def __getitem__(self, index):
-            return np.load(self.directory / f"{index[0].start}.npy")
 
-    array = da.arange(4, chunks=2)
-    for target in (np.zeros(4), dask.delayed(np.zeros)(4), MemoryTarget()):
-        with pytest.raises(caravel.GraphError, match="private copy"):
-            da.store(array, target, lock=False, retries=0)
-    with pytest.raises(caravel.GraphError, match="lock=False"):
-        da.store(array, DirectoryTarget(tmp_path))
-    da.store(array, DirectoryTarget(tmp_path), lock=False)
-    assert np.load(tmp_path / "2.npy").tolist() == [2, 3]
+def test_warnings_of_tasks_are_issued_in_the_client(client):
+    class CloudWarning(UserWarning):
+        pass
+
+    def check_clouds(block):
+        warnings.warn("cloud cover\nis 90 %", CloudWarning, stacklevel=1)
+        return block
+
+    zeros = da.zeros(8, chunks=1)
+    for _ in range(2):  # An executor that has shown a warning shows it again for the next run.
+        with warnings.catch_warnings(record=True) as records:
+            zeros.map_blocks(check_clouds, meta=zeros._meta).compute()
+        assert [(item.category, str(item.message), item.filename) for item in records] == [
+            (CloudWarning, "cloud cover\nis 90 %", __file__)
+        ]
+    quotient = 1 / zeros
+    with pytest.warns(RuntimeWarning, match="divide by zero"):
+        client.submit(quotient).result(timeout=60)
+    with warnings.catch_warnings(action="error"), pytest.raises(RuntimeWarning):
+        quotient.compute(retries=0)
+
+
+def test_malformed_warning_line_in_a_log_is_ignored():
+    with warnings.catch_warnings(action="error"):
+        assert dask.delayed(print)('Task warning: {"message"\nTask warning: 1').compute() is None
 
 
 def test_task_exception_keeps_its_type():
@@ -132,14 +164,6 @@ def test_cycle_is_refused():
         compile_dask_graph({"a": (abs, "b"), "b": "a"}, "a")
 
 
-def test_chunked_netcdf_write_is_refused_with_a_remedy(tmp_path):
-    dataset = xr.Dataset({"band": ("x", da.ones(4, chunks=2))})
-    with pytest.raises(caravel.GraphError, match=r"to_netcdf.*use to_zarr"):
-        dataset.to_netcdf(tmp_path / "chunked.nc", engine="scipy")
-    dataset.compute().to_netcdf(tmp_path / "computed.nc", engine="scipy")
-    assert xr.open_dataset(tmp_path / "computed.nc", chunks=2).band.sum().compute() == 4
-
-
 def test_only_the_newest_unnamed_runs_are_retained(cluster, monkeypatch):
     monkeypatch.setattr(limits, "MAX_RETAINED_DASK_RUN_SIZE", 250_000)
     with cluster.connect("retention-user") as client:
@@ -164,16 +188,15 @@ def test_zarr_path_is_relative_to_the_client_and_whole_chunks_need_no_lock(tmp_p
     da.arange(10, chunks=4).to_zarr("map.zarr", mode="w")
     target = zarr.open_array("map.zarr")
     assert target[:].tolist() == da.from_zarr("map.zarr").compute().tolist() == list(range(10))
-    with pytest.raises(caravel.GraphError, match="lock=False"):
-        da.store(da.arange(4), target, regions=(slice(4),))
+    write = da.store(da.arange(10, chunks=4), target, compute=False)
+    assert compile_dask_graph(write.dask, write.__dask_keys__()).client_steps is None
 
 
-def test_chunks_that_share_a_zarr_file_are_refused(tmp_path):
+def test_unlocked_chunks_that_share_a_zarr_file_are_refused(tmp_path):
     zarr = pytest.importorskip("zarr")
     target = zarr.create_array(tmp_path / "map.zarr", shape=(2, 10), chunks=(1, 4), dtype=int)
-    for lock in (True, False):
-        with pytest.raises(caravel.GraphError, match=r"shape=\(1, 4\)"):
-            da.store(da.ones((2, 10), chunks=3), target, lock=lock)
+    with pytest.raises(caravel.GraphError, match=r"shape=\(1, 4\)"):
+        da.store(da.ones((2, 10), chunks=3), target, lock=False)
     sharded = zarr.create_array(tmp_path / "shards", shape=16, chunks=(4,), shards=(8,), dtype=int)
     with pytest.raises(caravel.GraphError, match=r"shape=\(8,\)"):
         da.store(da.ones(16, chunks=4), sharded, lock=False)
@@ -190,13 +213,12 @@ def test_old_dask_is_refused_by_version(monkeypatch):
         da.ones(4).compute()
 
 
-def test_memory_url_is_refused():
+def test_memory_url_is_read_and_written_by_the_client():
     zarr = pytest.importorskip("zarr")
     zarr.create_array("memory://source", data=np.arange(10), overwrite=True)
-    with pytest.raises(caravel.GraphError, match="memory://"):
-        da.from_zarr("memory://source").compute()
-    with pytest.raises(caravel.GraphError, match="memory://"):
-        dd.from_dict({"area": [1, 2]}, npartitions=2).to_parquet("memory://table")
+    assert da.from_zarr("memory://source").sum().compute() == 45
+    dd.from_dict({"area": [1, 2]}, npartitions=2).abs().to_parquet("memory://table")
+    assert pd.read_parquet("memory://table").area.tolist() == [1, 2]
 
 
 def test_zip_store_is_readable_but_never_reopened_for_writing(tmp_path, monkeypatch):
@@ -204,8 +226,7 @@ def test_zip_store_is_readable_but_never_reopened_for_writing(tmp_path, monkeypa
     monkeypatch.chdir(tmp_path)
     with zarr.storage.ZipStore("map.zip", mode="w") as store:
         source = zarr.create_array(store, data=np.arange(10))
-    with pytest.raises(caravel.GraphError, match="mode='r'"):
-        da.from_zarr(source, name="source").compute()
+        assert da.from_zarr(source, name="source").sum().compute() == 45
     with zarr.storage.ZipStore("map.zip", mode="r") as store:
         assert da.from_zarr(zarr.open_array(store, mode="r")).sum().compute() == 45
 

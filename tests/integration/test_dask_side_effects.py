@@ -68,7 +68,8 @@ def test_appends_read_their_partitions_a_few_at_a_time(tmp_path):
         row_counts.append(len(path.read_text().splitlines()))
         return TABLE[:1]
 
-    compile_dask_graph(write.dask, write.key).client_steps.compute_outputs(write.key, read_input)
+    steps = compile_dask_graph(write.dask, write.key).client_steps
+    steps.compute_outputs(write.key, map(read_input, range(12)))
     assert all(index - row_count <= 2 for index, row_count in enumerate(row_counts))
     assert len(row_counts) == len(path.read_text().splitlines()) == 12
 

@@ -25,7 +25,8 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     resolve_cluster_file,
 )
-from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
+from caravel.graph.compiler import CompiledGraph, compile_keyed_graph
+from caravel.graph.dask_collections import compile_submission
 from caravel.graph.keyed import convert_keyed_graph
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunStatus
 from caravel.protocol.errors import InvalidArgumentError
@@ -88,9 +89,9 @@ class AsyncClient:
             shared=shared,
             reuse=reuse,
         )
-        graph = await asyncio.to_thread(compile_outputs, outputs, environment_variables)
+        graph, nodes = await asyncio.to_thread(compile_submission, outputs, environment_variables)
         if idempotency_key is not None:
-            await asyncio.to_thread(options.bind_key, lambda: outputs)
+            await asyncio.to_thread(options.bind_key, lambda: nodes)
         return await self.submit_compiled(graph, options)
 
     async def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> AsyncRun:

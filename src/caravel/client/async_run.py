@@ -178,10 +178,12 @@ class AsyncRun:
             await self._call(FollowLogs(self.id, stream.position), LogPage)
         )
 
-    async def watch_outputs(self, start: int, deadline: Deadline) -> RunResult:
+    async def watch_outputs(
+        self, start: int, deadline: Deadline, on_progress: ProgressCallback | None = None
+    ) -> RunResult:
         """Wait until the run is final, or more than `start` of its outputs have committed."""
         return await self._watch_run(
-            lambda timeout_s: WatchOutputs(self.id, start, timeout_s), deadline, None
+            lambda timeout_s: WatchOutputs(self.id, start, timeout_s), deadline, on_progress
         )
 
     async def watch_until_final(

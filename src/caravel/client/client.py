@@ -1,13 +1,12 @@
 """The blocking, thread-safe client."""
 
+import functools
 import weakref
 from collections.abc import Coroutine, Mapping
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack, overload
 
 from caravel.client.async_client import DEFAULT_RUN_LIMIT, AsyncClient
-from caravel.client.async_run import AsyncRun
-from caravel.client.deadline import Deadline
 from caravel.client.loop_thread import LoopThread
 from caravel.client.options import (
     SUBMIT_TIMEOUT_S,
@@ -16,8 +15,7 @@ from caravel.client.options import (
     SubmitOptions,
     split_options,
 )
-from caravel.client.progress import ProgressCallback, open_progress_display
-from caravel.client.results import DownloadedResult, combine_errors
+from caravel.client.persisted_runs import PersistedRuns
 from caravel.client.retention import RunRetention
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
@@ -26,14 +24,12 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     resolve_cluster_file,
 )
-from caravel.graph.compiler import CompiledGraph, compile_keyed_graph, compile_outputs
+from caravel.graph.compiler import CompiledGraph, compile_keyed_graph
+from caravel.graph.dask_collections import compile_submission, persist_collections
 from caravel.graph.dask_version import require_supported_dask
 from caravel.graph.keyed import convert_keyed_graph
 from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import RunInfo, RunStatus
-from caravel.protocol.errors import ClusterUnavailableError, RunFailedError
-from caravel.protocol.tasks import OutputReference
-from caravel.serialization.values import deserialize_value
 
 T = TypeVar("T")
 
@@ -53,7 +49,9 @@ class Client:
     def __init__(self, config: ClusterConfig, cluster_file: Path | None = None) -> None:
         self._async_client = AsyncClient(config, cluster_file)
         self._dask_runs = RunRetention()
-        self._loop_thread = LoopThread(on_stop=self._async_client.close)
+        self._persisted_runs = PersistedRuns()
+        on_stop = functools.partial(_close_client, self._async_client, self._persisted_runs)
+        self._loop_thread = LoopThread(on_stop)
         # Other exit handlers can still use the client, because its loop stops after them.
         weakref.finalize(self, self._loop_thread.request_stop).atexit = False
 
@@ -64,7 +62,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close the connections. Submitted runs continue."""
+        """Close the connections and release persisted Dask collections. Submitted runs continue."""
         self._loop_thread.stop()
 
     @overload
@@ -88,7 +86,7 @@ class Client:
         shared: bool = False,
         reuse: RunHandle | str | None = None,
     ) -> Run[Any]:
-        """Save a run that computes `outputs`: a node, or a list, tuple or dict of nodes.
+        """Save a run that computes `outputs`: nodes or Dask collections, also in lists and dicts.
 
         A repeated `idempotency_key` returns the user's earlier run, or raises `IdempotencyKeyError`
         if the graph differs. `timeout` limits the time to save the run, not to compute it. With
@@ -108,8 +106,8 @@ class Client:
             shared=shared,
             reuse=reuse,
         )
-        graph = compile_outputs(outputs, environment_variables)
-        options.bind_key(lambda: outputs)
+        graph, nodes = compile_submission(outputs, environment_variables)
+        options.bind_key(lambda: nodes)
         return self._submit_compiled(graph, options)
 
     def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> Run[Any]:
@@ -127,34 +125,16 @@ class Client:
 
         Of its completed runs without a `name` or `idempotency_key`, it keeps the newest 64 MiB.
         """
-        require_supported_dask()
-        # Imported here because Dask is optional.
-        from caravel.graph.dask_adapter import compile_dask_graph, convert_dask_graph
+        return self._compute_dask_graph(None, dsk, keys, progress=progress, **options)
 
-        run_options, compile_options = split_options(options)
-        graph = compile_dask_graph(dsk, keys, **compile_options)
-        run_options.bind_key(lambda: convert_dask_graph(dsk, keys))
-        client_steps = graph.client_steps
-        data_size = len(graph.plan.arguments) + sum(map(len, graph.stored_blobs.values()))
-        try:
-            with open_progress_display(progress) as on_progress:
-                computation = self._compute_graph(
-                    graph, run_options, on_progress, client_steps is None
-                )
-                del graph
-                run, download = self._run_coroutine(computation)
-            if client_steps is None:
-                result = download.build_value()
-            else:
-                outputs = download.list_outputs()
-                result = client_steps.compute_outputs(
-                    keys, lambda index: self._load_output(run, outputs[index])
-                )
-        except RunFailedError as error:
-            raise combine_errors(error, error.__cause__) from error.__cause__
-        if run_options.name is None and run_options.idempotency_key is None:
-            data_size += sum(output.size for output in download.result.outputs)
-            self._run_coroutine(self._dask_runs.add_run(run, data_size))
+    def persist(self, collections: T, **options: Any) -> T:
+        """Compute Dask collections, and return equal ones whose partitions are on the cluster.
+
+        Dask's own `persist` calls this. Without a `name` or `idempotency_key`, the partitions are
+        deleted when no collection refers to them, or this client is closed. `options` as `get`.
+        """
+        scheduler = functools.partial(self._compute_dask_graph, self._persisted_runs)
+        result: T = persist_collections(collections, scheduler=scheduler, **options)
         return result
 
     def get_run(self, run_id: str, timeout: float | None = REQUEST_TIMEOUT_S) -> Run[Any]:
@@ -190,37 +170,23 @@ class Client:
             )
         )
 
-    async def _compute_graph(
+    def _compute_dask_graph(
         self,
-        graph: CompiledGraph,
-        options: SubmitOptions,
-        on_progress: ProgressCallback | None,
-        downloads_outputs: bool,
-    ) -> tuple[AsyncRun, DownloadedResult]:
-        """Submit and wait in one coroutine, so that no interrupt falls between the two."""
-        run_id = None
-        try:
-            run = await self._async_client.submit_compiled(graph, options)
-            run_id = run.id
-            del graph  # Frees the serialized literals during the wait.
-            download = await _wait_for_result(run, on_progress, downloads_outputs)
-            failure = download.result.info.failure
-            if failure and failure.failure.kind == "digest_mismatch":
-                # The caller has no run to retry. The retry checkpoints the function.
-                run = await run.retry(idempotency_key=options.idempotency_key and run.id)
-                run_id = run.id
-                download = await _wait_for_result(run, on_progress, downloads_outputs)
-            return run, download
-        except BaseException as error:
-            if isinstance(error, ClusterUnavailableError):
-                run_id = run_id or error.run_id
-            if run_id is not None and options.idempotency_key is None:
-                await self._async_client.router.abandoned_runs.cancel_run(run_id)
-            raise
+        persisted_runs: PersistedRuns | None,
+        dsk: Any,
+        keys: Any,
+        /,
+        progress: bool = False,
+        **options: Any,
+    ) -> Any:
+        require_supported_dask()
+        # Imported here because Dask is optional.
+        from caravel.client.dask_scheduler import DaskComputation
 
-    def _load_output(self, run: AsyncRun, output: OutputReference) -> Any:
-        serialized_outputs = self._run_coroutine(run.read_outputs([output], Deadline(None)))
-        return deserialize_value(serialized_outputs[output.task_index])
+        computation = DaskComputation(
+            self._async_client, self._run_coroutine, self._dask_runs, persisted_runs, options
+        )
+        return computation.compute_keys(dsk, keys, progress)
 
     def _submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> Run[Any]:
         async_run = self._run_coroutine(self._async_client.submit_compiled(graph, options))
@@ -231,10 +197,6 @@ class Client:
         return self._loop_thread.run_coroutine(coroutine)
 
 
-async def _wait_for_result(
-    run: AsyncRun, on_progress: ProgressCallback | None, downloads_outputs: bool
-) -> DownloadedResult:
-    if downloads_outputs:
-        return await run.download_result(Deadline(None), on_progress)
-    result = await run.watch_until_final(Deadline(None), on_progress, include_outputs=True)
-    return await run.download_outputs(result, [], Deadline(None))
+async def _close_client(async_client: AsyncClient, persisted_runs: PersistedRuns) -> None:
+    await persisted_runs.delete_runs()
+    await async_client.close()

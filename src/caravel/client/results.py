@@ -5,6 +5,7 @@ import dataclasses
 import inspect
 import linecache
 import re
+import warnings
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -14,17 +15,18 @@ from caravel.graph.metadata import (
     build_result,
     get_task_keys,
     import_run_classes,
-    list_leaves,
 )
 from caravel.protocol.client_messages import FailurePage, RunFailure, RunInfo, RunResult, TaskCall
 from caravel.protocol.errors import RunFailedError, SerializationError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_REPORTED_CALL_COUNT
-from caravel.protocol.tasks import OutputReference
+from caravel.protocol.task_warnings import get_warning_class_name, parse_warnings
 from caravel.serialization.arguments.previews import preview_arguments
+from caravel.serialization.reducers import get_global_name
 from caravel.serialization.values import deserialize_value
 
 _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?!    )', re.MULTILINE)
+_warning_registry: dict[Any, Any] = {}  # With it, the default filter shows each warning once.
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -41,12 +43,13 @@ class DownloadedResult:
     def build_partial_value(self, default: object) -> Any:
         return build_partial_result(self.result.metadata, self._deserialize_outputs(), default)
 
-    def list_outputs(self) -> list[OutputReference]:
-        """Return the outputs in the submitted order, or raise `RunFailedError`."""
-        self.require_success()
-        return list_leaves(build_result(self.result.metadata, self.result.outputs))
-
     def require_success(self) -> None:
+        """Issue the warnings of the run's Dask tasks, and raise if the run failed."""
+        for item in parse_warnings(self.result.warning_lines):
+            category = _find_warning_class(item.categories)
+            warnings.warn_explicit(
+                item.message, category, item.file_name, item.line_number, registry=_warning_registry
+            )
         if self.failures:
             raise build_run_failed_error(self.result, self.failures)
 
@@ -57,6 +60,16 @@ class DownloadedResult:
                 output.task_index: deserialize_value(self.serialized_outputs[output.task_index])
                 for output in self.result.outputs
             }
+
+
+def _find_warning_class(names: Sequence[str]) -> type[Warning]:
+    """Return the most derived class that exists here. A task's log must not cause an import."""
+    cls = Warning
+    for name in reversed(names):
+        matches = [item for item in cls.__subclasses__() if get_warning_class_name(item) == name]
+        # A redefinition or an unpickling leaves other classes of that name.
+        cls = max(matches, key=lambda item: get_global_name(item) is not None, default=cls)
+    return cls
 
 
 @contextlib.contextmanager

@@ -1,58 +1,91 @@
 """Compiles the graph that Dask passes to a scheduler."""
 
 import collections
+import contextlib
 import dataclasses
-import graphlib
 import itertools
-import sys
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from typing import Any
 
-from dask._task_spec import Alias, DataNode, GraphNode, convert_legacy_graph
+from dask._task_spec import Alias, DataNode, convert_legacy_graph
 from dask.utils import key_split
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
-from caravel.graph.dask_client_steps import ClientSteps
+from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
+from caravel.graph.dask_editing import Graph, GraphEditor, flatten_keys, map_keys, select_ancestors
+from caravel.graph.dask_operands import OperandClassifier
+from caravel.graph.dask_partitions import PersistedPartition
 from caravel.graph.dask_runtime import run_steps
-from caravel.graph.dask_steps import Register, SideEffects, StepBuilder
+from caravel.graph.dask_shuffles import materialize_graph, replace_disk_shuffles
+from caravel.graph.dask_steps import LocalStepError, Register, SideEffects, StepBuilder
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
-from caravel.protocol.errors import GraphError, UnknownKeyError
+from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
 class CompiledDaskGraph(CompiledGraph):
+    outputs: Any = None  # The nodes that were compiled.
     # If set, the outputs of the run are the inputs of these steps.
     client_steps: ClientSteps | None = None
 
 
 @pause_garbage_collection()
 def compile_dask_graph(
-    dsk: Any, keys: Any, environment_variables: Mapping[str, str] | None = None, **options: Any
+    dsk: Any,
+    keys: Any,
+    environment_variables: Mapping[str, str] | None = None,
+    arrange_nodes: Callable[[Any], Any] | None = None,
+    stores_in_client: bool = False,
+    **options: Any,
 ) -> CompiledDaskGraph:
-    """Dask's contract requires that unknown `options` are ignored."""
+    """Dask's contract requires that unknown `options` are ignored.
+
+    `arrange_nodes` builds, from the nodes of `keys`, the outputs of a run that needs no client.
+    """
     overrides = {name: options[name] for name in OPTION_NAMES if name in options}
     task_options = DEFAULT_OPTIONS.apply_overrides(overrides)
-    graph = convert_legacy_graph(_materialize_graph(dsk))
-    output_keys = _flatten_keys(keys)
-    converter = _GraphConverter(graph, output_keys, task_options)
-    client_steps = None
-    if converter.side_effects.has_unrepeatable_step:
-        sorted_graph = {key: graph[key] for key in _sort_ancestor_keys(graph, output_keys)}
-        client_steps = ClientSteps(sorted_graph, output_keys)
-        keys = client_steps.input_keys
-        converter = _GraphConverter(graph, keys, task_options)
-    compiled = compile_outputs(converter.build_outputs(keys), environment_variables)
-    fields = {field.name: getattr(compiled, field.name) for field in dataclasses.fields(compiled)}
-    return CompiledDaskGraph(**fields, client_steps=client_steps)
+    graph = convert_legacy_graph(materialize_graph(dsk))
+
+    def compile_graph(tests_pickling: bool) -> CompiledDaskGraph:
+        outputs, steps = _convert_graph(graph, keys, task_options, stores_in_client, tests_pickling)
+        if arrange_nodes is not None:
+            if steps is not None:
+                raise GraphError(
+                    "the Dask collection appends, or uses a file, a lock or an array of this "
+                    "process, so its run cannot outlive the client; call "
+                    "compute(scheduler=client.get) on it, or submit to_zarr(compute=False)"
+                )
+            outputs = arrange_nodes(outputs)
+        compiled = compile_outputs(outputs, environment_variables)
+        fields = {item.name: getattr(compiled, item.name) for item in dataclasses.fields(compiled)}
+        return CompiledDaskGraph(**fields, outputs=outputs, client_steps=steps)
+
+    # Most graphs pickle, so only a failure is worth pickling each operand separately.
+    try:
+        return compile_graph(tests_pickling=False)
+    except (GraphError, SerializationError) as error:
+        if isinstance(error, GraphTooLargeError):
+            raise
+    return compile_graph(tests_pickling=True)
 
 
-def convert_dask_graph(dsk: Any, keys: Any) -> Any:
-    """Return the nodes of `keys`, including those that would run in the client."""
-    graph = convert_legacy_graph(_materialize_graph(dsk))
-    return _GraphConverter(graph, _flatten_keys(keys), DEFAULT_OPTIONS).build_outputs(keys)
+def _convert_graph(
+    graph: Graph, keys: Any, options: TaskOptions, stores_in_client: bool, tests_pickling: bool
+) -> tuple[Any, ClientSteps | None]:
+    output_keys = flatten_keys(keys)
+    if not (stores_in_client or tests_pickling):
+        with contextlib.suppress(LocalStepError):
+            return map_keys(_GraphConverter(graph, output_keys, options).build_output, keys), None
+    editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
+    editor.inline_calls(lambda operand: classifier.get_kind(operand) is not None)
+    replace_disk_shuffles(editor, classifier)
+    if steps := extract_client_steps(editor, output_keys, classifier, stores_in_client):
+        keys = output_keys = steps.input_keys
+    converter = _GraphConverter(editor.build_graph(output_keys), output_keys, options)
+    return map_keys(converter.build_output, keys), steps
 
 
 class _Chain:
@@ -67,10 +100,8 @@ class _Chain:
 class _GraphConverter:
     """Resolves aliases, turns data nodes into literals and fuses linear chains."""
 
-    def __init__(
-        self, graph: dict[Hashable, GraphNode], output_keys: list[Hashable], options: TaskOptions
-    ) -> None:
-        self.side_effects = SideEffects()
+    def __init__(self, graph: Graph, output_keys: list[Hashable], options: TaskOptions) -> None:
+        self._side_effects = SideEffects()
         self._graph = graph
         self._options = options
         self._tasks: dict[str, Task[..., Any]] = {}
@@ -78,13 +109,14 @@ class _GraphConverter:
         self._nodes: dict[Hashable, Node[Any]] = {}
         self._source_keys: dict[Hashable, Hashable] = {}  # With aliases resolved.
         input_keys: dict[Hashable, list[Hashable]] = {}
-        for key in _sort_ancestor_keys(graph, output_keys):
-            entry = graph[key]
+        for key, entry in select_ancestors(graph, output_keys).items():
             if isinstance(entry, Alias):
                 self._source_keys[key] = self._source_keys[entry.target]
                 continue
             self._source_keys[key] = key
-            if not isinstance(entry, DataNode):
+            if type(function := getattr(entry, "func", None)) is PersistedPartition:
+                self._nodes[key] = function.get_node()
+            elif not isinstance(entry, DataNode):
                 input_keys[key] = self._list_task_keys(entry.dependencies)
         self._reader_counts = collections.Counter(
             itertools.chain(self._list_task_keys(output_keys), *input_keys.values())
@@ -92,11 +124,8 @@ class _GraphConverter:
         for key, task_input_keys in input_keys.items():
             self._add_task(key, task_input_keys)
 
-    def build_outputs(self, keys: Any) -> Any:
-        """Return a node for a key, and a tuple for a list, as Dask's own schedulers do."""
-        if isinstance(keys, list):
-            return tuple(map(self.build_outputs, keys))
-        key = self._source_keys[keys]
+    def build_output(self, key: Hashable) -> Node[Any]:
+        key = self._source_keys[key]
         entry = self._graph[key]
         if isinstance(entry, DataNode):
             return Node(Task(return_value, self._options), (entry.value,), (), key)
@@ -109,13 +138,14 @@ class _GraphConverter:
         return sorted(task_keys, key=str) if len(task_keys) > 1 else task_keys
 
     def _add_task(self, key: Hashable, input_keys: list[Hashable]) -> None:
-        if len(input_keys) == 1 and self._reader_counts[input_keys[0]] == 1:
+        is_only_reader = len(input_keys) == 1 and self._reader_counts[input_keys[0]] == 1
+        if is_only_reader and input_keys[0] in self._chains:
             chain = self._chains.pop(input_keys[0])
             inputs = {input_keys[0]: chain.result}
         else:
             chain = _Chain(
                 list(map(self._finish_chain, input_keys)),
-                StepBuilder(input_keys, self.side_effects),
+                StepBuilder(input_keys, self._side_effects),
             )
             inputs = {item: Register(~index) for index, item in enumerate(input_keys)}
         scope = {}
@@ -135,53 +165,3 @@ class _GraphConverter:
             arguments = chain.builder.finish_steps(chain.result), chain.input_nodes
             self._nodes[key] = Node(self._tasks[name], arguments, (), key)
         return self._nodes[key]
-
-
-def _materialize_graph(dsk: Any) -> Mapping[Any, Any]:
-    """Return the graph of `dsk`, with dataframe shuffles that move their data between tasks."""
-    if isinstance(dsk, Mapping):
-        return dsk
-    expression = dsk
-    if shuffles := sys.modules.get("dask.dataframe.dask_expr._shuffle"):
-        while (shuffle := next(expression.find_operations(shuffles.DiskShuffle), None)) is not None:
-            # A disk shuffle keeps the index whatever `ignore_index` is, as its metadata says.
-            parameters: dict[str, Any] = {"ignore_index": False}
-            if shuffle._filtered:  # A shuffle in several stages cannot select partitions.
-                parameters["options"] = {"max_branch": shuffle.npartitions}
-            operands = shuffle.substitute_parameters(parameters).operands
-            rewritten = expression.substitute(shuffle, shuffles.TaskShuffle(*operands))
-            if rewritten._name == expression._name:
-                break  # `StepBuilder` refuses the remaining shuffle.
-            expression = rewritten
-    graph: Mapping[Any, Any] = expression.__dask_graph__()
-    if expression is dsk:
-        return graph
-    renamed_keys = zip(
-        _flatten_keys(dsk.__dask_keys__()), _flatten_keys(expression.__dask_keys__()), strict=True
-    )
-    return {**{old: Alias(old, new) for old, new in renamed_keys}, **graph}
-
-
-def _flatten_keys(keys: Any) -> list[Any]:
-    if not isinstance(keys, list):
-        return [keys]
-    return [key for item in keys for key in _flatten_keys(item)]
-
-
-def _sort_ancestor_keys(
-    graph: dict[Hashable, GraphNode], output_keys: list[Hashable]
-) -> list[Hashable]:
-    """Return `output_keys` and their ancestors in topological order."""
-    dependencies: dict[Hashable, Iterable[Hashable]] = {}
-    pending_keys = list(output_keys)
-    while pending_keys:
-        key = pending_keys.pop()
-        if key not in dependencies:
-            if key not in graph:
-                raise UnknownKeyError(f"key={key!r:.200} is required but is not in the graph")
-            dependencies[key] = graph[key].dependencies
-            pending_keys += dependencies[key]
-    try:
-        return list(graphlib.TopologicalSorter(dependencies).static_order())
-    except graphlib.CycleError as error:
-        raise GraphError(f"the graph has a cycle: {error.args[1]!r:.1000}") from None

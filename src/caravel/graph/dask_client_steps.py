@@ -1,71 +1,135 @@
-"""Runs the Dask tasks that append to a file or a table in the client, exactly once.
+"""Selects and runs the Dask tasks that need the client. See journal/dask-client-steps.md.
 
-A worker may execute a task again after a fault, which would append its rows twice.
+These use an object of the client's process, or append, which a worker could do twice.
 """
 
-import functools
-from collections.abc import Callable, Hashable, Iterator
+import logging
+from collections.abc import Hashable, Iterator
 from typing import Any
 
-from dask._task_spec import DataNode, GraphNode, Task
-from dask.local import get_sync
+from dask._task_spec import Alias, DataNode, Task
+from dask.order import order
+from dask.sizeof import sizeof
 
-_APPENDING_FUNCTIONS = frozenset(
-    {"dask.dataframe.io.hdf._pd_to_hdf", "dask.dataframe.io.sql._to_sql_chunk"}
-)
+from caravel.graph.dask_editing import Graph, GraphEditor, map_keys, select_ancestors
+from caravel.graph.dask_operands import OperandClassifier, OperandKind, is_fsspec_file
+from caravel.graph.dask_runtime import is_process_local_store
+from caravel.protocol import dask_limits
 
-
-def get_qualified_name(function: Any) -> str:
-    if type(function) is functools.partial:
-        function = function.func
-    return f"{getattr(function, '__module__', '')}.{getattr(function, '__name__', '')}"
-
-
-def is_unrepeatable(operand: Any) -> bool:
-    """Return whether a task with this function or argument must not execute twice."""
-    if _is_fsspec_file(operand):
-        return "a" in operand.mode or "x" in operand.mode
-    return callable(operand) and get_qualified_name(operand) in _APPENDING_FUNCTIONS
+logger = logging.getLogger(__name__)
 
 
 class ClientSteps:
-    """A graph's unrepeatable tasks and their descendants. The cluster computes `input_keys`."""
+    """Tasks that the client runs in a fixed order, on the values of `input_keys`."""
 
-    def __init__(self, graph: dict[Hashable, GraphNode], output_keys: list[Hashable]) -> None:
-        """`graph` is in topological order."""
-        operands = {key: list(_iterate_operands(entry)) for key, entry in graph.items()}
-        # A repeat of the task that creates the file would truncate the appended rows.
-        appended_paths = {
-            item.path
-            for items in operands.values()
-            for item in filter(_is_fsspec_file, items)
-            if is_unrepeatable(item)
+    def __init__(
+        self, editor: GraphEditor, tasks: Graph, output_keys: list[Hashable], has_appends: bool
+    ) -> None:
+        self.has_appends = has_appends
+        read_keys = set(output_keys).union(*(task.dependencies for task in tasks.values()))
+        self._source_keys = {key: editor.resolve_key(key) for key in read_keys}
+        # Dask's order finishes with one partition before it starts on the next.
+        priorities = order(select_ancestors(editor.entries, output_keys))
+        self._tasks = {key: tasks[key] for key in sorted(tasks, key=priorities.__getitem__)}
+        self._last_readers: dict[Hashable, Hashable] = {}  # In the order of first use.
+        for key, task in self._tasks.items():
+            self._last_readers |= dict.fromkeys(map(self._source_keys.get, task.dependencies), key)
+        self._last_readers |= dict.fromkeys(map(self._source_keys.get, output_keys))
+        self._literals: dict[Hashable, Any] = {}
+        self.input_keys: list[Hashable] = []
+        for key in self._last_readers:
+            if isinstance(entry := editor.entries[key], DataNode):
+                self._literals[key] = entry.value
+            elif key not in tasks:
+                self.input_keys.append(key)
+
+    def compute_outputs(self, keys: Any, inputs: Iterator[Any]) -> Any:
+        """Take each of `inputs` just before its first use, and release it after its last."""
+        values = self._literals.copy()
+
+        def read_value(key: Hashable) -> Any:
+            if (source_key := self._source_keys[key]) not in values:
+                values[source_key] = next(inputs)
+            return values[source_key]
+
+        for key, task in self._tasks.items():
+            values[key] = task({item: read_value(item) for item in task.dependencies})
+            for source_key in map(self._source_keys.get, task.dependencies):
+                if self._last_readers[source_key] == key:
+                    values.pop(source_key, None)
+        return map_keys(read_value, keys)
+
+
+def extract_client_steps(
+    editor: GraphEditor,
+    output_keys: list[Hashable],
+    classifier: OperandClassifier,
+    stores_in_client: bool,
+) -> ClientSteps | None:
+    """Replace process-local reads with their values. Return the writes and their descendants."""
+    graph = editor.entries = select_ancestors(editor.entries, output_keys)
+    operands = {key: list(editor.iterate_operands(entry)) for key, entry in graph.items()}
+    kinds = {key: set(map(classifier.get_kind, items)) for key, items in operands.items()}
+    append_keys = _find_appends(operands, kinds)
+    write_keys = append_keys | _find_local_stores(editor, kinds, stores_in_client)
+    tasks: Graph = {}
+    free_size = max_size = dask_limits.MAX_CLIENT_READ_SIZE
+    for key, entry in graph.items():
+        if isinstance(entry, Alias | DataNode):
+            continue
+        is_write = key in write_keys or OperandKind.OPEN_FILE in kinds[key]
+        if is_write or not tasks.keys().isdisjoint(map(editor.resolve_key, entry.dependencies)):
+            tasks[key] = entry
+            continue
+        literals = {
+            item: source.value
+            for item in entry.dependencies
+            if isinstance(source := graph[editor.resolve_key(item)], DataNode)
         }
-        self._graph: dict[Any, GraphNode] = {}
-        for key, entry in graph.items():
-            if not self._graph.keys().isdisjoint(entry.dependencies) or any(
-                item.path in appended_paths if _is_fsspec_file(item) else is_unrepeatable(item)
-                for item in operands[key]
-            ):
-                self._graph[key] = entry
-        read_keys = set(output_keys).union(*(entry.dependencies for entry in self._graph.values()))
-        self.input_keys = sorted(read_keys - self._graph.keys(), key=str)
-
-    def compute_outputs(self, keys: Any, read_input: Callable[[int], Any]) -> Any:
-        """`read_input(i)` downloads the value of `input_keys[i]` just before its use."""
-        reads = {key: Task(key, read_input, index) for index, key in enumerate(self.input_keys)}
-        return get_sync(self._graph | reads, keys)
-
-
-def _is_fsspec_file(value: object) -> bool:
-    return type(value).__name__ == "OpenFile" and type(value).__module__.startswith("fsspec.")
+        # An earlier read may have returned another process-local object.
+        if OperandKind.PROCESS_LOCAL in (*kinds[key], *map(classifier.get_kind, literals.values())):
+            if free_size > 0 and len(literals) == len(entry.dependencies):
+                graph[key] = DataNode(key, value := entry(literals))
+                free_size -= sizeof(value)
+            else:
+                tasks[key] = entry
+    if free_size <= 0:
+        logger.warning(
+            "the Dask graph reads more than max_client_read_size=%d bytes from objects of this "
+            "process, so this process computes the rest; open the data by a shared path",
+            max_size,
+        )
+    return ClientSteps(editor, tasks, output_keys, bool(append_keys)) if tasks else None
 
 
-def _iterate_operands(expression: Any) -> Iterator[Any]:
-    if isinstance(expression, Task):
-        yield expression.func
-        inner_nodes = expression.args[0].values() if expression.has_subgraph() else ()
-        for item in (*inner_nodes, *expression.args, *expression.kwargs.values()):
-            yield from _iterate_operands(item)
-    else:
-        yield expression.value if isinstance(expression, DataNode) else expression
+def _find_appends(
+    operands: dict[Hashable, list[Any]], kinds: dict[Hashable, set[OperandKind | None]]
+) -> set[Hashable]:
+    """Include the task that creates a file, whose repeat would truncate the appended rows."""
+
+    def list_paths(key: Hashable) -> list[str]:
+        return [item.path for item in operands[key] if is_fsspec_file(item)]
+
+    keys = {key for key in operands if OperandKind.APPEND in kinds[key]}
+    if paths := {path for key in keys for path in list_paths(key)}:
+        keys.update(key for key in operands if not paths.isdisjoint(list_paths(key)))
+    return keys
+
+
+def _find_local_stores(
+    editor: GraphEditor, kinds: dict[Hashable, set[OperandKind | None]], selects_all: bool
+) -> set[Hashable]:
+    """Return all writes to each target that has a process-local one, and the tasks that open it."""
+    target_ids: dict[Hashable, int] = {}
+    local_targets: dict[int, Hashable] = {}  # By `id`: the target's key, if it has one.
+    for key, entry in editor.entries.items():
+        if OperandKind.STORE in kinds[key] and isinstance(entry, Task) and "lock" in entry.kwargs:
+            arguments = *entry.args[1:3], entry.kwargs["lock"], entry.kwargs.get("region")
+            target, *options = map(editor.resolve_argument, arguments)
+            target_ids[key] = id(target)
+            is_selected = selects_all or OperandKind.PROCESS_LOCAL in kinds[key]
+            if is_selected or is_process_local_store(target, *options):
+                local_targets[id(target)] = editor.find_argument_key(entry.args[1])
+    target_keys = [key for key in local_targets.values() if key is not None]
+    store_keys = {key for key, target_id in target_ids.items() if target_id in local_targets}
+    return store_keys.union(select_ancestors(editor.entries, target_keys))

@@ -1,10 +1,23 @@
 """The part of the Dask adapter that runs in executors. It does not import Dask."""
 
-from collections.abc import Callable
+import functools
+import itertools
+import sys
+import warnings
+from collections.abc import Callable, Iterator
 from typing import Any
 
-from caravel.graph.dask_zarr import check_zarr_write, is_process_local_lock, is_unlocked_zarr_write
+from caravel.graph.dask_zarr import (
+    check_zarr_write,
+    is_process_local_array,
+    is_process_local_lock,
+    is_unlocked_zarr_write,
+    starts_inside_chunk,
+)
+from caravel.protocol.dask_limits import MAX_FORWARDED_WARNING_COUNT, MAX_WARNING_MESSAGE_LENGTH
 from caravel.protocol.errors import GraphError
+from caravel.protocol.task_warnings import TaskWarning, get_warning_class_name
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.values import deserialize_value, serialize_value
 
 Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
@@ -12,11 +25,46 @@ Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
 not a literal its index and register. Register `i` is the result of step `i`, and `~i` is input `i`.
 """
 
-_COMPUTE_FIRST_REMEDY = "call compute() first and write the result in this process"
+_LAZY_ITERATOR_MODULES = ("builtins", "itertools", "cytoolz.itertoolz")
+_INFINITE_ITERATOR_TYPES = (itertools.count, itertools.cycle, itertools.repeat)
+
+
+class ProcessLocalTargetError(GraphError):
+    """A task of `dask.array.store` found that only the client can write to its target."""
 
 
 def run_steps(steps: list[Step], inputs: list[Any]) -> Any:
     """Return the result of the last of `steps`."""
+    if running_task.run_id is None:
+        return _evaluate_steps(steps, inputs)
+    with warnings.catch_warnings():
+        warnings.showwarning = _log_warning
+        return _evaluate_steps(steps, inputs)
+
+
+def _log_warning(
+    message: Warning | str, category: type[Warning], filename: str, lineno: int, *_: Any, **__: Any
+) -> None:
+    bases = [base for base in category.__mro__ if issubclass(base, Warning)]
+    names = tuple(map(get_warning_class_name, bases[:-1]))
+    text = str(message)[:MAX_WARNING_MESSAGE_LENGTH]
+    _print_once(running_task.run_id, TaskWarning(text, names, filename, lineno))
+
+
+@functools.lru_cache(MAX_FORWARDED_WARNING_COUNT)
+def _print_once(run_id: str | None, warning: TaskWarning) -> None:
+    print(warning.format_line(), file=sys.stderr)
+
+
+def _materialize_iterator(value: Any) -> Any:
+    """A lazy partition, such as a generator, becomes an iterator that can be pickled."""
+    is_lazy = isinstance(value, Iterator) and type(value).__module__ in _LAZY_ITERATOR_MODULES
+    if not is_lazy or isinstance(value, _INFINITE_ITERATOR_TYPES):
+        return value
+    return iter(list(map(_materialize_iterator, value)))
+
+
+def _evaluate_steps(steps: list[Step], inputs: list[Any]) -> Any:
     registers = {~index: value for index, value in enumerate(inputs)}
     last_uses = {item: index for index, step in enumerate(steps) for item in step[3].values()}
     for step_index, (function, arguments, keyword_names, argument_registers) in enumerate(steps):
@@ -29,25 +77,19 @@ def run_steps(steps: list[Step], inputs: list[Any]) -> Any:
         count = len(arguments) - len(keyword_names)
         keywords = dict(zip(keyword_names, arguments[count:], strict=True))
         registers[step_index] = function(*arguments[:count], **keywords)
-    return registers[len(steps) - 1]
+    return _materialize_iterator(registers[len(steps) - 1])
 
 
-def check_store_arguments(target: object, keywords: dict[str, Any]) -> None:
-    """Refuse a `dask.array.store` whose writes would be lost, or would not exclude each other."""
-    if hasattr(type(target), "__array_interface__"):
-        raise _build_in_memory_target_error(target)
-    if type(target).__module__.startswith("xarray.backends."):
-        raise GraphError(
-            "to_netcdf of chunked data writes to one open file under a lock that covers only one "
-            f"process; use to_zarr, or {_COMPUTE_FIRST_REMEDY}"
+def is_process_local_store(target: object, index: Any, lock: object, region: object) -> bool:
+    """Return whether workers' writes of `dask.array.store` would be lost, or would collide."""
+    module_name = type(target).__module__
+    if module_name.startswith("zarr"):
+        return is_process_local_array(target) or (
+            is_process_local_lock(lock)
+            and (region is not None or starts_inside_chunk(target, index, region))
         )
-    lock, region = keywords.get("lock"), keywords.get("region")
-    is_zarr = type(target).__module__.startswith("zarr")
-    if is_process_local_lock(lock) and (region is not None or not is_zarr):
-        raise GraphError(
-            f"dask.array.store has {lock=}, which excludes only the threads of one process; pass "
-            f"lock=False if concurrent writes of chunks are safe, or {_COMPUTE_FIRST_REMEDY}"
-        )
+    is_in_memory = hasattr(type(target), "__array_interface__")
+    return is_in_memory or module_name.startswith("xarray.backends.") or is_process_local_lock(lock)
 
 
 def store_chunk(
@@ -60,7 +102,8 @@ def store_chunk(
     **kwargs: Any,
 ) -> Any:
     """Call Dask's `store` function, and fail if it wrote to this task's copy of `target`."""
-    check_store_arguments(target, kwargs)
+    if is_process_local_store(target, args[0], kwargs.get("lock"), kwargs.get("region")):
+        raise _build_in_memory_target_error(target)
     if regions and is_unlocked_zarr_write(target, kwargs.get("lock")):
         check_zarr_write(target, args[0], kwargs.get("region"), regions)
     initial_state = _serialize_state(target)
@@ -84,7 +127,7 @@ def _serialize_state(value: object) -> bytes:
 
 
 def _build_in_memory_target_error(target: object) -> GraphError:
-    return GraphError(
+    return ProcessLocalTargetError(
         f"dask.array.store has an in-memory {type(target).__name__} as its target, so each task "
-        f"would write to a private copy; use shared storage, or {_COMPUTE_FIRST_REMEDY}"
+        "would write to a private copy; use shared storage, or compute(scheduler=client.get)"
     )

@@ -7,18 +7,23 @@ from typing import Any
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
-from caravel.graph.dask_client_steps import get_qualified_name, is_unrepeatable
-from caravel.graph.dask_runtime import Step, check_store_arguments, store_chunk
+from caravel.graph.dask_operands import OperandClassifier, OperandKind
+from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
+from caravel.graph.dask_runtime import Step, is_process_local_store, store_chunk
 from caravel.graph.dask_zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
+from caravel.graph.nodes import Node
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.canonical import NUMBER_TYPES
 
 # Values of other types are usually the same objects in all tasks of a layer.
-_UNSHARED_TYPES = NUMBER_TYPES | {str, bytes, tuple, list, dict, slice, SharedValue}
-_DISK_SHUFFLE_FUNCTIONS = frozenset({"dask.bag.core.collect", "dask.dataframe.shuffle.collect"})
-_STORE_FUNCTION = "dask.array.core.load_store_chunk"
+_UNSHARED_TYPES = NUMBER_TYPES | {str, bytes, tuple, list, dict, slice, SharedValue, Node}
+_CLIENT_KINDS = (OperandKind.APPEND, OperandKind.OPEN_FILE, OperandKind.PROCESS_LOCAL)
+
+
+class LocalStepError(GraphError):
+    """A worker cannot run the step as it is."""
 
 
 @dataclasses.dataclass(slots=True)
@@ -33,7 +38,7 @@ class SideEffects:
     """What the steps of a whole graph write."""
 
     zarr_writes: ZarrWrites = dataclasses.field(default_factory=ZarrWrites)
-    has_unrepeatable_step: bool = False
+    classifier: OperandClassifier = dataclasses.field(default_factory=OperandClassifier)
 
 
 class StepBuilder:
@@ -56,6 +61,8 @@ class StepBuilder:
             raise GraphError(f"the Dask graph has a node of unsupported type {type(expression)}")
         if expression.has_subgraph():
             return self._add_subgraph(scope, *expression.args)
+        if type(expression.func) is PersistedPartition:
+            return expression.func.get_node()
         arguments = [*expression.args, *expression.kwargs.values()]
         values = [self.add_expression(argument, scope) for argument in arguments]
         return self._add_call(expression.func, values, tuple(expression.kwargs))
@@ -85,6 +92,8 @@ class StepBuilder:
     def _record_store(self, target: Any, index: Any, keywords: dict[str, Any]) -> Sequence[Any]:
         """Return the regions to check when the task runs, for a write that is not yet known."""
         writes, region = self._side_effects.zarr_writes, keywords.get("region")
+        if is_process_local_store(target, index, keywords.get("lock"), region):
+            raise _build_local_step_error(target)
         if type(target) is Register and target.index < 0:
             return writes.add_region(self._input_keys[~target.index], region)
         if Register in (type(target), type(index)):
@@ -96,26 +105,29 @@ class StepBuilder:
     def _add_call(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...]
     ) -> Register:
-        name = get_qualified_name(function)
-        if name in _DISK_SHUFFLE_FUNCTIONS:
-            raise GraphError(
-                "the Dask graph shuffles through a local disk, which workers do not share; call "
-                "dask.config.set({'dataframe.shuffle.method': 'tasks'}) before building it"
-            )
-        if name == _STORE_FUNCTION:
+        get_kind = self._side_effects.classifier.get_kind
+        if (kind := get_kind(function)) is OperandKind.STORE:
             keywords = dict(zip(reversed(keyword_names), reversed(values), strict=False))
             regions = self._record_store(values[1], values[2], keywords)
-            check_store_arguments(values[1], keywords)
             function, values = store_chunk, [function, SharedValue(regions), *values]
-        if is_unrepeatable(function):
-            self._side_effects.has_unrepeatable_step = True
+        elif kind is not None:
+            raise _build_local_step_error(function)
         argument_registers = {}
         for index, value in enumerate(values):
             if type(value) is Register:
                 argument_registers[index] = value.index
                 values[index] = None
             elif type(value) not in _UNSHARED_TYPES:
-                values[index] = SharedValue(value)
-                self._side_effects.has_unrepeatable_step |= is_unrepeatable(value)
+                if get_kind(value) in _CLIENT_KINDS:
+                    raise _build_local_step_error(value)
+                values[index] = SharedValue(remove_xarray_graphs(value))
+        function = remove_xarray_graphs(function)
         self._steps.append((SharedValue(function), values, keyword_names, argument_registers))
         return Register(len(self._steps) - 1)
+
+
+def _build_local_step_error(operand: object) -> LocalStepError:
+    return LocalStepError(
+        f"{operand=!r:.200} assumes one process, and is nested in another Dask task; "
+        "give its call a key of its own"
+    )

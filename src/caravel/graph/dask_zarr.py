@@ -15,6 +15,10 @@ def is_process_local_lock(lock: object) -> bool:
     return type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES
 
 
+def is_process_local_array(target: Any) -> bool:
+    return type(getattr(target, "store", None)).__name__ in ("KVStore", "MemoryStore", "ZipStore")
+
+
 def is_unlocked_zarr_write(target: object, lock: object) -> bool:
     return (
         type(target).__module__.startswith("zarr")
@@ -49,18 +53,24 @@ def check_zarr_write(
     target: Any, index: tuple[slice, ...], region: Any, regions: list[Any]
 ) -> None:
     """Check one write against the preceding Dask chunk of each axis, and the other `regions`."""
-    axes = _select_axes(target, region)
-    sliced_axes = [(positions, size) for positions, size, is_sliced in axes if is_sliced]
-    for item, (positions, size) in zip(index, sliced_axes, strict=False):
-        is_interior = 0 < item.start < len(positions)
-        if is_interior and positions[item.start - 1] // size == positions[item.start] // size:
-            raise _build_shared_chunk_error(target)
+    if starts_inside_chunk(target, index, region):
+        raise _build_shared_chunk_error(target)
     for other_region in regions:
         if other_region != region:
             own_axes = _list_chunk_indices(target, region, index)
             other_axes = _list_chunk_indices(target, other_region, ())
             if not any(map(set.isdisjoint, own_axes, other_axes)):
                 raise _build_shared_chunk_error(target)
+
+
+def starts_inside_chunk(target: Any, index: tuple[slice, ...], region: Any) -> bool:
+    axes = _select_axes(target, region)
+    sliced_axes = [(positions, size) for positions, size, is_sliced in axes if is_sliced]
+    for item, (positions, size) in zip(index, sliced_axes, strict=False):
+        is_interior = 0 < item.start < len(positions)
+        if is_interior and positions[item.start - 1] // size == positions[item.start] // size:
+            return True
+    return False
 
 
 def _list_chunk_indices(target: Any, region: Any, index: Iterable[slice]) -> list[set[int]]:

@@ -143,6 +143,7 @@ class RunResult(Record):
     outputs: list[OutputReference]
     metadata: bytes
     read_tokens: dict[int, bytes] = {}  # By task index: the caller's `ReadChunk.read_token`.
+    warning_lines: list[str] = []  # See `task_warnings`.
 
 
 class WorkerInfo(Record):

@@ -10,6 +10,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.protocol.task_warnings import find_warning_lines
 from caravel.store.runs.record import FaultCounts, RunRecord
 from caravel.store.runs.task_graph import TaskGraph
 
@@ -60,7 +61,8 @@ def build_run_result(
             for index in output_indices
             if (output := record.outputs[graph.get_result_index(index)])
         ]
-    return RunResult(info, list(filter(None, outputs)), record.plan.metadata)
+    lines = find_warning_lines(log.text for log in record.logs)
+    return RunResult(info, list(filter(None, outputs)), record.plan.metadata, warning_lines=lines)
 
 
 def build_partial_result(record: RunRecord, graph: TaskGraph, start: int) -> RunResult:

@@ -1,0 +1,169 @@
+"""One call of `Client.get` or `Client.persist`. Importing this module requires Dask."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
+from typing import Any
+
+from dask._task_spec import Task
+
+from caravel.client.async_client import AsyncClient
+from caravel.client.async_run import AsyncRun
+from caravel.client.deadline import Deadline
+from caravel.client.options import split_options
+from caravel.client.ordered_outputs import OrderedOutputs
+from caravel.client.output_nodes import OutputNodes
+from caravel.client.persisted_runs import PersistedRun, PersistedRuns
+from caravel.client.progress import ProgressCallback, open_progress_display
+from caravel.client.results import DownloadedResult, combine_errors
+from caravel.client.retention import RunRetention
+from caravel.client.run import CoroutineRunner
+from caravel.graph.dask_adapter import compile_dask_graph
+from caravel.graph.dask_client_steps import ClientSteps
+from caravel.graph.dask_partitions import PersistedPartition
+from caravel.graph.dask_runtime import ProcessLocalTargetError
+from caravel.graph.metadata import load_result_shape
+from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
+from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
+from caravel.serialization.values import deserialize_value
+
+_PERSISTED_RUN_NAME = "dask-persist"
+
+_Waiter = Callable[[AsyncRun, ProgressCallback | None], Awaitable[DownloadedResult]]
+
+
+class DaskComputation:
+    _run: AsyncRun
+
+    def __init__(
+        self,
+        client: AsyncClient,
+        run_coroutine: CoroutineRunner,
+        retention: RunRetention,
+        persisted_runs: PersistedRuns | None,
+        options: dict[str, Any],
+    ) -> None:
+        """With `persisted_runs`, the results are Dask tasks that refer to the run's outputs."""
+        self._client = client
+        self._run_coroutine = run_coroutine
+        self._retention = retention
+        self._persisted_runs = persisted_runs
+        self._options, self._compile_options = split_options(options)
+        self._is_temporary = self._options.name is None and self._options.idempotency_key is None
+        self._on_progress: ProgressCallback | None = None
+        self._stream_task: asyncio.Task[DownloadedResult] | None = None
+
+    def compute_keys(self, dsk: Any, keys: Any, progress: bool) -> Any:
+        try:
+            with open_progress_display(progress) as self._on_progress:
+                try:
+                    return self._compute_once(dsk, keys, stores_in_client=False)
+                except RunFailedError as error:
+                    # Only a write shows that a target of an unknown class is in memory.
+                    if not isinstance(error.__cause__, ProcessLocalTargetError):
+                        raise
+                self._run_coroutine(self._discard_run())
+                if self._options.idempotency_key is not None:
+                    self._options.idempotency_key = f"{self._run.id}-stores"
+                return self._compute_once(dsk, keys, stores_in_client=True)
+        except RunFailedError as error:
+            raise combine_errors(error, error.__cause__) from error.__cause__
+
+    def _compute_once(self, dsk: Any, keys: Any, stores_in_client: bool) -> Any:
+        options: dict[str, Any] = self._compile_options | {"stores_in_client": stores_in_client}
+        self._graph = compile_dask_graph(dsk, keys, **options)
+        self._options.bind_key(lambda: self._graph.outputs)
+        size = len(self._graph.plan.arguments) + sum(map(len, self._graph.stored_blobs.values()))
+        if steps := self._graph.client_steps:
+            result, download = self._run_client_steps(steps, keys)
+        elif self._persisted_runs is not None:
+            return self._persist_keys(self._persisted_runs, keys)
+        else:
+            download = self._run_coroutine(self._execute_graph(_download_result))
+            result = download.build_value()
+        if self._is_temporary:
+            size += sum(output.size for output in download.result.outputs)
+            self._run_coroutine(self._retention.add_run(self._run, size))
+        return result
+
+    def _persist_keys(self, persisted_runs: PersistedRuns, keys: list[Any]) -> list[Task]:
+        self._options.name = self._options.name or _PERSISTED_RUN_NAME
+        download = self._run_coroutine(self._execute_graph(_wait_for_result))
+        download.require_success()
+        nodes = OutputNodes(self._client.router, download.result)
+        owner = PersistedRun(self._run.id, nodes, self._run_coroutine)
+        if self._is_temporary:
+            self._run_coroutine(persisted_runs.add_run(self._run, owner))
+        return [Task(key, PersistedPartition(owner, index)) for index, key in enumerate(keys)]
+
+    def _run_client_steps(self, steps: ClientSteps, keys: Any) -> tuple[Any, DownloadedResult]:
+        task_indices = load_result_shape(self._graph.plan.metadata) if steps.input_keys else ()
+        # A failed run must not leave some of its rows appended.
+        outputs = OrderedOutputs(list(task_indices), waits_for_success=steps.has_appends)
+
+        def iterate_inputs() -> Iterator[Any]:
+            while batch := self._run_coroutine(outputs.take_batch()):
+                batch.reverse()
+                while batch:
+                    yield deserialize_value(batch.pop())
+            self._run_coroutine(self._finish_stream()).require_success()
+
+        try:
+            self._run_coroutine(self._start_stream(outputs))
+            result = steps.compute_outputs(keys, iterate_inputs())
+            download = self._run_coroutine(self._finish_stream())
+        except RunFailedError:
+            raise
+        except BaseException:
+            with contextlib.suppress(ClusterUnavailableError):
+                self._run_coroutine(self._discard_run())
+            raise
+        download.require_success()
+        return result, download
+
+    async def _start_stream(self, outputs: OrderedOutputs) -> None:
+        self._stream_task = asyncio.create_task(self._execute_graph(outputs.download_outputs))
+        self._stream_task.add_done_callback(outputs.end_batches)
+
+    async def _finish_stream(self) -> DownloadedResult:
+        assert self._stream_task is not None
+        return await self._stream_task
+
+    async def _discard_run(self) -> None:
+        if self._stream_task is not None:
+            self._stream_task.cancel()
+            await asyncio.gather(self._stream_task, return_exceptions=True)
+        if self._is_temporary and hasattr(self, "_run"):
+            with contextlib.suppress(CaravelError, TimeoutError):
+                await asyncio.wait_for(self._run.delete(), RELEASE_TIMEOUT_S)
+
+    async def _execute_graph(self, wait_for_run: _Waiter) -> DownloadedResult:
+        """Submit and wait in one coroutine, so that no interrupt falls between the two."""
+        run_id, key = None, self._options.idempotency_key
+        try:
+            self._run = await self._client.submit_compiled(self._graph, self._options)
+            run_id = self._run.id
+            del self._graph  # Frees the serialized literals during the wait.
+            download = await wait_for_run(self._run, self._on_progress)
+            failure = download.result.info.failure
+            if failure and failure.failure.kind == "digest_mismatch":
+                # The caller has no run to retry. The retry checkpoints the function.
+                self._run = await self._run.retry(idempotency_key=key and run_id)
+                run_id = self._run.id
+                download = await wait_for_run(self._run, self._on_progress)
+            return download
+        except BaseException as error:
+            if isinstance(error, ClusterUnavailableError):
+                run_id = run_id or error.run_id
+            if run_id is not None and key is None:
+                await self._client.router.abandoned_runs.cancel_run(run_id)
+            raise
+
+
+async def _download_result(run: AsyncRun, on_progress: ProgressCallback | None) -> DownloadedResult:
+    return await run.download_result(Deadline(None), on_progress)
+
+
+async def _wait_for_result(run: AsyncRun, on_progress: ProgressCallback | None) -> DownloadedResult:
+    result = await run.watch_until_final(Deadline(None), on_progress, include_outputs=True)
+    return await run.download_outputs(result, [], Deadline(None))

@@ -1,0 +1,70 @@
+"""Downloads the outputs of an active run in a given order, a bounded size ahead of their reader.
+
+In commit order, a reader that needs another order would have to hold the early ones.
+"""
+
+import asyncio
+from typing import Any
+
+from caravel.client.async_run import AsyncRun
+from caravel.client.deadline import Deadline
+from caravel.client.progress import ProgressCallback
+from caravel.client.results import DownloadedResult
+from caravel.protocol.errors import RunStateError
+from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
+from caravel.protocol.tasks import OutputReference
+
+
+class OrderedOutputs:
+    def __init__(self, task_indices: list[int], waits_for_success: bool) -> None:
+        self._task_indices = task_indices
+        self._waits_for_success = waits_for_success
+        self._next_index = 0
+        self._digests: dict[int, bytes] = {}  # Of the downloaded outputs, by task index.
+        self._batches = asyncio.Queue[list[bytes | memoryview]]()
+
+    async def download_outputs(
+        self, run: AsyncRun, on_progress: ProgressCallback | None
+    ) -> DownloadedResult:
+        """Feed `take_batch` until `run` is final. A call for its retry continues from there."""
+        deadline, position = Deadline(None), 0
+        outputs: dict[int, OutputReference] = {}
+        if self._waits_for_success:
+            await run.watch_until_final(deadline, on_progress)
+        while True:
+            result = await run.watch_outputs(position, deadline, on_progress)
+            position += len(result.outputs)
+            for output in result.outputs:
+                outputs[output.task_index] = output
+                if self._digests.get(output.task_index, output.digest) != output.digest:
+                    raise RunStateError(
+                        f"run {run.id} recomputed task_index={output.task_index} with another "
+                        "value after the client had written it; compute again with checkpoint=True"
+                    )
+            while result.info.failure is None and (batch := self._select_batch(outputs)):
+                await self._batches.join()
+                data = await run.read_outputs(batch, deadline)
+                self._batches.put_nowait([data[output.task_index] for output in batch])
+                del data
+            if result.info.status.is_final:
+                return await run.download_outputs(result, [], deadline)
+
+    def end_batches(self, _computation: asyncio.Task[Any]) -> None:
+        self._batches.put_nowait([])
+
+    async def take_batch(self) -> list[bytes | memoryview]:
+        """Return the next serialized outputs, or none after `end_batches`."""
+        batch = await self._batches.get()
+        self._batches.task_done()
+        return batch
+
+    def _select_batch(self, outputs: dict[int, OutputReference]) -> list[OutputReference]:
+        batch, size = [], 0
+        while self._next_index < len(self._task_indices) and size < MAX_STREAMED_OUTPUT_SIZE:
+            if (output := outputs.get(self._task_indices[self._next_index])) is None:
+                break
+            batch.append(output)
+            size += output.size
+            self._digests[output.task_index] = output.digest
+            self._next_index += 1
+        return batch

@@ -1,0 +1,85 @@
+"""Recognizes the functions and arguments of Dask tasks that assume one process or one machine."""
+
+import enum
+import functools
+import types
+from typing import Any
+
+from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
+from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.values import serialize_value
+
+
+class OperandKind(enum.Enum):
+    APPEND = enum.auto()  # A second execution would write its rows twice.
+    STORE = enum.auto()  # The function of `dask.array.store`.
+    OPEN_FILE = enum.auto()  # A netCDF file that the client has open for writing.
+    PROCESS_LOCAL = enum.auto()  # Another process cannot have an equivalent.
+    SHUFFLE_WRITE = enum.auto()
+    SHUFFLE_READ = enum.auto()
+
+
+_FUNCTION_KINDS = {
+    "dask.array.core.load_store_chunk": OperandKind.STORE,
+    "dask.bag.core.collect": OperandKind.SHUFFLE_READ,
+    "dask.bag.core.partition": OperandKind.SHUFFLE_WRITE,
+    "dask.dataframe.dask_expr._shuffle.DiskShuffle._shuffle_group": OperandKind.SHUFFLE_WRITE,
+    "dask.dataframe.io.hdf._pd_to_hdf": OperandKind.APPEND,
+    "dask.dataframe.io.sql._to_sql_chunk": OperandKind.APPEND,
+    "dask.dataframe.shuffle.collect": OperandKind.SHUFFLE_READ,
+}
+_NETCDF_STORE_NAMES = frozenset({"H5NetCDFStore", "NetCDF4DataStore", "ScipyDataStore"})
+# A function that cannot travel is an error, since it would move a whole layer to the client.
+_UNTESTED_TYPES = NUMBER_TYPES | {str, bytes, slice, types.FunctionType, PersistedPartition}
+
+
+class OperandClassifier:
+    def __init__(self, tests_pickling: bool = False) -> None:
+        self._tests_pickling = tests_pickling
+        # Each entry holds its object, so that the `id` is not reused.
+        self._kinds: dict[int, tuple[OperandKind | None, object]] = {}
+
+    def get_kind(self, operand: Any) -> OperandKind | None:
+        if (entry := self._kinds.get(id(operand))) is None:
+            entry = self._kinds[id(operand)] = self._classify_operand(operand), operand
+        return entry[0]
+
+    def _classify_operand(self, operand: Any) -> OperandKind | None:
+        if is_fsspec_file(operand) and ("a" in operand.mode or "x" in operand.mode):
+            return OperandKind.APPEND
+        if callable(operand) and (kind := _FUNCTION_KINDS.get(_get_qualified_name(operand))):
+            return kind
+        if type(operand).__name__ in _NETCDF_STORE_NAMES:
+            return OperandKind.OPEN_FILE
+        if _is_memory_raster(operand) or (self._tests_pickling and not _can_pickle(operand)):
+            return OperandKind.PROCESS_LOCAL
+        return None
+
+
+def is_fsspec_file(value: object) -> bool:
+    return type(value).__name__ == "OpenFile" and type(value).__module__.startswith("fsspec.")
+
+
+def _get_qualified_name(function: Any) -> str:
+    if type(function) is functools.partial:
+        function = function.func
+    return f"{getattr(function, '__module__', '')}.{getattr(function, '__qualname__', '')}"
+
+
+def _is_memory_raster(array: Any) -> bool:
+    """The array of a rasterio `MemoryFile` pickles as a path that only its process can open."""
+    while str(type(array).__module__).startswith(("xarray.core.indexing", "xarray.coding")):
+        array = getattr(array, "array", None)
+    if type(array).__name__ != "RasterioArrayWrapper" or not hasattr(array, "manager"):
+        return False
+    return "/vsimem/" in str(array.manager._args)
+
+
+def _can_pickle(value: object) -> bool:
+    if type(value) not in _UNTESTED_TYPES:
+        try:
+            serialize_value(remove_xarray_graphs(value), ReferenceCollector())
+        except Exception:
+            return False
+    return True

@@ -1,0 +1,141 @@
+"""Replaces Dask's shuffles through a local disk with ones that move their data between tasks."""
+
+import collections
+import itertools
+import math
+import operator
+import sys
+from collections.abc import Callable, Hashable, Mapping
+from typing import Any
+
+from dask._task_spec import Alias, Task, TaskRef
+
+from caravel.graph.dask_editing import GraphEditor, flatten_keys
+from caravel.graph.dask_operands import OperandClassifier, OperandKind
+from caravel.protocol.dask_limits import MAX_SHUFFLE_BRANCH_COUNT
+
+_WRITER_BUFFER_INDEX = 3  # Among the arguments of both kinds of writer.
+
+
+def materialize_graph(dsk: Any) -> Mapping[Any, Any]:
+    """Return the graph of `dsk`, with dataframe shuffles that move their data between tasks."""
+    if isinstance(dsk, Mapping):
+        return dsk
+    expression = dsk
+    if shuffles := sys.modules.get("dask.dataframe.dask_expr._shuffle"):
+        while (shuffle := next(expression.find_operations(shuffles.DiskShuffle), None)) is not None:
+            # A disk shuffle keeps the index whatever `ignore_index` is, as its metadata says.
+            parameters: dict[str, Any] = {"ignore_index": False}
+            if shuffle._filtered:  # A shuffle in several stages cannot select partitions.
+                parameters["options"] = {"max_branch": shuffle.npartitions}
+            operands = shuffle.substitute_parameters(parameters).operands
+            rewritten = expression.substitute(shuffle, shuffles.TaskShuffle(*operands))
+            if rewritten._name == expression._name:
+                break  # `replace_disk_shuffles` converts the remaining shuffle.
+            expression = rewritten
+    graph: Mapping[Any, Any] = expression.__dask_graph__()
+    if expression is dsk:
+        return graph
+    renamed_keys = zip(
+        flatten_keys(dsk.__dask_keys__()), flatten_keys(expression.__dask_keys__()), strict=True
+    )
+    return {**{old: Alias(old, new) for old, new in renamed_keys}, **graph}
+
+
+class ShuffleBuffer:
+    """Has the methods of a `partd` store that Dask's shuffle functions call."""
+
+    def __init__(self) -> None:
+        self.pieces: dict[int, list[Any]] = {}  # By output partition.
+
+    def append(self, pieces: Mapping[int, Any], **options: object) -> None:
+        for index, piece in pieces.items():
+            self.pieces.setdefault(int(index), []).append(piece)
+
+    def get(self, index: int, **options: object) -> Any:
+        pieces = self.pieces.get(index, [])
+        if all(type(piece) is list for piece in pieces):
+            return list(itertools.chain.from_iterable(pieces))
+        return sys.modules["dask.dataframe.dispatch"].concat(pieces)
+
+    def drop(self) -> None:
+        self.pieces.clear()
+
+
+def fill_buffer(write: Callable[..., object], *arguments: Any) -> ShuffleBuffer:
+    buffer = ShuffleBuffer()
+    write(*arguments[:_WRITER_BUFFER_INDEX], buffer, *arguments[_WRITER_BUFFER_INDEX:])
+    return buffer
+
+
+def merge_buffers(indices: range, *buffers: ShuffleBuffer) -> ShuffleBuffer:
+    """Return the pieces that `buffers` have for the output partitions `indices`."""
+    result = ShuffleBuffer()
+    for buffer in buffers:
+        for index in filter(indices.__contains__, buffer.pieces):
+            result.pieces.setdefault(index, []).extend(buffer.pieces[index])
+    return result
+
+
+def replace_disk_shuffles(editor: GraphEditor, classifier: OperandClassifier) -> None:
+    """For graphs that are already materialized: each writer fills its own `ShuffleBuffer`."""
+    tasks = collections.defaultdict[OperandKind | None, dict[Any, Task]](dict)
+    for key, entry in editor.entries.items():
+        if isinstance(entry, Task):
+            tasks[classifier.get_kind(entry.func)][key] = entry
+    # By the key of the `partd` store, then by output partition.
+    buffer_keys = collections.defaultdict[Hashable, dict[int, Any]](dict)
+    for key, task in tasks[OperandKind.SHUFFLE_READ].items():
+        arguments = [*task.args[:3], None]  # The last one was the barrier.
+        buffer_index = 2 if task.func.__module__ == "dask.bag.core" else 0
+        keys = buffer_keys[editor.find_argument_key(arguments[buffer_index])]
+        partition_index = int(editor.resolve_argument(arguments[1]))
+        buffer_key = keys.setdefault(partition_index, editor.create_key("shuffle-merge"))
+        arguments[buffer_index] = TaskRef(buffer_key)
+        editor.entries[key] = Task(key, operator.call, task.func, *arguments)
+    writer_keys = collections.defaultdict[Hashable, list[Any]](list)
+    for key, task in sorted(tasks[OperandKind.SHUFFLE_WRITE].items(), key=_get_partition_index):
+        arguments = list(task.args)
+        writer_keys[editor.find_argument_key(arguments.pop(_WRITER_BUFFER_INDEX))].append(key)
+        editor.entries[key] = Task(key, fill_buffer, task.func, *arguments)
+    for store_key, keys in buffer_keys.items():
+        size = max(max(keys) + 1, len(writer_keys[store_key]), 2)
+        stage_count = math.ceil(math.log(size, MAX_SHUFFLE_BRANCH_COUNT))
+        branch_count = math.ceil(size ** (1 / stage_count))
+        _add_stages(editor, writer_keys[store_key], range(max(keys) + 1), keys, branch_count)
+
+
+def _get_partition_index(item: tuple[Hashable, Task]) -> Any:
+    """An inlined task still has its original key."""
+    key = item[1].key
+    return key[-1] if isinstance(key, tuple) else 0
+
+
+def _add_stages(
+    editor: GraphEditor,
+    input_keys: list[Any],
+    indices: range,
+    output_keys: dict[int, Any],
+    branch_count: int,
+) -> None:
+    """Each stage splits each buffer `branch_count` ways, and merges as many of the parts."""
+
+    def add_merge(name: str, selection: range, keys: list[Any]) -> Any:
+        key = editor.create_key(name)
+        editor.entries[key] = Task(key, merge_buffers, selection, *map(TaskRef, keys))
+        return key
+
+    if len(indices) == 1:
+        if indices[0] in output_keys:
+            merge_key = add_merge("shuffle-merge", indices, input_keys)
+            editor.entries[output_keys[indices[0]]] = Alias(merge_key)
+        return
+    length = math.ceil(len(indices) / branch_count)
+    for offset in range(0, len(indices), length):
+        selection = indices[offset : offset + length]
+        split_keys = [add_merge("shuffle-split", selection, [key]) for key in input_keys]
+        merge_keys = [
+            add_merge("shuffle-merge", selection, split_keys[start : start + branch_count])
+            for start in range(0, len(split_keys), branch_count)
+        ]
+        _add_stages(editor, merge_keys, selection, output_keys, branch_count)
