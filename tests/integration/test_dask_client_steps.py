@@ -216,3 +216,21 @@ def test_submit_refuses_writes_that_need_the_client(client, tmp_path):
         client.submit(write)
     write.compute()
     np.testing.assert_array_equal(xr.load_dataarray(tmp_path / "map.nc"), PIXELS)
+
+
+def test_client_concatenates_a_large_result_unless_the_run_is_kept(cluster, monkeypatch):
+    monkeypatch.setattr(dask_limits, "MIN_STREAMED_ARRAY_SIZE", PIXELS.nbytes)
+    monkeypatch.setattr(dask_limits, "MIN_STREAMED_CHUNK_SIZE", 1000)
+    array = build_band().data
+    with cluster.connect("concatenating-user") as client:
+
+        def compute_run_result(item, **options):
+            result, total = dask.compute(item, item.sum(), scheduler=client.get, **options)
+            np.testing.assert_array_equal(result, PIXELS[: len(item)])
+            assert total == result.sum()
+            return client.get_run(client.list_runs(user="concatenating-user")[0].id).result()
+
+        assert len(compute_run_result(array)) == array.npartitions + 1
+        assert len(compute_run_result(array, name="kept")) == 2
+        assert len(compute_run_result(array[:40])) == 2
+        assert len(compute_run_result(array.rechunk(8))) == 2

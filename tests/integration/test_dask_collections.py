@@ -67,7 +67,7 @@ def test_persisted_values_are_the_same_for_every_reader(client):
 def test_partitions_are_released_with_their_last_collection_or_their_client(cluster):
     def list_run_names():
         gc.collect()
-        return [run.name for run in observer.list_runs(user="persisting-user") if run.name]
+        return [run.name for run in observer.list_runs(user="persisting-user")]
 
     with cluster.connect("persisting-user") as observer:
         with cluster.connect("persisting-user") as client:

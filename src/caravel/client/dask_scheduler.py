@@ -5,8 +5,6 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
-from dask._task_spec import Task
-
 from caravel.client.async_client import AsyncClient
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
@@ -20,9 +18,10 @@ from caravel.client.retention import RunRetention
 from caravel.client.run import CoroutineRunner
 from caravel.graph.dask_adapter import compile_dask_graph
 from caravel.graph.dask_client_steps import ClientSteps
-from caravel.graph.dask_partitions import PersistedPartition
+from caravel.graph.dask_partitions import PartitionTask, PersistedPartition
 from caravel.graph.dask_runtime import ProcessLocalTargetError
 from caravel.graph.metadata import load_result_shape
+from caravel.protocol import limits
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
 from caravel.serialization.values import deserialize_value
@@ -70,10 +69,18 @@ class DaskComputation:
             raise combine_errors(error, error.__cause__) from error.__cause__
 
     def _compute_once(self, dsk: Any, keys: Any, stores_in_client: bool) -> Any:
-        options: dict[str, Any] = self._compile_options | {"stores_in_client": stores_in_client}
-        self._graph = compile_dask_graph(dsk, keys, **options)
+        self._graph = compile_dask_graph(
+            dsk,
+            keys,
+            stores_in_client=stores_in_client,
+            # Others may read the result of a run that is kept.
+            concatenates_in_client=self._is_temporary and self._persisted_runs is None,
+            **self._compile_options,
+        )
         self._options.bind_key(lambda: self._graph.outputs)
         size = len(self._graph.plan.arguments) + sum(map(len, self._graph.stored_blobs.values()))
+        if any(item.reference.is_stored for item in self._graph.referenced_outputs.values()):
+            size += limits.MAX_RETAINED_DASK_RUN_SIZE  # It would hold the persisted partitions.
         if steps := self._graph.client_steps:
             result, download = self._run_client_steps(steps, keys)
         elif self._persisted_runs is not None:
@@ -86,7 +93,7 @@ class DaskComputation:
             self._run_coroutine(self._retention.add_run(self._run, size))
         return result
 
-    def _persist_keys(self, persisted_runs: PersistedRuns, keys: list[Any]) -> list[Task]:
+    def _persist_keys(self, persisted_runs: PersistedRuns, keys: list[Any]) -> list[Any]:
         self._options.name = self._options.name or _PERSISTED_RUN_NAME
         download = self._run_coroutine(self._execute_graph(_wait_for_result))
         download.require_success()
@@ -94,7 +101,9 @@ class DaskComputation:
         owner = PersistedRun(self._run.id, nodes, self._run_coroutine)
         if self._is_temporary:
             self._run_coroutine(persisted_runs.add_run(self._run, owner))
-        return [Task(key, PersistedPartition(owner, index)) for index, key in enumerate(keys)]
+        return [
+            PartitionTask(key, PersistedPartition(owner, index)) for index, key in enumerate(keys)
+        ]
 
     def _run_client_steps(self, steps: ClientSteps, keys: Any) -> tuple[Any, DownloadedResult]:
         task_indices = load_result_shape(self._graph.plan.metadata) if steps.input_keys else ()

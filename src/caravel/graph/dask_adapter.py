@@ -12,6 +12,7 @@ from dask.utils import key_split
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
 from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
+from caravel.graph.dask_concatenation import extract_concatenations
 from caravel.graph.dask_editing import Graph, GraphEditor, flatten_keys, map_keys, select_ancestors
 from caravel.graph.dask_operands import OperandClassifier
 from caravel.graph.dask_partitions import PersistedPartition
@@ -39,6 +40,7 @@ def compile_dask_graph(
     environment_variables: Mapping[str, str] | None = None,
     arrange_nodes: Callable[[Any], Any] | None = None,
     stores_in_client: bool = False,
+    concatenates_in_client: bool = False,
     **options: Any,
 ) -> CompiledDaskGraph:
     """Dask's contract requires that unknown `options` are ignored.
@@ -48,9 +50,28 @@ def compile_dask_graph(
     overrides = {name: options[name] for name in OPTION_NAMES if name in options}
     task_options = DEFAULT_OPTIONS.apply_overrides(overrides)
     graph = convert_legacy_graph(materialize_graph(dsk))
+    output_keys = flatten_keys(keys)
+
+    def convert_graph(source: Graph, steps: ClientSteps | None) -> tuple[Any, ClientSteps | None]:
+        run_keys = steps.input_keys if steps else keys
+        converter = _GraphConverter(source, flatten_keys(run_keys), task_options)
+        return map_keys(converter.build_output, run_keys), steps
+
+    def split_graph(tests_pickling: bool) -> tuple[Any, ClientSteps | None]:
+        if not (stores_in_client or tests_pickling):
+            steps = None
+            if concatenates_in_client:
+                steps = extract_concatenations(dsk, graph, output_keys)
+            with contextlib.suppress(LocalStepError):
+                return convert_graph(graph, steps)
+        editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
+        editor.inline_calls(lambda operand: classifier.get_kind(operand) is not None)
+        replace_disk_shuffles(editor, classifier)
+        steps = extract_client_steps(editor, output_keys, classifier, stores_in_client)
+        return convert_graph(editor.build_graph(steps.input_keys if steps else output_keys), steps)
 
     def compile_graph(tests_pickling: bool) -> CompiledDaskGraph:
-        outputs, steps = _convert_graph(graph, keys, task_options, stores_in_client, tests_pickling)
+        outputs, steps = split_graph(tests_pickling)
         if arrange_nodes is not None:
             if steps is not None:
                 raise GraphError(
@@ -70,22 +91,6 @@ def compile_dask_graph(
         if isinstance(error, GraphTooLargeError):
             raise
     return compile_graph(tests_pickling=True)
-
-
-def _convert_graph(
-    graph: Graph, keys: Any, options: TaskOptions, stores_in_client: bool, tests_pickling: bool
-) -> tuple[Any, ClientSteps | None]:
-    output_keys = flatten_keys(keys)
-    if not (stores_in_client or tests_pickling):
-        with contextlib.suppress(LocalStepError):
-            return map_keys(_GraphConverter(graph, output_keys, options).build_output, keys), None
-    editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
-    editor.inline_calls(lambda operand: classifier.get_kind(operand) is not None)
-    replace_disk_shuffles(editor, classifier)
-    if steps := extract_client_steps(editor, output_keys, classifier, stores_in_client):
-        keys = output_keys = steps.input_keys
-    converter = _GraphConverter(editor.build_graph(output_keys), output_keys, options)
-    return map_keys(converter.build_output, keys), steps
 
 
 class _Chain:

@@ -7,7 +7,7 @@ import logging
 from collections.abc import Hashable, Iterator
 from typing import Any
 
-from dask._task_spec import Alias, DataNode, Task
+from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.order import order
 from dask.sizeof import sizeof
 
@@ -28,12 +28,11 @@ class ClientSteps:
         self.has_appends = has_appends
         read_keys = set(output_keys).union(*(task.dependencies for task in tasks.values()))
         self._source_keys = {key: editor.resolve_key(key) for key in read_keys}
-        # Dask's order finishes with one partition before it starts on the next.
-        priorities = order(select_ancestors(editor.entries, output_keys))
-        self._tasks = {key: tasks[key] for key in sorted(tasks, key=priorities.__getitem__)}
+        self._tasks = self._sort_tasks(tasks)
         self._last_readers: dict[Hashable, Hashable] = {}  # In the order of first use.
         for key, task in self._tasks.items():
-            self._last_readers |= dict.fromkeys(map(self._source_keys.get, task.dependencies), key)
+            for item in _sort_dependencies(task):
+                self._last_readers[self._source_keys[item]] = key
         self._last_readers |= dict.fromkeys(map(self._source_keys.get, output_keys))
         self._literals: dict[Hashable, Any] = {}
         self.input_keys: list[Hashable] = []
@@ -53,11 +52,23 @@ class ClientSteps:
             return values[source_key]
 
         for key, task in self._tasks.items():
-            values[key] = task({item: read_value(item) for item in task.dependencies})
+            values[key] = task({item: read_value(item) for item in _sort_dependencies(task)})
             for source_key in map(self._source_keys.get, task.dependencies):
                 if self._last_readers[source_key] == key:
                     values.pop(source_key, None)
         return map_keys(read_value, keys)
+
+    def _sort_tasks(self, tasks: Graph) -> Graph:
+        """Dask's order finishes with one partition before it starts on the next."""
+        edges: Graph = {key: Task(key, tuple) for key in self._source_keys.values()}
+        for key, task in tasks.items():
+            source_keys: Any = map(self._source_keys.get, task.dependencies)
+            edges[key] = Task(key, tuple, *map(TaskRef, source_keys))
+        return {key: tasks[key] for key in sorted(tasks, key=order(edges).__getitem__)}
+
+
+def _sort_dependencies(task: GraphNode) -> list[Any]:
+    return sorted(task.dependencies, key=str)
 
 
 def extract_client_steps(

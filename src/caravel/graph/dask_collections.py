@@ -3,7 +3,7 @@
 import contextlib
 import importlib
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs
@@ -24,20 +24,25 @@ def compile_submission(
     require_supported_dask()
     # Imported here because Dask is optional.
     from caravel.graph.dask_adapter import compile_dask_graph
+    from caravel.graph.dask_shuffles import materialize_graph
 
-    expressions = []
+    entries: dict[Any, Any] = {}
+    keys_by_id: dict[int, Any] = {}
 
     def record_graph(expression: Any, keys: Any, **options: Any) -> Any:
-        expressions.append(expression)
+        entries.update(materialize_graph(expression))
         return keys
 
     def arrange_nodes(nodes: Any) -> Any:
-        nodes_by_id = dict(zip(map(id, collections), nodes, strict=True))
+        nodes_by_id = dict(zip(keys_by_id, nodes, strict=True))
         return map_leaves(lambda item: nodes_by_id.get(id(item), item), outputs)
 
     lazy_values = [_convert_to_lazy_value(dask, item) for item in collections]
-    keys = _call_in_order(dask.compute, lazy_values, scheduler=record_graph)
-    graph = compile_dask_graph(expressions[0], keys, environment_variables, arrange_nodes)
+    for indices in _group_by_optimizer(lazy_values):
+        keys = dask.compute(*(lazy_values[index] for index in indices), scheduler=record_graph)
+        keys_by_id.update(zip((id(collections[index]) for index in indices), keys, strict=True))
+    output_keys = list(keys_by_id.values())
+    graph = compile_dask_graph(entries, output_keys, environment_variables, arrange_nodes)
     return graph, graph.outputs
 
 
@@ -45,22 +50,20 @@ def persist_collections(structure: Any, **options: Any) -> Any:
     """Like `dask.persist(structure)[0]`."""
     base = importlib.import_module("dask.base")
     collections, rebuild_structure = base.unpack_collections(structure)
-    return rebuild_structure(_call_in_order(base.persist, collections, **options))[0]
+    indices = [index for group in _group_by_optimizer(collections) for index in group]
+    results = base.persist(*(collections[index] for index in indices), **options)
+    return rebuild_structure([item for _, item in sorted(zip(indices, results, strict=True))])[0]
 
 
-def _call_in_order(
-    function: Callable[..., Any], collections: list[Any], **options: Any
-) -> list[Any]:
-    """Dask returns its results grouped by optimizer, so it must receive them in that order."""
+def _group_by_optimizer(collections: list[Any]) -> list[list[int]]:
+    """Dask returns results in the order of these groups of indices, not in its arguments' order."""
     groups: dict[object, list[int]] = {}
     for index, item in enumerate(collections):
         optimizer = (
             None if hasattr(type(item), "expr") else getattr(item, "__dask_optimize__", None)
         )
         groups.setdefault(optimizer, []).append(index)
-    indices = [index for group in groups.values() for index in group]
-    results = function(*(collections[index] for index in indices), **options)
-    return [result for _, result in sorted(zip(indices, results, strict=True))]
+    return list(groups.values())
 
 
 def _is_collection(value: object) -> bool:

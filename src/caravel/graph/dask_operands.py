@@ -48,11 +48,11 @@ class OperandClassifier:
     def _classify_operand(self, operand: Any) -> OperandKind | None:
         if is_fsspec_file(operand) and ("a" in operand.mode or "x" in operand.mode):
             return OperandKind.APPEND
-        if callable(operand) and (kind := _FUNCTION_KINDS.get(_get_qualified_name(operand))):
+        if callable(operand) and (kind := _FUNCTION_KINDS.get(get_qualified_name(operand))):
             return kind
         if type(operand).__name__ in _NETCDF_STORE_NAMES:
             return OperandKind.OPEN_FILE
-        if _is_memory_raster(operand) or (self._tests_pickling and not _can_pickle(operand)):
+        if _is_memory_file_array(operand) or (self._tests_pickling and not _can_pickle(operand)):
             return OperandKind.PROCESS_LOCAL
         return None
 
@@ -61,16 +61,18 @@ def is_fsspec_file(value: object) -> bool:
     return type(value).__name__ == "OpenFile" and type(value).__module__.startswith("fsspec.")
 
 
-def _get_qualified_name(function: Any) -> str:
+def get_qualified_name(function: Any) -> str:
     if type(function) is functools.partial:
         function = function.func
     return f"{getattr(function, '__module__', '')}.{getattr(function, '__qualname__', '')}"
 
 
-def _is_memory_raster(array: Any) -> bool:
-    """The array of a rasterio `MemoryFile` pickles as a path that only its process can open."""
+def _is_memory_file_array(array: Any) -> bool:
+    """These pickle, but as a path or a class that only their own process has."""
     while str(type(array).__module__).startswith(("xarray.core.indexing", "xarray.coding")):
         array = getattr(array, "array", None)
+    if type(array).__name__ == "ScipyArrayWrapper":
+        return type(array.datastore._manager).__name__ == "DummyFileManager"
     if type(array).__name__ != "RasterioArrayWrapper" or not hasattr(array, "manager"):
         return False
     return "/vsimem/" in str(array.manager._args)

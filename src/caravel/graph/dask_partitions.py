@@ -5,6 +5,8 @@ import importlib
 import types
 from typing import Any, Protocol, Self
 
+from dask._task_spec import Task
+
 from caravel.graph.nodes import Node
 from caravel.protocol.identifiers import RunId
 from caravel.serialization.values import deserialize_value
@@ -42,6 +44,12 @@ class PersistedPartition:
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle contains the data, because it cannot keep the run from being deleted."""
         return functools.partial, (deserialize_value, self.get_node().source.download_data())
+
+
+class PartitionTask(Task):
+    def result(self) -> Any:
+        """Dask's `assert_eq` reads a persisted partition through this method of a future."""
+        return self.func()
 
 
 def remove_xarray_graphs(operand: Any) -> Any:

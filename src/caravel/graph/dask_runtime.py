@@ -58,6 +58,8 @@ def _print_once(run_id: str | None, warning: TaskWarning) -> None:
 
 def _materialize_iterator(value: Any) -> Any:
     """A lazy partition, such as a generator, becomes an iterator that can be pickled."""
+    if type(value) is list and value and isinstance(value[0], Iterator):
+        return list(map(_materialize_iterator, value))
     is_lazy = isinstance(value, Iterator) and type(value).__module__ in _LAZY_ITERATOR_MODULES
     if not is_lazy or isinstance(value, _INFINITE_ITERATOR_TYPES):
         return value

@@ -1,9 +1,12 @@
 """Limits of the Dask scheduler."""
 
-from caravel.protocol.limits import MIB
+from caravel.protocol.limits import KIB, MIB
 
 # What the client reads from its own objects and uploads with one run.
 MAX_CLIENT_READ_SIZE = 1024 * MIB
+# From both sizes on, the client concatenates a result. Each chunk is then a durable output.
+MIN_STREAMED_ARRAY_SIZE = 16 * MIB
+MIN_STREAMED_CHUNK_SIZE = 512 * KIB
 MAX_SHUFFLE_BRANCH_COUNT = 16
 MAX_FORWARDED_WARNING_COUNT = 100  # Distinct warnings of one run.
 MAX_WARNING_MESSAGE_LENGTH = 2000
