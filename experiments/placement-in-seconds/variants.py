@@ -68,6 +68,12 @@ VARIANTS = {
         LEADER + "worker_gateway.WorkerGateway.send_offer": send_offer_down_tree,
     },
     "flat-prices": {WORKER + "policy.LINK_WEIGHT_PER_WAVE": 0, WORKER + "policy.SLACK_SHARE": 0},
+    "costly-transfers": {
+        WORKER + "policy.MIN_LINK_WEIGHT": 3,
+        WORKER + "policy.LINK_WEIGHT_PER_WAVE": 8,
+        WORKER + "policy.MAX_LINK_WEIGHT": 20,
+        WORKER + "placement.PAST_WAIT_SHARE": 0.5,
+    },
     "no-narrow-stages": {HINTS + "deadlines.NARROW_SLOT_SHARE": 1e-9},
     "no-aging": {HINTS + "deadlines.AGING_EXPONENT": 0.0},
     "even-slot-times": {WORKER + "loads._measure_slot_times": space_slot_times_evenly},

@@ -15,13 +15,15 @@ MOVE_COST_S = 0.01
 MAX_COUNTED_MOVE_COUNT = 5
 # A transfer also delays other transfers, and costs CPU time at both ends. Against that, one task's
 # wait matters less the more tasks per slot of the pool its run has left.
+MIN_LINK_WEIGHT = 1.0
 MAX_LINK_WEIGHT = 8.0
 LINK_WEIGHT_PER_WAVE = 3.0
 # A run with several tasks per slot queues anyway. Up to this share of that time, a wait on the
 # owner counts only `SLACK_WAIT_WEIGHT`.
 SLACK_SHARE = 0.7
 SLACK_WAIT_WEIGHT = 0.1
-READERS_PER_SLOT = 1.0
+# The readers that share one copy of an input. On a busy cluster a worker gets few of a fan-out.
+READERS_PER_SLOT = 0.25
 SPILL_BYTES_PER_S = 1e8
 # Another worker's wait is less certain than the owner's, so it counts this much more.
 WAIT_TOLERANCE = 1.25
@@ -35,7 +37,7 @@ class Prices(NamedTuple):
 
 def compute_prices(link_rate: float, wave_count: float, mean_duration_s: float) -> Prices:
     """`wave_count` and `mean_duration_s` are those of `RunSummary`."""
-    link_weight = min(1 + LINK_WEIGHT_PER_WAVE * wave_count, MAX_LINK_WEIGHT)
+    link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_PER_WAVE * wave_count, MAX_LINK_WEIGHT)
     return Prices(link_rate, link_weight, SLACK_SHARE * max(wave_count - 1, 0) * mean_duration_s)
 
 
@@ -110,7 +112,6 @@ class Candidate:
                     and item.task_index not in self.input_indices
                 ):
                     missing_size += item.size
-                    # One copy serves the readers that follow this task here.
                     charged_size += item.size / min(
                         item.reader_count, max(load.slot_count * READERS_PER_SLOT, 1)
                     )
