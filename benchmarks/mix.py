@@ -43,8 +43,6 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--outcomes", type=Path, help="write each run's outcome to this JSON file")
     options = parser.parse_args()
-    if options.link_mbit and options.fault not in ("none", "kill-worker"):
-        parser.error("--link-mbit supports only --fault none and kill-worker")
     if options.engine != "caravel" or options.cluster:
         options.fault = "none"
     return options

@@ -1,5 +1,6 @@
 """The Caravel clusters that benchmarks run on."""
 
+import abc
 import argparse
 import itertools
 import os
@@ -16,7 +17,7 @@ import psutil
 import caravel
 from benchmarks.engines import EngineCluster
 from benchmarks.harness.hosts import create_hosts
-from caravel.cluster.inspection import probe_metrics
+from caravel.cluster.inspection import find_leaders, probe_metrics, probe_replicas
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.polling import poll_until
 from caravel.cluster.shard_requests import call_shard
@@ -24,8 +25,11 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import ListWorkers, WorkerInfo
 from caravel.protocol.identifiers import get_worker_address
 
-FAULT_NAMES = "kill-worker", "pause-worker", "kill-leader", "pause-leader"
+FAULT_NAMES = "kill-worker", "pause-worker", "lose-machine", "kill-leader", "pause-leader"
 FAULT_DURATION_S = 5.0
+# A lost machine resets no connection, so its workers are paused beyond every timeout, then killed.
+MACHINE_LOSS_DURATION_S = 9.0
+WORKERS_PER_MACHINE = 4
 REPLICA_COUNT = 3
 STORE_PORT = 7400
 START_TIMEOUT_S = 120
@@ -68,7 +72,48 @@ class RunningCluster(EngineCluster):
         return
 
 
-class LoopbackCluster(RunningCluster):
+def signal_processes(process_ids: list[int], signal_number: int) -> float:
+    """Return the time of the first signal."""
+    signaled_at = time.time()
+    for process_id in process_ids:
+        os.kill(process_id, signal_number)
+    return signaled_at
+
+
+class SingleMachineCluster(RunningCluster):
+    @abc.abstractmethod
+    def list_leader_ids(self) -> list[int]:
+        """Return the process IDs of the shard leaders."""
+
+    def kill_nodes(self, process_ids: list[int]) -> float:
+        """Kill nodes, which their supervisors restart, and return the fault's time."""
+        return signal_processes(process_ids, signal.SIGKILL)
+
+    def inject_fault(self, fault_name: str, generator: random.Random) -> float:
+        """Inject one of `FAULT_NAMES`, wait for its end, and return its start time."""
+        action, _, target = fault_name.partition("-")
+        if target == "leader":
+            process_ids = self.list_leader_ids()
+        else:
+            process_ids = [
+                pid for pid, role in self.list_process_roles().items() if role == "worker"
+            ]
+        process_ids = generator.sample(
+            process_ids, WORKERS_PER_MACHINE if target == "machine" else 1
+        )
+        if action == "kill":
+            return self.kill_nodes(process_ids)
+        fault_time = signal_processes(process_ids, signal.SIGSTOP)
+        if action == "pause":
+            time.sleep(FAULT_DURATION_S)
+            signal_processes(process_ids, signal.SIGCONT)
+        else:
+            time.sleep(MACHINE_LOSS_DURATION_S)
+            self.kill_nodes(process_ids)
+        return fault_time
+
+
+class LoopbackCluster(SingleMachineCluster):
     def __init__(self, options: argparse.Namespace) -> None:
         self._cluster = caravel.LocalCluster(
             workers=options.workers, slots=options.slots, shards=options.shards
@@ -89,27 +134,22 @@ class LoopbackCluster(RunningCluster):
                 raise RuntimeError(f"node={node.name} exited; its log ends: {log_text[-1800:]}")
         return super().read_counters()
 
-    def inject_fault(self, fault_name: str, generator: random.Random) -> float:
-        """Kill or pause a node, bring it back after `FAULT_DURATION_S`, return the fault's time."""
-        action, _, role = fault_name.partition("-")
-        nodes = self._cluster.list_nodes()
-        node = generator.choice(
-            [node for node in nodes if (node.is_leader if role == "leader" else node.role == role)]
-        )
-        fault_time = time.time()
-        os.kill(node.pid, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+    def list_leader_ids(self) -> list[int]:
+        return [node.pid for node in self._cluster.list_nodes() if node.is_leader]
+
+    def kill_nodes(self, process_ids: list[int]) -> float:
+        names = [node.name for node in self._cluster.list_nodes() if node.pid in process_ids]
+        fault_time = super().kill_nodes(process_ids)
         time.sleep(FAULT_DURATION_S)
-        if action == "kill":
-            self._cluster.restart_node(node.name)
-        else:
-            os.kill(node.pid, signal.SIGCONT)
+        for name in names:
+            self._cluster.restart_node(name)
         return fault_time
 
     def close(self) -> None:
         self._cluster.close()
 
 
-class CappedCluster(RunningCluster):
+class CappedCluster(SingleMachineCluster):
     """Store hosts that take the replicas in turn, and one host per worker."""
 
     def __init__(self, options: argparse.Namespace) -> None:
@@ -150,12 +190,15 @@ class CappedCluster(RunningCluster):
     def list_process_roles(self) -> dict[int, str]:
         return list_node_processes([supervisor.pid for supervisor in self._supervisors])
 
-    def inject_fault(self, fault_name: str, generator: random.Random) -> float:
-        """Kill a worker, which its supervisor restarts."""
-        roles = self.list_process_roles()
-        worker_ids = [process_id for process_id, role in roles.items() if role == "worker"]
-        os.kill(generator.choice(worker_ids), signal.SIGKILL)
-        return time.time()
+    def list_leader_ids(self) -> list[int]:
+        reports = probe_replicas(load_cluster_config(self.address), checks_health=False)
+        leader_names = find_leaders(reports)
+        supervisor_ids = [
+            supervisor.pid
+            for supervisor, report in zip(self._supervisors, reports, strict=False)
+            if report.name in leader_names
+        ]
+        return list(list_node_processes(supervisor_ids))
 
     def close(self) -> None:
         for supervisor in self._supervisors:
