@@ -124,5 +124,7 @@ class Worker:
             self.scheduler.state.track_run(message.run_id)
             self.runner.copy_outputs(message.run_id, message.outputs, adopt_outputs)
         elif isinstance(message, HoldersSuspected):
-            self.data_plane.fetcher.sources.suspect_sources(message.worker_ids)
+            self.data_plane.fetcher.sources.suspect_sources(
+                message.worker_ids, message.are_unreachable
+            )
         self.scheduler.handle_store_message(0, message)

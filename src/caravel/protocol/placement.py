@@ -57,6 +57,7 @@ class TaskProfile(Record):
     excluded_worker_ids: tuple[WorkerId, ...] = ()
     collector: WorkerId | None = None  # It has copies of the inputs.
     is_restore: bool = False
+    has_connected_holder: bool = False  # Of a restore, whose cause may then be a partition.
 
 
 class Ticket(Record):

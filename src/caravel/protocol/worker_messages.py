@@ -195,6 +195,7 @@ class HoldersSuspected(Message):
     """The shard has released these workers, which hold inputs of the specs that follow."""
 
     worker_ids: list[WorkerId]
+    are_unreachable: bool = False  # A reader has timed out too, so no other needs to.
 
 
 class MemoryNeed(Record):

@@ -105,7 +105,9 @@ class WorkerNode:
             if not self._registration.done():
                 self._registration.set_result(None)
         elif type(message) is HoldersSuspected:
-            self._runner.data_plane.fetcher.sources.suspect_sources(message.worker_ids)
+            self._runner.data_plane.fetcher.sources.suspect_sources(
+                message.worker_ids, message.are_unreachable
+            )
         elif type(message) is HandOver:
             self._handle_hand_over(message)
         elif type(message) is ReadRunningTasks:

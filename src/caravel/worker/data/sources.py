@@ -58,13 +58,14 @@ class SourceMonitor:
         self._silent_tick_counts.pop(source, None)
         self._suspected_until.pop(source, None)
 
-    def suspect_sources(self, sources: list[WorkerId]) -> None:
+    def suspect_sources(self, sources: list[WorkerId], are_lost: bool = False) -> None:
         _add_expiring(self._suspected_until, sources, self._clock.get_time(), SUSPICION_DURATION_S)
+        if are_lost:
+            _add_expiring(self._lost_until, sources, self._clock.get_time(), LOSS_DURATION_S)
 
     def record_loss(self, source: WorkerId, reason: str) -> None:
         logger.info("cannot fetch from worker=%s: %s", source, reason)
-        _add_expiring(self._lost_until, [source], self._clock.get_time(), LOSS_DURATION_S)
-        self.suspect_sources([source])
+        self.suspect_sources([source], are_lost=True)
 
     def is_lost(self, source: WorkerId) -> bool:
         return source in self._lost_until and self._clock.get_time() < self._lost_until[source]
