@@ -113,6 +113,12 @@ class Commands:
             time.sleep(0.01)
             self.node.send_overdue_heartbeats()
 
+    async def stall_event_loop(self, duration_s, uses_cpu):
+        deadline = time.monotonic() + duration_s
+        time.sleep(0 if uses_cpu else duration_s)
+        while time.monotonic() < deadline:
+            pass
+
     async def fail_syncs(self):
         def fail_sync(descriptor):
             raise OSError(errno.EIO, "injected sync failure")

@@ -11,6 +11,7 @@ from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MIB
 from caravel.protocol.membership import MEMBER_ID_STRIDE
 from caravel.raft.directory import force_verify_replica, remove_continuity_marker
+from caravel.raft.peers import REPLY_TIMEOUT_S
 from tests.integration.raft_shard import RaftShard
 from tests.support import wait_until
 
@@ -137,3 +138,28 @@ def test_failed_sync_ends_the_process(shard):
     shard.kill_replica(leader)
     shard.start_replica(leader)
     shard.wait_for_convergence(10)
+
+
+@pytest.mark.parametrize("is_leader_busy", [True, False])
+def test_long_computation_causes_no_election(shard, is_leader_busy):
+    leader = shard.wait_for_convergence(10)
+    term = shard.get_status(leader)["term"]
+    busy_indices = [index for index in shard.processes if (index == leader) == is_leader_busy]
+    for index in busy_indices:
+        shard.send_command(index, "stall_event_loop", REPLY_TIMEOUT_S + 1, True)
+    for index in busy_indices:
+        shard.processes[index].stdout.readline()
+    shard.commit_payloads(1)
+    assert shard.get_status(leader)["term"] == term
+
+
+@pytest.mark.parametrize("uses_cpu", [False, True])
+def test_leader_whose_event_loop_hangs_is_replaced(shard, uses_cpu):
+    leader = shard.wait_for_convergence(10)
+    shard.send_command(leader, "stall_event_loop", 3600, uses_cpu)
+    process = shard.processes.pop(leader)
+    try:
+        shard.commit_payloads(1)
+        assert shard.wait_for_convergence(11) != leader
+    finally:
+        shard.processes[leader] = process

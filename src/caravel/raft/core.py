@@ -305,6 +305,16 @@ class RaftCore:
             self.leader_id = None
             self._timer.expedite(now)
 
+    def handle_peer_busy(self, member_id: int, term: int, now: float) -> None:
+        """Restart the timeout for `member_id`. No commit, read or vote depends on a timeout."""
+        if term != self.state.term:
+            return
+        if self.replication is not None:
+            self._restart_quorum_timer(now)
+        elif member_id == self.leader_id:
+            self._leader_contact_time = now
+            self._timer.restart(now)
+
     def handle_message(self, message: Message, now: float) -> None:
         self._now = now
         if (

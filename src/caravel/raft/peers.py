@@ -11,10 +11,11 @@ from typing import Any
 
 from caravel.protocol.membership import get_replica_index
 from caravel.raft.background import BackgroundTasks
+from caravel.raft.busy_notices import BusyNotifier, LoopTick
 from caravel.raft.core import RaftCore
 from caravel.raft.messages import CampaignRequest, KeepAliveRequest, Message, Reply
 from caravel.raft.quorum import Voter
-from caravel.raft.wire import CHANNEL, Hello, Purpose, Retired, WireMessage
+from caravel.raft.wire import CHANNEL, BusyNotice, Hello, Purpose, Retired, WireMessage
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
 
@@ -66,13 +67,16 @@ class PeerNetwork:
         # A lagging replica also answers members that its log does not have yet.
         self._inbound: dict[tuple[int, str], Connection] = {}  # By member ID and address.
         self._reply_connections: dict[int, Connection] = {}
+        self._notifier = BusyNotifier(credentials)
         self._is_running = False
 
     def start(self, core: RaftCore, tasks: BackgroundTasks) -> None:
         self._core, self._tasks, self._is_running = core, tasks, True
         self.update_peers()
+        self._notifier.start()
 
     def close(self) -> None:
+        self._notifier.close()
         self._is_running = False
         self._close_connections()
 
@@ -82,8 +86,15 @@ class PeerNetwork:
             connection.close()
 
     def update_peers(self) -> None:
-        if self._is_running:
-            self._set_peers({peer.member_id: peer.address for peer in self._core.list_peers()})
+        """Call this at each timer tick."""
+        if not self._is_running:
+            return
+        self._set_peers({peer.member_id: peer.address for peer in self._core.list_peers()})
+        hellos = {
+            peer.address: self._build_hello(member_id, "busy_notices")
+            for member_id, peer in self._peers.items()
+        }
+        self._notifier.last_tick = LoopTick(time.monotonic(), self._core.state.term, hellos)
 
     def _set_peers(self, addresses: dict[int, str]) -> None:
         for member_id, peer in list(self._peers.items()):
@@ -110,7 +121,8 @@ class PeerNetwork:
     def _check_reply_timeout(self, peer: _Peer) -> None:
         # After a partition, a new connection is much faster than TCP's retransmission backoff.
         now = time.monotonic()
-        if peer.unanswered_since is None:
+        # A busy replica has read no reply.
+        if peer.unanswered_since is None or peer.unanswered_since < self._notifier.last_busy_time:
             peer.unanswered_since = now
         elif peer.outbound is not None and now - peer.unanswered_since > REPLY_TIMEOUT_S:
             peer.outbound.close()
@@ -137,10 +149,13 @@ class PeerNetwork:
             on_close,
             CONNECT_TIMEOUT_S,
         )
+        connection.send(self._build_hello(member_id, purpose))
+        return connection
+
+    def _build_hello(self, member_id: int, purpose: Purpose) -> Hello:
         core = self._core
         sender = core.member_id, core.address, core.log.membership.address_version
-        connection.send(Hello(self._identity, *sender, member_id, purpose))
-        return connection
+        return Hello(self._identity, *sender, member_id, purpose)
 
     async def _maintain_connection(self, member_id: int, peer: _Peer) -> None:
         last_error = ""
@@ -188,6 +203,8 @@ class PeerNetwork:
             connection.close()
         elif hello.purpose == "keep_alive":
             connection.on_message = self._callbacks.on_message
+        elif hello.purpose == "busy_notices":
+            connection.on_message = partial(self._handle_busy_notice, hello.sender_id)
         elif hello.purpose == "snapshot":
             self._callbacks.on_snapshot_connection(connection)
         else:
@@ -221,6 +238,11 @@ class PeerNetwork:
             logger.info("adopted member_id=%d", core.member_id)
             self._close_connections()  # Their handshakes named the previous ID.
         return is_accepted
+
+    def _handle_busy_notice(self, member_id: int, notice: BusyNotice) -> None:
+        if peer := self._peers.get(member_id):
+            peer.unanswered_since = None
+            self._core.handle_peer_busy(member_id, notice.term, time.monotonic())
 
     def _handle_request(self, connection: Connection, message: Message) -> None:
         self._reply_connections[message.sender_id], self.refusal = connection, None

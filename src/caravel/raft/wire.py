@@ -8,7 +8,7 @@ from caravel.raft.messages import Message, SnapshotRequest
 
 CHANNEL = "raft"
 
-Purpose = Literal["messages", "keep_alive", "snapshot"]
+Purpose = Literal["messages", "keep_alive", "busy_notices", "snapshot"]
 
 
 class Hello(Struct, array_like=True, tag=True):
@@ -28,6 +28,12 @@ class Retired(Struct, array_like=True, tag=True):
     address: str
 
 
+class BusyNotice(Struct, array_like=True, tag=True):
+    """The sender is computing, and answers no message until it has finished."""
+
+    term: int
+
+
 class SnapshotChunk(Struct, array_like=True, tag=True):
     """Bytes to append to the file `name`."""
 
@@ -44,4 +50,6 @@ class SnapshotAcknowledgement(Struct, array_like=True, tag=True):
     """The recipient has processed one more SnapshotChunk or SnapshotEnd."""
 
 
-WireMessage = Message | Hello | Retired | SnapshotChunk | SnapshotEnd | SnapshotAcknowledgement
+WireMessage = (
+    Message | Hello | Retired | BusyNotice | SnapshotChunk | SnapshotEnd | SnapshotAcknowledgement
+)
