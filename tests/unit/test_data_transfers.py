@@ -438,17 +438,16 @@ async def test_workers_of_a_fan_out_relay_a_small_input(tmp_path, size):
         assert relay.counters.sent_bytes == len(readers) * size
 
 
-@pytest.mark.parametrize(("reader_count", "max_copy_count"), [(100, 1), (4, 2)])
 @run_in_event_loop
 async def test_cyclic_reads_of_inputs_that_fit_in_memory_do_not_fetch_them_each_time(
-    tmp_path, monkeypatch, reader_count, max_copy_count
+    tmp_path, monkeypatch
 ):
     monkeypatch.setattr("caravel.worker.data.memory_manager._MIN_CACHE_LIMIT", MIB)
     async with start_nodes(tmp_path, 2, memory_limit=32 * MIB) as (holder, reader):
-        references = [await holder.add_output(index, MIB, reader_count) for index in range(20)]
+        references = [await holder.add_output(index, MIB, reader_count=4) for index in range(20)]
         for reference in 4 * references:
             await reader.fetch_and_verify([reference])
             reader.store.unpin_objects(reader.store.pin_objects([build_key(reference)]))
-        assert reader.counters.received_bytes <= max_copy_count * 20 * MIB
+        assert reader.counters.received_bytes <= 2 * 20 * MIB
         await reader.add_output(100, 25 * MIB)
         assert reader.counters.spilled_bytes == 0

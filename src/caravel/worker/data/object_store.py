@@ -10,9 +10,6 @@ from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.memory_manager import ExtentSource, MemoryManager, SpillDisk
 from caravel.worker.data.objects import ObjectKey, StoredObject
 
-# The readers of a less shared output, such as a tile's neighbors, run at about the same time.
-MIN_REUSABLE_READER_COUNT = 16
-
 
 class _RunObjects:
     __slots__ = ("by_key", "fetched_indices", "primaries")
@@ -93,7 +90,7 @@ class ObjectStore:
         stored.is_cacheable = reader_count > 1
         if stored.is_cacheable:
             indices = self._runs[key[0]].fetched_indices
-            stored.is_reusable = reader_count >= MIN_REUSABLE_READER_COUNT or key[1] in indices
+            stored.is_reusable = key[1] in indices  # Its eviction was premature.
             indices.add(key[1])
         stored.is_awaited = is_awaited
         return self.mark_awaited(key) if is_awaited else self.mark_prefetched(key)
