@@ -46,6 +46,15 @@ def measure_join_s(client: caravel.Client, width: int) -> float:
     return run.list_tasks()[-1].started_at - end_time
 
 
+def start_executors(client: caravel.Client, slot_count: int) -> float:
+    """Give the client an executor for each slot, and return the time until the last one started."""
+    start_time = time.time()
+    end_time = start_time + 3 + slot_count / 500
+    run = client.submit([caravel.task(sleep_until).bind(end_time, i) for i in range(slot_count)])
+    run.result()
+    return max(task.started_at for task in run.list_tasks()) - start_time
+
+
 def describe_events(
     cluster: caravel.LocalCluster, client: caravel.Client, execute_run: Callable[[], object]
 ) -> str:
@@ -79,6 +88,7 @@ def main() -> None:
         caravel.LocalCluster(workers=options.workers, slots=8) as cluster,
         cluster.connect() as client,
     ):
+        print(f"start_executors: {start_executors(client, 8 * options.workers):.1f} s", flush=True)
         for measure, size in cases:
             first_ms, *times_ms = (1e3 * measure(client, size) for _ in range(options.repeats + 1))
             # An untimed run, because reading the metrics wakes every worker.

@@ -70,6 +70,14 @@ def test_library_reads_the_variables_of_each_run(client, tmp_path):
         assert result == str(directory)
 
 
+def test_temporary_directory_is_shared_only_by_one_user(cluster):
+    directories = []
+    for user in ("ada", "bob", "ada"):
+        with cluster.connect(user) as client:
+            directories.append(run_function(client, tempfile.gettempdir))
+    assert directories[0] == directories[2] != directories[1]
+
+
 def test_retry_starts_in_a_new_executor(client, tmp_path):
     def corrupt_state_once():
         if not (tmp_path / "failed").exists():

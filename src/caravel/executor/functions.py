@@ -8,6 +8,7 @@ from typing import Any
 
 from caravel.executor.environment import Environment
 from caravel.executor.mappings import create_memfd
+from caravel.executor.user_directories import select_temporary_directory
 from caravel.file_system import write_fully
 from caravel.protocol.executor_messages import DataSource, FunctionCode, FunctionKey
 from caravel.protocol.identifiers import BlobId, RunId
@@ -37,6 +38,7 @@ class FunctionCache:
         self.context: ActiveContext | None = None
         self.environment_spec = EnvironmentSpec()
         self._copy_data = copy_data
+        self._user_key = b""
         self._environment_data: bytes | None = None
         self._environment: Environment | None = None
         self._functions: dict[BlobId, PrivateFunction] = {}
@@ -53,6 +55,9 @@ class FunctionCache:
         """Apply the function's context and state, and return the function, for one call."""
         function_id, _ = key
         if code is not None:
+            if code.user_key != self._user_key:
+                select_temporary_directory(code.user_key)
+                self._user_key = code.user_key
             self._functions[function_id] = PrivateFunction(self._copy_data(code.function))
             self._run_ids.pop(function_id, None)
             if code.environment is not None and self._environment is None:

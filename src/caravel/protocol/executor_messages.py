@@ -45,6 +45,7 @@ class FunctionCode(Record):
     function: DataSource
     environment: DataSource | None
     evicted_key: FunctionKey | None  # The worker mirrors the cache, so it decides on eviction.
+    user_key: bytes = b""  # Empty for the operator.
 
 
 class ExecuteTask(Message):

@@ -6,6 +6,8 @@ from collections.abc import Iterable, Sequence
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.structs import FrozenRecord, Record
 
+USER_KEY_SIZE = 8  # A prefix of `client_key` that depends only on the user.
+
 
 class TaskTemplate(FrozenRecord, frozen=True):
     """What the tasks of one function with one set of options have in common."""

@@ -19,7 +19,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
 from caravel.protocol.package_versions import parse_package_versions, select_package_versions
-from caravel.protocol.plan import Plan, TaskTemplate
+from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.versions import PYTHON_VERSION
@@ -127,7 +127,10 @@ class RunSubmissions:
         versions = record.plan.templates[0].package_versions
         versions = self._select_versions(versions, record.plan, header.pool)
         # A retry has its own executors: their state may be what failed the run.
-        templates = _replace_template_fields(record.plan, client_key=b"", package_versions=versions)
+        client_key = _compute_client_key(principal, header.user, new_run_id.encode())
+        templates = _replace_template_fields(
+            record.plan, client_key=client_key, package_versions=versions
+        )
         plan = msgspec.structs.replace(record.plan, templates=templates)
         record = msgspec.structs.replace(record, plan=plan)
 
@@ -224,7 +227,8 @@ def _select_valid_imports(imports: RunImports, plan: Plan) -> RunImports:
 def _compute_client_key(principal: Principal, user: str, client_id: bytes) -> bytes:
     """The names are authenticated, so no choice of `client_id` gives another user's key."""
     identity = msgspec.msgpack.encode((principal.name, user, client_id))
-    return hashlib.blake2b(identity, digest_size=16).digest() if client_id else b""
+    user_key = hashlib.blake2b(user.encode(), digest_size=USER_KEY_SIZE).digest()
+    return user_key + hashlib.blake2b(identity, digest_size=12).digest() if client_id else b""
 
 
 def _replace_template_fields(plan: Plan, **fields: object) -> list[TaskTemplate]:

@@ -31,6 +31,7 @@ from caravel.protocol.limits import (
     MIN_TASK_LOAD_TIMEOUT_S,
     SLOT_MEMORY_PER_CACHED_FUNCTION,
 )
+from caravel.protocol.plan import USER_KEY_SIZE
 from caravel.protocol.tasks import TaskFailure
 from caravel.protocol.template_messages import SpawnerRequest
 from caravel.transport.framing import FrameError
@@ -185,6 +186,8 @@ class ExecutorPool(Generic[ExecutionT]):
         cached_functions = executor.cached_functions
         if not cached_functions.pop(key, False):
             code = FunctionCode(execution.function, execution.environment, None)
+            if template.requires_isolation:
+                code.user_key = template.client_key[:USER_KEY_SIZE]
             if len(cached_functions) >= self._max_function_count:
                 code.evicted_key = next(iter(cached_functions))
                 del cached_functions[code.evicted_key]
