@@ -15,6 +15,8 @@ import psutil
 import pytest
 
 import caravel
+from caravel.cluster.users import issue_user_file
+from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol import limits
 from tests.support import wait_until
 
@@ -70,10 +72,12 @@ def test_library_reads_the_variables_of_each_run(client, tmp_path):
         assert result == str(directory)
 
 
-def test_temporary_directory_is_shared_only_by_one_user(cluster):
+def test_temporary_directory_is_shared_only_by_one_user(cluster, tmp_path):
     directories = []
     for user in ("ada", "bob", "ada"):
-        with cluster.connect(user) as client:
+        user_file = tmp_path / f"{len(directories)}.toml"
+        issue_user_file(load_cluster_config(cluster.cluster_file), user, "user", user_file)
+        with caravel.connect(user_file) as client:
             directories.append(run_function(client, tempfile.gettempdir))
     assert directories[0] == directories[2] != directories[1]
 

@@ -130,9 +130,8 @@ def test_task_writes_to_a_cluster_directory_that_the_user_named(start_cluster, t
 
 def test_replacement_fork_server_is_isolated(start_cluster):
     with start_cluster(None) as cluster:
-        node_pids = {node.pid for node in cluster.list_nodes()}
         for process in psutil.Process(cluster.launcher.process.pid).children(recursive=True):
-            if process.pid not in node_pids:
+            if process.name().startswith("python"):  # Nodes and blob servers rename themselves.
                 process.kill()
         assert list_readable_paths(cluster, [cluster.cluster_file]) == []
 
