@@ -23,7 +23,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.structs import Record
-from caravel.protocol.worker_messages import StoreToWorker, TaskCommand
+from caravel.protocol.worker_messages import CommitTask, StoreToWorker, TaskCommand
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.commands import (
     AbandonDeclinedTask,
@@ -130,7 +130,8 @@ class ShardState:
         context.worker_errors, context.run_growths = effects.worker_errors, effects.run_growths
         apply_task_command = self.table.apply_command
         for command in batch.commands:
-            if isinstance(command, TaskCommand):
+            # `isinstance` with a base class calls the metaclass.
+            if type(command) is CommitTask or isinstance(command, TaskCommand):
                 apply_task_command(command)
             else:
                 self._record_run_changes()

@@ -64,7 +64,9 @@ class ActiveRun:
         record, graph = self.record, self.graph
         outputs, template = record.outputs, graph.get_template(task_index)
         arguments, literal_blob_ids = graph.get_arguments(task_index)
-        output = outputs[task_index]
+        output, inputs = outputs[task_index], []
+        for index in graph.get_inputs(task_index):  # Before Python 3.12, a comprehension is a call.
+            inputs.append(outputs[index])
         is_durable = template.is_checkpoint or task_index in graph.durable_indices
         spec = TaskSpec(
             self.run_id,
@@ -75,7 +77,7 @@ class ActiveRun:
             arguments,
             literal_blob_ids,
             # An assigned task has no uncommitted input.
-            [outputs[index] for index in graph.get_inputs(task_index)],  # type: ignore[misc]
+            inputs,  # type: ignore[arg-type]
             is_durable,
             None if output is None else output.digest,
             False,
@@ -122,10 +124,13 @@ class ActiveRun:
     def build_result(
         self, request_id: int, task_indices: list[int], spec_count: int
     ) -> CommandResult:
-        """Describe the first `spec_count` tasks in full, as far as one frame allows."""
         result = CommandResult(request_id, [], [])
-        if not self.context.sends_results:
-            return result
+        if self.context.sends_results:
+            self._add_tasks(result, task_indices, spec_count)
+        return result
+
+    def _add_tasks(self, result: CommandResult, task_indices: list[int], spec_count: int) -> None:
+        """Describe the first `spec_count` tasks in full, as far as one frame allows."""
         input_count = 0
         for task_index in task_indices:
             if len(result.specs) < spec_count and input_count < limits.MAX_RESULT_INPUT_COUNT:
@@ -134,7 +139,6 @@ class ActiveRun:
                 result.specs.append(spec)
             else:
                 result.tickets.append(self.ownership.get_ticket(task_index))
-        return result
 
     def commit_first_output(self, command: CommitTask) -> CommandResult:
         """Fix the output of an assigned task, and give its ready successors to the sender."""
@@ -165,8 +169,9 @@ class ActiveRun:
             self.count_run_output(task_index)
         if is_run_output or record.failure is not None:
             self.finish_if_done()
-        result = self.build_result(command.request_id, ready_indices, command.spec_count)
-        result.committed_index = task_index
+        result = CommandResult(command.request_id, [], [], False, False, self.run_id, task_index)
+        if ready_indices and context.sends_results:
+            self._add_tasks(result, ready_indices, command.spec_count)
         return result
 
     def count_run_output(self, task_index: int) -> None:
@@ -199,7 +204,7 @@ class ActiveRun:
         """Return the successors that wait for no other input. They are ready and `owner`'s."""
         ready_indices = []
         pending_counts = self.record.pending_input_counts
-        for successor in self.get_successors(task_index):
+        for successor in self.graph.get_successors(task_index):
             pending_counts[successor] -= 1
             if not pending_counts[successor]:
                 self.mark_ready(successor, owner)
@@ -212,7 +217,7 @@ class ActiveRun:
 
     def release_inputs(self, task_index: int) -> None:
         reader_counts = self.record.pending_reader_counts
-        for input_index in self.get_inputs(task_index):
+        for input_index in self.graph.get_inputs(task_index):
             reader_counts[input_index] -= 1
             if not reader_counts[input_index] and self.context.sends_results:
                 self.announce_consumed_output(input_index)

@@ -119,7 +119,8 @@ class RunTable:
                 recovery.announce_suspected_holders(
                     run, command.worker_id, result.specs, self.worker_ids
                 )
-            self._remove_if_finished(run)
+            if run.record.finished_at is not None:
+                self._remove_if_finished(run)
         result.run_id = command.run_id
         self.context.outbox.append((command.worker_id, result))
 
