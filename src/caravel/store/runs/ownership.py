@@ -17,8 +17,8 @@ class TaskOwnership:
         self.directed_indices: set[int] = set()  # Unowned, but not in `_tasks_by_owner`.
         for task_index, assignment in record.assignments.items():
             self._get_task_set(assignment).add(task_index)
-        for output in filter(None, record.outputs):
-            self.add_participant(output.holder)
+        holders = (output.holder for output in filter(None, record.outputs))
+        self._participant_ids = {holder: holder for holder in holders if holder}
 
     def _get_task_set(self, assignment: Assignment) -> set[int]:
         if assignment.delay_s is None:
@@ -98,10 +98,10 @@ class TaskOwnership:
     def is_owner(self, worker_id: WorkerId) -> bool:
         return bool(self._tasks_by_owner.get(worker_id))
 
-    def add_participant(self, worker_id: WorkerId | None) -> None:
-        if worker_id not in self._tasks_by_owner:
-            self._tasks_by_owner[worker_id] = set()
+    def add_participant(self, worker_id: WorkerId) -> WorkerId:
+        """Return the run's one instance of the string `worker_id`."""
+        return self._participant_ids.setdefault(worker_id, worker_id)
 
     def is_participant(self, worker_id: WorkerId) -> bool:
         """Return True for every owner and holder, and possibly for former ones."""
-        return worker_id in self._tasks_by_owner
+        return worker_id in self._participant_ids or worker_id in self._tasks_by_owner

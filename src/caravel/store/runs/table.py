@@ -95,8 +95,10 @@ class RunTable:
             logger.error("worker_id=%s sent a task index that its run lacks", command.worker_id)
             result = CommandResult(command.request_id, [], [])
         else:
+            # One string per worker and run: its hash is cached, and each commit record shares it.
+            command.worker_id = run.ownership.add_participant(command.worker_id)
+            command.run_id = run.run_id
             self.worker_ids.add(command.worker_id)
-            run.ownership.add_participant(command.worker_id)
             if isinstance(command, CommitTask):
                 remaining_count = run.remaining_task_count
                 result = commit_task(run, command)
