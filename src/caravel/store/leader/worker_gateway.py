@@ -31,6 +31,7 @@ from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.heartbeat_replies import build_ownership
 from caravel.store.leader.hints.joins import Outbox
+from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.log_budgets import LogBudgets
 from caravel.store.leader.offers import TaskOffers
@@ -114,10 +115,14 @@ class WorkerGateway:
                 session.record_local_failure(error_text)
 
     def send_messages(self, outbox: Outbox) -> None:
-        sessions = self.registry.sessions
+        sessions, run_id, hints = self.registry.sessions, None, None
         for worker_id, message in outbox:  # It grows by the notices about joins.
             if type(message) is CommandResult:
-                self._send_result(sessions.get(worker_id), message, outbox)
+                if message.run_id is not run_id:
+                    hints = self.hints.get_run_hints(run_id := message.run_id)
+                if hints and message.committed_index is not None:
+                    self.hints.record_commit(hints, message.committed_index, outbox)
+                self._send_result(sessions.get(worker_id), message, hints)
             elif session := sessions.get(worker_id):
                 session.connection.send(message)
 
@@ -130,13 +135,10 @@ class WorkerGateway:
             session.connection.send(offer)
 
     def _send_result(
-        self, session: WorkerSession | None, result: CommandResult, outbox: Outbox
+        self, session: WorkerSession | None, result: CommandResult, hints: RunHints | None
     ) -> None:
         if result.request_id < 0:
             self._relay.handle_result(result)
-        hints = self.hints.get_run_hints(result.run_id)
-        if hints and result.committed_index is not None:
-            self.hints.record_commit(hints, result.committed_index, outbox)
         if session is None:
             return
         if hints and result.specs:
@@ -154,7 +156,8 @@ class WorkerGateway:
             session.needs_sample = False
             peers = () if result.loads else session.group.sample_sessions(LOAD_SAMPLE_SIZE)
             result.loads += session.list_peer_loads(peers)
-        tickets, result.tickets = result.tickets, []
+        if tickets := result.tickets:
+            result.tickets = []
         session.connection.send(result)
         if tickets:
             session.run_ids.add(result.run_id)

@@ -26,7 +26,7 @@ class JoinNotices:
         run = self._run
         if self.collectors:
             spec.collector = self.collectors.get(spec.task_index)
-        successors = run.get_successors(spec.task_index)
+        successors = run.graph.get_successors(spec.task_index)
         if len(successors) > MAX_SIBLING_READER_COUNT:
             spec.successor_probability = 1.0
             return

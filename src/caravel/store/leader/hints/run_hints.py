@@ -1,6 +1,7 @@
 """The estimates and the task order of one run."""
 
 import time
+from collections import Counter
 from collections.abc import Callable
 
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
@@ -78,7 +79,6 @@ class RunHints:
         get_successors, outputs = self.run.get_successors, self.run.record.outputs
         # A task is a join if two of its inputs have few readers.
         first_successors: dict[int, int] = {}
-        input_counts: dict[int, int] = {}
         for index in reversed(task_indices):
             height = 0
             if successors := get_successors(index):
@@ -89,11 +89,11 @@ class RunHints:
                     height = heights[index] = max(map(heights.__getitem__, successors)) + 1
                 if len(successors) <= MAX_SIBLING_READER_COUNT:
                     first_successors[index] = successor
-                    input_counts[successor] = input_counts.get(successor, 0) + 1
             if outputs[index] is None:
                 if height >= len(counts):
                     counts += [0] * (height + 1 - len(counts))
                 counts[height] += 1
+        input_counts = Counter(first_successors.values())
         for index, successor in first_successors.items():
             is_join = input_counts[successor] > 1
             join_indices[index] = successor if is_join else join_indices[successor]
