@@ -24,6 +24,15 @@ TEST_MODULES = [
     "xarray.tests.test_dask",
 ]
 EXCLUSIONS = {
+    "writes several chunks to one Zarr shard without a lock, which is refused": [
+        "test_zarr_sharding_roundtrip[chunks0-shards0]",
+        "test_zarr_sharding_roundtrip[chunks1-shards1]",
+    ],
+    "expects a task to see that the client holds a lock": [
+        "test_from_array_with_lock[False]",
+        "test_from_array_with_lock[True]",
+    ],
+    "needs the warning filters of Dask's repository": ["test_zarr_risky_shards_warns"],
     "expects a task to assign a variable of the client": [
         "test_from_array_getitem[False-True]",
         "test_from_array_getitem[True-True]",

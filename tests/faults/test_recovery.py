@@ -6,6 +6,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import dask
+import dask.array as da
+import numpy as np
 import pytest
 
 import caravel
@@ -108,6 +111,25 @@ def test_dask_scheduler_retries_after_a_mismatch(cluster, client, tmp_path):
         finally:
             (tmp_path / "continue").touch()
         assert list(future.result()) == read_lines(tmp_path / "drawn")[-1:] * 2
+
+
+def test_dask_store_rewrites_its_chunks_after_a_mismatch(cluster, client, tmp_path):
+    def fill_block(block, sample):
+        return np.array([read_sample(tmp_path, sample, should_wait=block[0] == 1)])
+
+    target, sample = np.zeros(3, "U16"), dask.delayed(draw_sample)(tmp_path)
+    array = da.arange(3, chunks=1).map_blocks(fill_block, sample, meta=target[:0])
+    with ThreadPoolExecutor() as pool:
+        future = pool.submit(da.store, array, target, scheduler=client.get)
+        try:
+            wait_until(lambda: any(target))
+            restart_worker(cluster)
+        finally:
+            (tmp_path / "continue").touch()
+        future.result()
+    first_sample, *_, last_sample = read_lines(tmp_path / "drawn")
+    assert first_sample != last_sample
+    assert target.tolist() == [last_sample] * 3
 
 
 @caravel.task

@@ -9,7 +9,7 @@ from caravel.client.async_client import AsyncClient
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
 from caravel.client.options import split_options
-from caravel.client.ordered_outputs import OrderedOutputs
+from caravel.client.ordered_outputs import OrderedOutputs, OutputsReplacedError
 from caravel.client.output_nodes import OutputNodes
 from caravel.client.persisted_runs import PersistedRun, PersistedRuns
 from caravel.client.progress import ProgressCallback, open_progress_display
@@ -119,7 +119,11 @@ class DaskComputation:
 
         try:
             self._run_coroutine(self._start_stream(outputs))
-            result = steps.compute_outputs(keys, iterate_inputs())
+            while True:
+                with contextlib.suppress(OutputsReplacedError):
+                    result = steps.compute_outputs(keys, iterate_inputs())
+                    self._run_coroutine(outputs.take_batch())  # Waits for the end, or a retry.
+                    break
             download = self._run_coroutine(self._finish_stream())
         except RunFailedError:
             raise

@@ -10,9 +10,12 @@ from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
 from caravel.client.progress import ProgressCallback
 from caravel.client.results import DownloadedResult
-from caravel.protocol.errors import RunStateError
 from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference
+
+
+class OutputsReplacedError(Exception):
+    """The run was retried, so the outputs so far may be stale. The first one comes next."""
 
 
 class OrderedOutputs:
@@ -20,13 +23,15 @@ class OrderedOutputs:
         self._task_indices = task_indices
         self._waits_for_success = waits_for_success
         self._next_index = 0
-        self._digests: dict[int, bytes] = {}  # Of the downloaded outputs, by task index.
-        self._batches = asyncio.Queue[list[bytes | memoryview]]()
+        self._batches = asyncio.Queue[list[bytes | memoryview] | None]()
 
     async def download_outputs(
         self, run: AsyncRun, on_progress: ProgressCallback | None
     ) -> DownloadedResult:
-        """Feed `take_batch` until `run` is final. A call for its retry continues from there."""
+        """Feed `take_batch` until `run` is final. A call for its retry starts again."""
+        if self._next_index:
+            self._next_index = 0
+            self._batches.put_nowait(None)
         deadline, position = Deadline(None), 0
         outputs: dict[int, OutputReference] = {}
         if self._waits_for_success:
@@ -34,13 +39,7 @@ class OrderedOutputs:
         while True:
             result = await run.watch_outputs(position, deadline, on_progress)
             position += len(result.outputs)
-            for output in result.outputs:
-                outputs[output.task_index] = output
-                if self._digests.get(output.task_index, output.digest) != output.digest:
-                    raise RunStateError(
-                        f"run {run.id} recomputed task_index={output.task_index} with another "
-                        "value after the client had written it; compute again with checkpoint=True"
-                    )
+            outputs.update((output.task_index, output) for output in result.outputs)
             while result.info.failure is None and (batch := self._select_batch(outputs)):
                 await self._batches.join()
                 data = await run.read_outputs(batch, deadline)
@@ -56,6 +55,8 @@ class OrderedOutputs:
         """Return the next serialized outputs, or none after `end_batches`."""
         batch = await self._batches.get()
         self._batches.task_done()
+        if batch is None:
+            raise OutputsReplacedError
         return batch
 
     def _select_batch(self, outputs: dict[int, OutputReference]) -> list[OutputReference]:
@@ -65,6 +66,5 @@ class OrderedOutputs:
                 break
             batch.append(output)
             size += output.size
-            self._digests[output.task_index] = output.digest
             self._next_index += 1
         return batch
