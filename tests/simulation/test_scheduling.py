@@ -8,6 +8,7 @@ import pytest
 
 from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, MIB
 from caravel.protocol.worker_messages import Heartbeat, Ownership
+from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, MAX_LATENESS_S
 from caravel.worker.scheduling.inputs import InputRequests
 from tests.faults.harness.graphs import build_fan_in, build_reduction
 from tests.simulation.runner import SimulatedRunner
@@ -165,6 +166,21 @@ def test_heartbeats_do_not_grow_with_the_queue(start_system, monkeypatch):
     assert len(set().union(*run_ids)) == 1001
     replies = [message for message in messages if type(message) is Ownership]
     assert {report.tickets for reply in replies for report in reply.runs} == {None}
+
+
+def test_long_stall_after_short_stalls_of_all_workers_repeats_no_task(start_system):
+    system = start_system()
+    get_record = submit_run(system, [[]] * 3 * SLOT_COUNT, 4.0, "user")
+    system.clock.run_for(1)
+    for worker in system.list_live_workers():
+        heartbeats = worker.scheduler._heartbeats
+        tick_time = heartbeats.tick_overdue_at - MAX_LATENESS_S + HEARTBEAT_INTERVAL_S
+        system.clock.call_at(tick_time - 0.01, worker.process.pause, 0.4)
+    system.clock.call_later(3, worker.process.pause, 3.5)
+    measure_duration_s(system, get_record)
+    [workload] = system.workloads.values()
+    assert {task.execution_count for task in workload.tasks} == {1}
+    assert not system.counters["suspicions"]
 
 
 @pytest.mark.parametrize("fault", ["pause", "cut"])

@@ -79,6 +79,7 @@ class Heartbeat(Message):
     deferred_run_ids: list[RunId] = []  # The reply has a `MemoryNeed` for these runs.
     # (run_id, template_index, seconds so far) of the tasks that have run for long.
     running_times: list[tuple[RunId, int, float]] = []
+    is_starved: bool = False  # Its event loop has just run a timer late.
 
 
 class Delegation(Record):

@@ -29,6 +29,10 @@ class SilenceLimit:
     def record_silence(self, worker_id: WorkerId, silent_tick_count: int) -> None:
         self._late_workers[worker_id] = silent_tick_count, self._now
 
+    def record_starvation(self, worker_id: WorkerId) -> None:
+        """The worker reports a short delay, which warns of longer ones before any is seen."""
+        self._returned_workers.setdefault(worker_id, (LATE_TICK_COUNT, self._now))
+
     def update_limit(self, worker_count: int, is_responsive: Callable[[WorkerId], bool]) -> None:
         """Call once per tick."""
         self._now += 1

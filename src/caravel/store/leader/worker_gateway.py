@@ -241,6 +241,8 @@ class WorkerGateway:
                 session.set_load(message)
             case Heartbeat():
                 session.heartbeat, session.heartbeat_at = message, time.time()
+                if message.is_starved:
+                    self._silence_limit.record_starvation(worker_id)
                 if message.is_draining:
                     self.registry.mark_unavailable(worker_id)
                 # A reply before its release would confirm tasks that the worker is about to lose.

@@ -26,6 +26,7 @@ NEGLIGIBLE_MEMORY_SHARE = 1 / 16
 RECENT_COMMAND_AGE_S = 0.5
 # A leader may have suspected a worker whose heartbeat or whose tick is this late.
 MAX_LATENESS_S = 1.2
+STARVED_LATENESS_S = 0.25
 
 
 @dataclass(slots=True)
@@ -58,6 +59,7 @@ class HeartbeatExchange:
         self._loads = loads
         self._shards: dict[int, _ShardState] = {}
         self._resumed_at = -math.inf
+        self._is_starved = False
 
     def is_drained(self) -> bool:
         runs_by_shard = self._state.runs_by_shard
@@ -80,6 +82,7 @@ class HeartbeatExchange:
 
     def send_due_heartbeats(self) -> None:
         state, now = self._state, self._host.get_time()
+        self._is_starved = now > self.tick_overdue_at - MAX_LATENESS_S + STARVED_LATENESS_S
         if now > self.tick_overdue_at:
             self.handle_pause()
         self.tick_overdue_at = now + HEARTBEAT_INTERVAL_S + MAX_LATENESS_S
@@ -102,7 +105,7 @@ class HeartbeatExchange:
             poll_count -= is_polled
             if (
                 is_polled
-                or (is_silent and state.task_counts[index])
+                or ((is_silent or self._is_starved) and state.task_counts[index])
                 or state.is_draining
                 or age_s > IDLE_HEARTBEAT_INTERVAL_S
                 or (shard.has_stale_report and not state.runs)
@@ -127,6 +130,7 @@ class HeartbeatExchange:
             memory_size=self._runner.get_memory_size(),
             is_draining=state.is_draining,
             is_complete=is_complete,
+            is_starved=self._is_starved,
             audited_run_ids=[run.run_id for run in runs if run.mismatch_count > 1],
             deferred_run_ids=[run.run_id for run in runs if run in state.deferred_tasks],
             running_times=[
