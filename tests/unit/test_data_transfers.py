@@ -23,7 +23,8 @@ with_and_without_tls = pytest.mark.parametrize("uses_tls", [False, True])
 with_small_and_bulk_size = pytest.mark.parametrize("size", [10 * KIB, 2 * MIB])
 
 
-SUSPECTED_TIMEOUT_S = sources.SUSPECTED_SILENT_TICK_LIMIT * sources.TICK_INTERVAL_S
+SHORT_TICK_LIMIT = 4
+SHORT_TIMEOUT_S = SHORT_TICK_LIMIT * sources.TICK_INTERVAL_S
 
 
 class PartialSource:
@@ -227,7 +228,7 @@ async def test_stall_of_the_reader_is_not_silence(tmp_path):
         result = reader.start_fetch([reference])
         await wait_for_first_half([reader], reference)
         reader.plane.fetcher.sources.suspect_sources([holder.worker_id])
-        time.sleep(1.2 * SUSPECTED_TIMEOUT_S)
+        time.sleep(1.2 * SHORT_TIMEOUT_S)
         await asyncio.sleep(0.05)
         source.send_rest()
         assert await result == ([], None)
@@ -238,10 +239,10 @@ async def test_holder_with_a_slow_disk_is_not_missing(tmp_path, monkeypatch):
     read_range = Buffer.read_range
 
     def read_slowly(*args):
-        time.sleep(1.4 * SUSPECTED_TIMEOUT_S)
+        time.sleep(1.4 * SHORT_TIMEOUT_S)
         return read_range(*args)
 
-    monkeypatch.setattr(sources, "SILENT_TICK_LIMIT", sources.SUSPECTED_SILENT_TICK_LIMIT)
+    monkeypatch.setattr(sources, "SILENT_TICK_LIMIT", SHORT_TICK_LIMIT)
     monkeypatch.setattr(Buffer, "read_range", read_slowly)
     async with start_nodes(tmp_path, 2, memory_limit=64 * KIB) as (holder, reader):
         assert await reader.start_fetch([await holder.add_output(0, MIB)]) == ([], None)
@@ -254,11 +255,11 @@ async def test_slow_disk_of_the_reader_is_not_silence(tmp_path, monkeypatch):
 
     def write_slowly(path, offset, chunks):
         if not offset:
-            time.sleep(1.4 * SUSPECTED_TIMEOUT_S)
+            time.sleep(1.4 * SHORT_TIMEOUT_S)
             received_sizes.append(reader.counters.received_bytes)
         return write_chunks(path, offset, chunks)
 
-    monkeypatch.setattr(sources, "SILENT_TICK_LIMIT", sources.SUSPECTED_SILENT_TICK_LIMIT)
+    monkeypatch.setattr(sources, "SILENT_TICK_LIMIT", SHORT_TICK_LIMIT)
     monkeypatch.setattr(file_download, "_write_chunks", write_slowly)
     async with start_nodes(tmp_path, 2, memory_limit=64 * KIB) as (holder, reader):
         reference = await holder.add_output(0, 20 * MIB)

@@ -71,6 +71,16 @@ def test_repeated_commit_does_not_fire_a_join():
     assert (repeat.specs, list_indices(repeat)) == ([], [JOIN])
 
 
+def test_restore_does_not_repeat_the_timeout_of_its_reporter():
+    run = DiamondRun()
+    for task_index in ROOT, LEFT, RIGHT:
+        run.commit_task("w1", task_index)
+    run.table.release_worker("w1")
+    tickets = run.apply_command(RestoreOutputs, "w2", [(LEFT, 0)]).tickets
+    run.apply_command(ClaimTasks, "w3", list_task_epochs(tickets))
+    assert ("w3", HoldersSuspected(["w1"], are_unreachable=True)) in run.context.outbox
+
+
 def test_reader_learns_of_a_released_holder_until_it_returns():
     run = DiamondRun()
     run.commit_task("w1", ROOT)

@@ -21,6 +21,11 @@ MAX_RETRY_CANDIDATE_COUNT = 64
 _TaskKey = tuple[RunId, int]
 
 
+def _should_pin_task(run: ActiveRun, task_index: int) -> bool:
+    """A restore that no worker has failed may move to an idler worker with the same CPU type."""
+    return run.record.outputs[task_index] is None or bool(run.list_excluded_workers(task_index))
+
+
 class DirectedOffers:
     def __init__(
         self,
@@ -61,7 +66,7 @@ class DirectedOffers:
 
     def send_due_offers(self, extra_interval_s: float = 0.0) -> None:
         now = time.monotonic()
-        tickets: defaultdict[tuple[WorkerSession, RunId], list[Ticket]] = defaultdict(list)
+        tickets: defaultdict[tuple[WorkerSession, RunId, bool], list[Ticket]] = defaultdict(list)
         while self._heap and self._heap[0][0] <= now:
             due_time, key = heapq.heappop(self._heap)
             if self._due_times.get(key) != due_time:
@@ -73,11 +78,11 @@ class DirectedOffers:
             self._schedule_offer(key, REPEAT_INTERVAL_S + extra_interval_s)
             ticket = run.ownership.get_ticket(task_index)
             if session := self._choose_session(run, task_index):
-                tickets[session, run_id].append(ticket)
+                tickets[session, run_id, _should_pin_task(run, task_index)].append(ticket)
             elif self._is_declined_for_good(run, task_index):
                 self._add_command(AbandonDeclinedTask(run_id, task_index, ticket.epoch))
-        for (session, run_id), session_tickets in tickets.items():
-            self._send_offer(session, run_id, session_tickets, True)
+        for (session, run_id, is_pinned), session_tickets in tickets.items():
+            self._send_offer(session, run_id, session_tickets, is_pinned)
 
     def _find_run(self, run_id: RunId, task_index: int) -> ActiveRun | None:
         run = self._table.runs.get(run_id)

@@ -50,10 +50,13 @@ def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId) -> None:
 def announce_suspected_holders(
     run: ActiveRun, reader: WorkerId, specs: list[TaskSpec], live_ids: set[WorkerId]
 ) -> None:
-    """Spare `reader` the silence timeout that the shard has already waited for."""
-    holders = [output.holder for spec in specs for output in spec.inputs]
-    if suspected_ids := run.ownership.released_ids.intersection(holders) - live_ids:
-        run.context.outbox.append((reader, HoldersSuspected(sorted(suspected_ids))))
+    """Spare `reader` the silence timeouts that the shard and other readers have waited for."""
+    reported_specs = [spec for spec in specs if run.record.assignments[spec.task_index].waiters]
+    for selected_specs, are_unreachable in (specs, False), (reported_specs, True):
+        holders = [output.holder for spec in selected_specs for output in spec.inputs]
+        if suspected_ids := run.ownership.released_ids.intersection(holders) - live_ids:
+            message = HoldersSuspected(sorted(suspected_ids), are_unreachable)
+            run.context.outbox.append((reader, message))
 
 
 def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:

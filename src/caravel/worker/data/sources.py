@@ -16,7 +16,7 @@ logger = logging.getLogger(__name__)
 TICK_INTERVAL_S = 0.25
 # It outlasts five consecutive retransmissions by TCP.
 SILENT_TICK_LIMIT = 28
-SUSPECTED_SILENT_TICK_LIMIT = 4
+SUSPECTED_SILENT_TICK_LIMIT = 2  # Any message ends the suspicion, so one keepalive must arrive.
 SUSPICION_DURATION_S = 60.0
 # For this time, fetches from a lost source fail at once.
 LOSS_DURATION_S = 2.0
@@ -40,6 +40,7 @@ class SourceMonitor:
         self._silent_tick_counts: dict[WorkerId, int] = {}
         self._suspected_until: dict[WorkerId, float] = {}
         self._lost_until: dict[WorkerId, float] = {}
+        self._announced_until: dict[WorkerId, float] = {}
         self._is_ticking = False
 
     def add_transfer(self, source: WorkerId) -> None:
@@ -59,13 +60,18 @@ class SourceMonitor:
         self._suspected_until.pop(source, None)
 
     def suspect_sources(self, sources: list[WorkerId], are_lost: bool = False) -> None:
-        _add_expiring(self._suspected_until, sources, self._clock.get_time(), SUSPICION_DURATION_S)
+        """`are_lost` counts once per source, or its repeats could hide a reachable source."""
+        now = self._clock.get_time()
+        _add_expiring(self._suspected_until, sources, now, SUSPICION_DURATION_S)
         if are_lost:
-            _add_expiring(self._lost_until, sources, self._clock.get_time(), LOSS_DURATION_S)
+            sources = [item for item in sources if self._announced_until.get(item, now) <= now]
+            _add_expiring(self._announced_until, sources, now, SUSPICION_DURATION_S)
+            _add_expiring(self._lost_until, sources, now, LOSS_DURATION_S)
 
     def record_loss(self, source: WorkerId, reason: str) -> None:
         logger.info("cannot fetch from worker=%s: %s", source, reason)
-        self.suspect_sources([source], are_lost=True)
+        _add_expiring(self._lost_until, [source], self._clock.get_time(), LOSS_DURATION_S)
+        self.suspect_sources([source])
 
     def is_lost(self, source: WorkerId) -> bool:
         return source in self._lost_until and self._clock.get_time() < self._lost_until[source]

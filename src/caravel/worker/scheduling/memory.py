@@ -13,6 +13,11 @@ MIN_RUN_SHARE = 0.125
 MAX_SPILLED_OUTPUTS_PER_SLOT = 4
 
 
+def _is_deferrable(task: LocalTask) -> bool:
+    """Retries, restores and the tasks that waited for a restore are already late."""
+    return not task.is_pinned and task.spec.expected_digest is None and task.missing_indices is None
+
+
 class OutputBudget:
     """Counts the outputs that a task has yet to read, and those that admitted tasks will add.
 
@@ -31,7 +36,7 @@ class OutputBudget:
         if size <= MAX_HEAP_OBJECT_SIZE or task_index in run.output_sizes:
             return True
         growth_size = size - sum([output.size_per_reader for output in task.spec.inputs])
-        if growth_size > 0 and task_index > run.frontier_index and not task.is_pinned:
+        if growth_size > 0 and task_index > run.frontier_index and _is_deferrable(task):
             if first_deferred_task and first_deferred_task.spec.task_index < task_index:
                 return False
             if not self._has_room(task, growth_size):

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Sequence
 
+from caravel.protocol.identifiers import get_cpu_type
 from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_REPORTED_BACKLOG_COUNT
 from caravel.protocol.placement import Load, TaskProfile, Ticket, list_task_epochs
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
@@ -73,12 +74,15 @@ class Placer:
         owner = self._build_owner(run, run.deadline_s)
         # These tasks have not settled here, so the owner's wait counts in full.
         prices = compute_prices(self._runner.get_link_rate(), run.wave_count, 0.0)
-        if owner and (offer.is_pinned or any(profile.is_restore for profile in profiles)):
+        is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
+        if owner and is_pinned:
             movable_tickets = []
             for ticket in tickets:
                 profile = profiles[ticket.profile_index]
-                # Restores run on their reporter, where no partition can hide the result.
-                is_kept = profile.is_restore and len(owner.tickets) < self._state.slot_count
+                # Such restores run on their reporter, where no partition can hide the result.
+                is_kept = (
+                    profile.has_connected_holder and len(owner.tickets) < self._state.slot_count
+                )
                 if (is_kept or offer.is_pinned) and owner.can_hold(profile):
                     owner.add_tickets([ticket], profile, prices)
                 else:
@@ -87,6 +91,7 @@ class Placer:
         candidates = self._list_candidates(run, offer.loads, run.deadline_s) + (
             [owner] if owner else []
         )
+        self._exclude_other_cpu_types(profiles, candidates)
         assign_tickets(tickets, profiles, candidates, owner, prices)
         if any(profile.excluded_worker_ids for profile in profiles):
             # A worker that has failed a task may be the only one left.
@@ -95,7 +100,7 @@ class Placer:
             for profile in profiles:
                 profile.excluded_worker_ids = ()
             assign_tickets(tickets, profiles, candidates, owner, prices)
-        self._send_delegations(run, candidates, offer.is_pinned)
+        self._send_delegations(run, candidates, is_pinned)
 
     def rebalance_tasks(self, loads: list[Load]) -> None:
         """Move the waiting tasks whose cost is lower on a worker of `loads`."""
@@ -207,9 +212,19 @@ class Placer:
         profiles = [_build_profile(run, spec) for spec in specs]
         candidates = [*peers, owner] if owner else peers
         prices = compute_prices(self._runner.get_link_rate(), run.wave_count, run.mean_duration_s)
+        self._exclude_other_cpu_types(profiles, peers)
         assign_tickets(tickets, profiles, candidates, owner, prices)
         self._send_delegations(run, peers)
         return {ticket.task_index for peer in peers for ticket in peer.tickets}
+
+    def _exclude_other_cpu_types(self, profiles: list[TaskProfile], peers: list[Candidate]) -> None:
+        """The shard gave this worker its restores because of its CPU type."""
+        if restore_profiles := [profile for profile in profiles if profile.is_restore]:
+            cpu_type = get_cpu_type(self._state.worker_id)
+            peer_ids = [peer.load.worker_id for peer in peers]
+            excluded_ids = tuple(item for item in peer_ids if get_cpu_type(item) != cpu_type)
+            for profile in restore_profiles:
+                profile.excluded_worker_ids += excluded_ids
 
     def _send_delegations(
         self, run: LocalRun, candidates: list[Candidate], is_pinned: bool = False
@@ -238,4 +253,5 @@ def _build_profile(run: LocalRun, spec: TaskSpec) -> TaskProfile:
         spec.template.memory_size,
         tuple(spec.excluded_worker_ids),
         spec.collector,
+        is_restore=spec.expected_digest is not None,
     )

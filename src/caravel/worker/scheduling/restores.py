@@ -28,7 +28,8 @@ class RestoreTracker:
 
     def block_task(self, task: LocalTask, missing: list[OutputReference]) -> None:
         self._state.set_task_state(task, BLOCKED)
-        task.is_pinned = True  # The restored input may be unreachable from other workers.
+        # A second loss suggests a partition, which may hide the restored input from other workers.
+        task.is_pinned |= any(output.generation for output in missing)
         task.missing_indices = {output.task_index for output in missing}
         blocked_tasks = task.run.blocked_tasks
         unreported = []

@@ -106,7 +106,7 @@ class WorkerState:
             (not is_expedited(spec), spec.stage, spec.task_index),
             cpu_count,
             count_slots(cpu_count, template.memory_size, self.slot_count, self.memory_limit),
-            is_pinned or spec.expected_digest is not None,
+            is_pinned,
         )
         self.task_counts[run.shard_index] += 1
         self.set_task_state(task, QUEUED)

@@ -111,8 +111,9 @@ class ShardHints:
             if len(profiles) >= limits.MAX_OFFERED_PROFILE_COUNT:
                 input_indices = ()
             excluded_ids = run.list_excluded_workers(index)
-            collector, is_restore = hints.joins.collectors.get(index), outputs[index] is not None
-            key = template_index, excluded_ids, collector, is_restore, *input_indices
+            collector, output = hints.joins.collectors.get(index), outputs[index]
+            is_connected = output.holder in self._registry.sessions if output else None
+            key = template_index, excluded_ids, collector, is_connected, *input_indices
             ticket.join_index = hints.join_indices[index]
             ticket.profile_index = profile_indices.setdefault(key, len(profiles))
             if ticket.profile_index == len(profiles):
@@ -125,7 +126,8 @@ class ShardHints:
                     template.memory_size,
                     excluded_ids,
                     collector,
-                    is_restore,
+                    is_restore=output is not None,
+                    has_connected_holder=bool(is_connected),
                 )
                 profiles.append(profile)
         peer_ids = [item.holder for profile in profiles for item in profile.inputs if item.holder]
