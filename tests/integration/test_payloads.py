@@ -240,3 +240,24 @@ def test_literals_that_fit_in_memory_are_read_once_in_any_task_order():
         nodes = [sum_elements.bind([tile] * count) for count in (1, 2, 3) for tile in tiles]
         assert sum(client.submit(nodes).result(TIMEOUT_S)) == 6 * sum(map(np.sum, tiles))
         assert sum_metric(cluster, "evicted_bytes_total") == 0
+
+
+def test_fold_spills_nothing():
+    size, count = 10 * MIB, 80
+    total = create_array.bind(size, 0)
+    for index in range(1, count):
+        total = add_arrays.bind([total, create_array.bind(size, index)])
+    with start_cluster(workers=3, slots=2, memory_limit=128 * MIB) as (cluster, client):
+        result = client.submit(sum_elements.bind([total])).result(TIMEOUT_S)
+        assert result == sum(range(count)) * size // 8
+        assert sum_metric(cluster, "spilled_bytes_total") == 0
+
+
+def test_workers_with_full_disks_leave_a_large_join_to_one_with_room():
+    size, count = 4 * MIB, 96
+    total = sum_elements.bind([create_array.bind(size, 1) for _ in range(count)])
+    with start_cluster(workers=6, slots=1, memory_limit=32 * MIB) as (cluster, client):
+        for worker in list_workers(cluster):
+            resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (MIB, MIB))
+        cluster.add_worker(memory_limit=GIB)
+        assert client.submit(total).result(TIMEOUT_S) == count * size // 8

@@ -5,9 +5,10 @@ import itertools
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
-from caravel.protocol.identifiers import RunId, get_cpu_type, get_worker_host
+from caravel.protocol.errors import StorageFullError
+from caravel.protocol.identifiers import RunId, WorkerId, get_cpu_type, get_worker_host
 from caravel.protocol.limits import DECLINED_RUN_TIMEOUT_S
 from caravel.protocol.placement import Ticket
 from caravel.store.commands import AbandonDeclinedTask
@@ -24,6 +25,19 @@ _TaskKey = tuple[RunId, int]
 def _should_pin_task(run: ActiveRun, task_index: int) -> bool:
     """A restore that no worker has failed may move to an idler worker with the same CPU type."""
     return run.record.outputs[task_index] is None or bool(run.list_excluded_workers(task_index))
+
+
+def _select_free_sessions(
+    sessions: list[WorkerSession], failed_ids: Container[WorkerId]
+) -> list[WorkerSession]:
+    """Return the untried workers with at least half as much free memory as any, or else all."""
+    free_sizes = {
+        session: max(session.load.memory_limit - session.load.stored_size, 0)
+        for session in sessions
+        if session.load.worker_id not in failed_ids
+    }
+    min_size = max(free_sizes.values(), default=0) / 2
+    return [session for session, size in free_sizes.items() if size >= min_size] or sessions
 
 
 class DirectedOffers:
@@ -111,7 +125,10 @@ class DirectedOffers:
         cpu_type = run.get_producer_cpu_type(task_index)
         best_session, best_rank = None, (True, True, True)
         sessions = self._list_capable_sessions(run, task_index)
+        candidates: Iterable[WorkerSession]
         candidates = (item for item in sessions if item.load.worker_id not in declined_ids)
+        if any(error.startswith(StorageFullError.__name__) for error in failed_ids.values()):
+            candidates = _select_free_sessions(list(candidates), failed_ids)
         for session in itertools.islice(
             candidates, None if cpu_type else MAX_RETRY_CANDIDATE_COUNT
         ):

@@ -22,7 +22,7 @@ LINK_WEIGHT_PER_WAVE = 3.0
 # owner counts only `SLACK_WAIT_WEIGHT`.
 SLACK_SHARE = 0.7
 SLACK_WAIT_WEIGHT = 0.1
-# The readers that share one copy of an input. On a busy cluster a worker gets few of a fan-out.
+# Per wave, the readers that share one copy of an input. A busy worker gets few tasks of a fan-out.
 READERS_PER_SLOT = 0.25
 SPILL_BYTES_PER_S = 1e8
 # Another worker's wait is less certain than the owner's, so it counts this much more.
@@ -33,12 +33,18 @@ class Prices(NamedTuple):
     link_rate: float  # Bytes per second.
     link_weight: float
     slack_s: float
+    readers_per_slot: float
 
 
 def compute_prices(link_rate: float, wave_count: float, mean_duration_s: float) -> Prices:
     """`wave_count` and `mean_duration_s` are those of `RunSummary`."""
     link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_PER_WAVE * wave_count, MAX_LINK_WEIGHT)
-    return Prices(link_rate, link_weight, SLACK_SHARE * max(wave_count - 1, 0) * mean_duration_s)
+    return Prices(
+        link_rate,
+        link_weight,
+        SLACK_SHARE * max(wave_count - 1, 0) * mean_duration_s,
+        READERS_PER_SLOT * max(wave_count, 1),
+    )
 
 
 def count_slots(cpu_count: int, memory_size: int, slot_count: int, memory_limit: int) -> int:
@@ -113,7 +119,7 @@ class Candidate:
                 ):
                     missing_size += item.size
                     charged_size += item.size / min(
-                        item.reader_count, max(load.slot_count * READERS_PER_SLOT, 1)
+                        item.reader_count, max(load.slot_count * prices.readers_per_slot, 1)
                     )
         cost_s = self.estimate_wait_s(self.count_task_slots(profile))
         if not self.is_owner:
