@@ -6,6 +6,7 @@ import errno
 import os
 import shutil
 import threading
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -21,6 +22,10 @@ from caravel.store.blobs.watcher import IN_DELETE, IN_MOVED_TO, ChangeWatcher
 
 # A WAL sync queues behind the device's writes, so at most this much of a blob is among them.
 _MAX_WRITEBACK_SIZE = 4 * MIB
+# For this long, a repeated upload of an unchanged file gets a receipt without a read of it.
+VERIFICATION_LIFETIME_NS = 600 * 10**9
+CHANGE_TIME_RESOLUTION_NS = 20 * 10**6
+_MAX_CACHED_VERIFICATION_COUNT = 4096
 _STORAGE_KINDS = {"disk", "object_storage"}
 _SYNC_FILE_RANGE_WAIT_BEFORE, _SYNC_FILE_RANGE_WRITE = 1, 2
 
@@ -44,6 +49,7 @@ class BlobFiles:
         self.table_path = self._root / "small.sqlite"
         self.intact_time_path = self._root / "intact-time"
         self._storage_kind = storage_kind
+        self._verification_times_ns: dict[BlobId, int] = {}
         self._partitions = [self._root / f"{index:02x}" for index in range(PARTITION_COUNT)]
         table_name = self.table_path.name
         root_names = [table_name, f"{table_name}-wal", self.partial_directory.name]
@@ -88,14 +94,25 @@ class BlobFiles:
         return [blob_id for blob_id in blob_ids if not os.path.exists(self.get_path(blob_id))]
 
     def find_durable_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
-        intact_ids = [blob_id for blob_id in blob_ids if self.verify_blob(blob_id) is not None]
+        now_ns, cached_ids, intact_ids = time.time_ns(), [], []
+        for blob_id in blob_ids:
+            verified_at_ns = self._verification_times_ns.get(blob_id, 0)
+            is_recent = 0 <= now_ns - verified_at_ns < VERIFICATION_LIFETIME_NS
+            if is_recent and not self.has_changed(blob_id, verified_at_ns):
+                cached_ids.append(blob_id)
+            elif self.verify_blob(blob_id) is not None:
+                intact_ids.append(blob_id)
         # The writer of a visible file may not have synced its directory yet.
         for partition in {self.get_path(blob_id).parent for blob_id in intact_ids}:
             sync_path(partition)
-        return intact_ids
+        if len(self._verification_times_ns) > _MAX_CACHED_VERIFICATION_COUNT:
+            self._verification_times_ns.clear()
+        self._verification_times_ns |= dict.fromkeys(intact_ids, now_ns - CHANGE_TIME_RESOLUTION_NS)
+        return cached_ids + intact_ids
 
     def verify_blob(self, blob_id: BlobId) -> int | None:
         """Return the size of the blob, or None if it is missing, unreadable or corrupt."""
+        self._verification_times_ns.pop(blob_id, None)
         verifier = BlobVerifier(blob_id)
         try:
             with open(self.get_path(blob_id), "rb", buffering=0) as file:
