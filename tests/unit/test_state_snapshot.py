@@ -39,6 +39,10 @@ class Point:
         ([[index] for index in range(10_000)], "value[-1][0] = 0"),
         (dict.fromkeys(range(1000), 1), "value[999] = 1.0"),
         (dict.fromkeys(map(str, range(1000))), "value['a'] = value.pop('999')"),
+        (dict.fromkeys(range(1000)), "value.update({5: 1})"),
+        (dict.fromkeys(range(1000)), "value[0] = value.pop(0)"),
+        (dict.fromkeys(range(1000)), "value.popitem(); value.setdefault(-1)"),
+        (dict.fromkeys(range(1000)), "copy = value | {5: 1}; value.clear(); value.update(copy)"),
         (np.array([None, [1]], object), "value[1].pop()"),
         (np.ma.zeros(2), "value[0] = __import__('numpy').ma.masked"),
         (bytearray(1), "value[0] = 1"),
@@ -52,6 +56,17 @@ def test_change_is_detected(value, statement):
     assert snapshot.is_current()
     exec(statement, {"value": value})
     assert not snapshot.is_current()
+
+
+@pytest.mark.parametrize("attribute_count", [0, 100])
+def test_specialized_attribute_assignment_is_detected(attribute_count):
+    value = type("Settings", (), {})()
+    for index in range(attribute_count):
+        setattr(value, f"field_{index}", 0)
+    for index in range(100):  # The interpreter specializes the assignment after a few iterations.
+        snapshot = StateSnapshot([value])
+        value.scale = index
+        assert not snapshot.is_current()
 
 
 @pytest.mark.parametrize("index", [0, 500_000, -1])
