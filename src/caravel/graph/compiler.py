@@ -89,8 +89,7 @@ def compile_outputs(
     if copies := {
         graph.nodes[item]: _save_output.bind(graph.nodes[item]) for item in copied_indices
     }:
-        for node in copies.values():
-            graph.add_ancestors(node)
+        graph.add_ancestors(copies.values())
         outputs = map_leaves(lambda node: copies.get(node, node), outputs)
         output_nodes = list_leaves(outputs)
     shape = map_leaves(graph.task_indices.__getitem__, outputs)
@@ -217,10 +216,9 @@ def _add_function_literals(
     literals = {item: None for capture in functions.data for item in capture.literals}
     indices = {item: index for index, item in enumerate(literals, len(literal_blob_ids))}
     literal_blob_ids += [blobs.add_blob(item.data, item.blob_id) for item in literals]
+    rows = {item: tuple(map(indices.__getitem__, item.literals)) for item in functions.data}
     for task_index, binding in enumerate(functions.bindings) if literals else ():
-        graph.literal_indices[task_index] += tuple(
-            map(indices.__getitem__, binding.capture.literals)
-        )
+        graph.literal_indices[task_index] += rows[binding.capture]
 
 
 def _serialize_result_classes(classes: list[type]) -> tuple[list[str], bytes]:

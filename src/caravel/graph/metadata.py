@@ -87,7 +87,10 @@ def map_leaves(function: Callable[[Any], Any], structure: Any) -> Any:
         return mapping
     if not isinstance(structure, (list, tuple)):
         return function(structure)
-    items = [map_leaves(function, item) for item in structure]
+    if any(issubclass(cls, (dict, list, tuple)) for cls in set(map(type, structure))):
+        items = [map_leaves(function, item) for item in structure]
+    else:
+        items = list(map(function, structure))
     return items if isinstance(structure, list) else getattr(structure, "_make", tuple)(items)
 
 

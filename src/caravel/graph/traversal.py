@@ -34,9 +34,7 @@ class OrderedGraph:
         self.input_indices: list[list[int]] = []
         self.literal_indices: list[tuple[int, ...]] = []
         self.literal_blobs = self._encoder.literal_table.blobs
-        for node in output_nodes:
-            if node not in self.task_indices:
-                self.add_ancestors(node)
+        self.add_ancestors(output_nodes)
         check_limit("task_count", len(self.nodes), MAX_TASK_COUNT)
         check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
 
@@ -48,34 +46,38 @@ class OrderedGraph:
         )
         self.literal_indices[task_index] = tuple(literal_indices)
 
-    def add_ancestors(self, output_node: Node[Any]) -> None:
-        task_indices = self.task_indices
-        stack = [self._enter_node(output_node)]
-        while stack:
-            for input_node in stack[-1][2]:
-                input_index = task_indices.get(input_node)
-                if input_index is None:
-                    stack.append(self._enter_node(input_node))
-                    break
-                if input_index == _IN_PROGRESS:
-                    raise _build_cycle_error([frame[0] for frame in stack], input_node)
+    def add_ancestors(self, output_nodes: Iterable[Node[Any]]) -> None:
+        task_indices, nodes, references = self.task_indices, self.nodes, self._references
+        # A frame has a node, its call, and the unvisited inputs of the node below it.
+        stack: list[tuple[Node[Any], _EncodedCall, Iterator[Node[Any]]]] = []
+        pending_nodes = iter(output_nodes)
+        while (node := next(pending_nodes, None)) is not None or stack:
+            if node is None:
+                node, call, pending_nodes = stack.pop()
+            elif node in task_indices:
+                if task_indices[node] == _IN_PROGRESS:
+                    raise _build_cycle_error([frame[0] for frame in stack], node)
+                continue
             else:
-                node, (arguments, input_nodes, literal_indices), _ = stack.pop()
-                task_indices[node] = len(self.nodes)
-                self.nodes.append(node)
-                self.arguments.append(arguments)
-                self.input_indices.append([task_indices[item] for item in input_nodes])
-                self.literal_indices.append(tuple(literal_indices) if literal_indices else ())
-
-    def _enter_node(self, node: Node[Any]) -> tuple[Node[Any], _EncodedCall, Iterator[Node[Any]]]:
-        self.task_indices[node] = _IN_PROGRESS
-        try:
-            call = self._encoder.encode_arguments(node.arguments, node.keyword_names)
-        except Exception as error:
-            raise build_serialization_error(f"an argument of {node!r}", error) from error
-        if self._references.generators:
-            self.generators[node] = self._references.take_generators()
-        return node, call, iter(call[1])
+                try:
+                    call = self._encoder.encode_arguments(node.arguments, node.keyword_names)
+                except Exception as error:
+                    raise build_serialization_error(f"an argument of {node!r}", error) from error
+                if references.generators:
+                    self.generators[node] = references.take_generators()
+                if call[1]:
+                    task_indices[node] = _IN_PROGRESS
+                    stack.append((node, call, pending_nodes))
+                    pending_nodes = iter(call[1])
+                    continue
+            arguments, input_nodes, literal_indices = call
+            task_indices[node] = len(nodes)
+            nodes.append(node)
+            self.arguments.append(arguments)
+            self.input_indices.append(
+                [task_indices[item] for item in input_nodes] if input_nodes else []
+            )
+            self.literal_indices.append(tuple(literal_indices) if literal_indices else ())
 
 
 def check_limit(name: str, value: int, limit: int) -> None:
