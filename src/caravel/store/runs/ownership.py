@@ -89,8 +89,9 @@ class TaskOwnership:
         return Ticket(task_index, self._epochs[task_index])
 
     def list_tickets(self, owner: WorkerId | None) -> list[Ticket]:
-        task_indices = self._tasks_by_owner.get(owner)
-        return [self.get_ticket(index) for index in sorted(task_indices)] if task_indices else []
+        if not (task_indices := self._tasks_by_owner.get(owner)):
+            return []
+        return [Ticket(index, self._epochs[index]) for index in sorted(task_indices)]
 
     def count_tasks(self, worker_id: WorkerId) -> int:
         return len(self._tasks_by_owner.get(worker_id, ()))

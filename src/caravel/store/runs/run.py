@@ -92,10 +92,13 @@ class ActiveRun:
         return spec
 
     def start_roots(self) -> None:
-        record = self.record
-        for task_index, pending_count in enumerate(record.pending_input_counts):
-            if not pending_count:
-                self.mark_ready(task_index, None)
+        record, log_index = self.record, self.context.log_index
+        root_indices = [
+            index for index, count in enumerate(record.pending_input_counts) if not count
+        ]
+        for task_index in root_indices:
+            record.ready_indices[task_index] = log_index
+            self.ownership.assign_task(task_index, None)
         self.finish_if_done()
 
     def claim_tasks(self, command: ClaimTasks) -> CommandResult:

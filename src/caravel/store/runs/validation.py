@@ -1,13 +1,14 @@
 """Checks a plan before it is logged, so that applying it can neither fail nor hang."""
 
+import itertools
 import math
 import operator
-from collections.abc import Sequence
+from array import array
 
 from caravel.protocol import limits
 from caravel.protocol.errors import GraphError, GraphTooLargeError
 from caravel.protocol.identifiers import compute_content_blob_id, is_content_blob
-from caravel.protocol.plan import Plan, unpack_indices
+from caravel.protocol.plan import Plan
 
 
 def validate_plan(plan: Plan) -> None:
@@ -48,9 +49,9 @@ def _validate_edges(plan: Plan) -> None:
     _require(len(output_set) == len(outputs), "output_indices")
 
     cursors, stops = successor_offsets[:-1], successor_offsets[1:]
-    for task_index in range(plan.task_count):
-        if cursors[task_index] == stops[task_index]:
-            _require(task_index in output_set, "output_indices")
+    sink_indices = itertools.compress(itertools.count(), map(operator.eq, cursors, stops))
+    _require(output_set.issuperset(sink_indices), "output_indices")
+    for task_index in range(plan.task_count if inputs else 0):
         for input_index in inputs[input_offsets[task_index] : input_offsets[task_index + 1]]:
             cursor = cursors[input_index]
             if (
@@ -73,22 +74,21 @@ def _validate_blobs(plan: Plan) -> None:
         _require({template.function_blob_id, template.environment_blob_id} <= blob_ids, "templates")
 
 
-def _unpack_field(plan: Plan, field_name: str, upper_bound: int) -> Sequence[int]:
+def _unpack_field(plan: Plan, field_name: str, upper_bound: int) -> list[int]:
     data = getattr(plan, field_name)
     _require(len(data) % 4 == 0, field_name)
-    values = unpack_indices(data)
+    values = array("I", data).tolist()
     _require(max(values, default=-1) < upper_bound, field_name)
     return values
 
 
 def _unpack_offsets(plan: Plan, field_name: str, item_count: int) -> list[int]:
-    offsets = list(_unpack_field(plan, field_name, item_count + 1))
+    data = getattr(plan, field_name)
+    _require(len(data) == 4 * (plan.task_count + 1), field_name)
+    offsets = array("I", data).tolist()
+    # Sorting a sorted list is one pass, and faster than comparing pairs.
     _require(
-        len(offsets) == plan.task_count + 1
-        and offsets[0] == 0
-        and offsets[-1] == item_count
-        and all(map(operator.le, offsets, offsets[1:])),
-        field_name,
+        offsets[0] == 0 and offsets[-1] == item_count and offsets == sorted(offsets), field_name
     )
     return offsets
 
