@@ -40,6 +40,7 @@ class RunHints:
         self.work_s = 0.0  # The slot time of the uncommitted tasks.
         self.heights: list[int] = []  # By task index: the tasks on the longest path after it.
         self.join_indices: list[int] = []  # See `Ticket.join_index`.
+        self.is_chained = bytearray()  # By task index: it is the only input of its only successor.
         self.has_resource_needs = False
         self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())
         self._count_pool_slots = count_pool_slots
@@ -65,6 +66,7 @@ class RunHints:
             self.has_resource_needs |= template.cpu_count > 1 or template.memory_size > 0
         self.heights += [0] * (task_count - start)
         self.join_indices += [-1] * (task_count - start)
+        self.is_chained += bytes(task_count - start)
         self._index_tasks(range(start, task_count))
         template_indices = set(map(run.get_template_index, range(start, task_count)))
         for index, commit in enumerate(record.commits[start:], start):
@@ -76,15 +78,16 @@ class RunHints:
 
     def _index_tasks(self, task_indices: range) -> None:
         heights, join_indices, counts = self.heights, self.join_indices, self._height_counts
-        get_successors, outputs = self.run.get_successors, self.run.record.outputs
+        graph, outputs = self.run.graph, self.run.record.outputs
         # A task is a join if two of its inputs have few readers.
         first_successors: dict[int, int] = {}
         for index in reversed(task_indices):
             height = 0
-            if successors := get_successors(index):
+            if successors := graph.get_successors(index):
                 successor = successors[0]
                 if len(successors) == 1:
                     height = heights[index] = heights[successor] + 1
+                    self.is_chained[index] = graph.count_inputs(successor) == 1
                 else:
                     height = heights[index] = max(map(heights.__getitem__, successors)) + 1
                 if len(successors) <= MAX_SIBLING_READER_COUNT:

@@ -1,6 +1,7 @@
 """Adds estimates, queue order and samples of loads to the messages of the run state machine."""
 
 import functools
+import operator
 
 from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
@@ -16,6 +17,8 @@ from caravel.store.runs.table import RunTable
 
 # Until a function has run. Spreading short tasks costs less than keeping long ones together.
 INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
+
+_get_holder = operator.attrgetter("holder")
 
 
 class ShardHints:
@@ -75,30 +78,31 @@ class ShardHints:
     def annotate_result(
         self, hints: RunHints, result: CommandResult, session: WorkerSession
     ) -> None:
-        run, worker_id = hints.run, session.load.worker_id
-        result.summary = hints.get_summary(needs_update=bool(result.tickets))
-        holders: list[WorkerId | None] = []
-        for spec in result.specs:
+        run, specs = hints.run, result.specs
+        result.summary = hints.get_summary(len(result.tickets) > 0)
+        peer_ids: list[WorkerId] = []
+        for spec in specs:
             index = spec.task_index
             spec.estimate = hints.estimates[run.get_template_index(index)]
             spec.join_index = hints.join_indices[index]
             spec.stage = index * hints.stages_per_task - hints.heights[index]
+            if hints.is_chained[index] and len(spec.inputs) <= 1 and spec.expected_digest is None:
+                spec.successor_probability = 1.0  # Most tasks have no join before or after them.
+                continue
             hints.joins.annotate_spec(spec)
             if len(spec.inputs) > 1 and result.request_id >= 0:
-                holders += [
-                    spec.collector,
-                    *(item.holder for item in summarize_inputs(spec.inputs)),
-                ]
+                for holder in spec.collector, *map(_get_holder, summarize_inputs(spec.inputs)):
+                    if holder and holder != session.load.worker_id:
+                        peer_ids.append(holder)
         if result.request_id < 0:  # Another worker has just placed these tasks.
             return
-        peer_ids = [holder for holder in holders if holder and holder != worker_id]
         if (
             peer_ids
-            or len(result.specs) > max(session.load.slot_times_s.count(0.0), 1)
+            or (len(specs) > 1 and len(specs) > session.load.slot_times_s.count(0.0))
             or hints.has_resource_needs
             or not session.is_available
         ):
-            templates = [spec.template for spec in result.specs if hints.has_resource_needs]
+            templates = [spec.template for spec in specs if hints.has_resource_needs]
             result.loads = self._sample_loads(session, 0, peer_ids, templates)
 
     def build_offer(self, hints: RunHints, tickets: list[Ticket], session: WorkerSession) -> Offer:
