@@ -109,12 +109,13 @@ class ShardHints:
         run, outputs = hints.run, hints.run.record.outputs
         profiles: list[TaskProfile] = []
         profile_indices: dict[object, int] = {}
+        has_faults = bool(run.record.fault_counts or run.record.declines)
         for ticket in tickets:
             index = ticket.task_index
             template_index, input_indices = run.get_template_index(index), run.get_inputs(index)
             if len(profiles) >= limits.MAX_OFFERED_PROFILE_COUNT:
                 input_indices = ()
-            excluded_ids = run.list_excluded_workers(index)
+            excluded_ids = run.list_excluded_workers(index) if has_faults else ()
             collector, output = hints.joins.collectors.get(index), outputs[index]
             is_connected = output.holder in self._registry.sessions if output else None
             key = template_index, excluded_ids, collector, is_connected, *input_indices
