@@ -13,8 +13,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from caravel.executor.file_protection import FileProtection, RepeatedWriteError
+from caravel.executor.file_protection import FileProtection
 from caravel.executor.global_generators import swap_generator_states
+from caravel.executor.library_writes import RepeatedWriteError
 from caravel.executor.package_files import iterate_distributions, map_package_directories
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.classes import add_copied_classes, load_classes

@@ -9,44 +9,15 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
+from caravel.executor.library_writes import RepeatedWriteError, refuse_overwriting_call
 from caravel.executor.mappings import create_memfd
-from caravel.serialization.context.user_code import is_requested_by_user, is_user_file
+from caravel.serialization.context.user_code import is_requested_by_user
 
 _open_file = builtins.open
 _REMOVAL_EVENTS = frozenset({"os.remove", "os.rmdir", "os.rename", "os.truncate", "shutil.rmtree"})
 _TRANSPARENT_PACKAGE_NAMES = frozenset({"codecs", "gzip", "os", "pathlib", "shutil"})
-_MODE_PARAMETER_NAMES = frozenset({"kwargs", "mode", "overwrite"})
-_OVERWRITING_MODES = frozenset({"w", "w+", "wb", "wt", "w+b"})
 # Bytecode without these words calls no function that the hook would stop.
 _OPERATION_WORDS = b"open write_ save rm move unlink rename replace copy".split()
-
-
-class RepeatedWriteError(RuntimeError):
-    """Not an `OSError`, which `shutil.rmtree(ignore_errors=True)` would suppress."""
-
-
-def _refuse_overwriting_call(frame: FrameType, event: str, argument: object) -> None:
-    """Stop a call such as `rasterio.open(path, "w")`, whose native or remote write has no hook."""
-    code = frame.f_code
-    if _MODE_PARAMETER_NAMES.isdisjoint(code.co_varnames) or is_user_file(code.co_filename):
-        return
-    package_name = str(frame.f_globals.get("__name__")).partition(".")[0]
-    if package_name in sys.stdlib_module_names or package_name == "caravel":
-        return
-    arguments = dict(frame.f_locals)
-    if type(arguments.get("kwargs")) is dict:  # Zarr unpacks them in another thread.
-        arguments |= arguments.pop("kwargs")
-    mode = arguments.pop("mode", None)
-    if (type(mode) is str and mode in _OVERWRITING_MODES) or arguments.get("overwrite") is True:
-        for path in filter(_is_existing_path, arguments.values()):
-            if is_requested_by_user(frame):
-                raise RepeatedWriteError(f"workers do not repeat {code.co_name} of path={path!r}")
-
-
-def _is_existing_path(value: object) -> bool:
-    if not isinstance(value, str | os.PathLike):
-        return False
-    return "://" in str(value) or (os.path.exists(value) and os.path.getsize(value) > 0)
 
 
 class FileProtection:
@@ -83,7 +54,7 @@ class FileProtection:
     def trace_library_calls(self) -> None:
         """Call this again after each error, since Python then removes the trace function."""
         if self._is_enabled:
-            sys.settrace(_refuse_overwriting_call)
+            sys.settrace(refuse_overwriting_call)
 
     def _open_diverted_file(self, file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
         if not (

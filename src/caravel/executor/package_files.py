@@ -32,7 +32,9 @@ def _is_shared(package: PackageData) -> bool:
         )
     try:
         files = (package.files or {}).items()
-        return all((directory / os.fsdecode(name)).read_bytes() == data for name, data in files)
+        return directory.is_dir() and all(
+            (directory / os.fsdecode(name)).read_bytes() == data for name, data in files
+        )
     except OSError:
         return False
 

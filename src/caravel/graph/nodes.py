@@ -149,6 +149,9 @@ class Task(Generic[P, R_co]):
                 references = argument.references if type(argument) is ArgumentSnapshot else None
                 if references and not references.instances.keys().isdisjoint(indices.keys()):
                     arguments[index] = snapshot_argument(args[index], indices)
+        if len(args) > 1 and len(set(map(id, args))) < len(args):  # One object stays one object.
+            copies: dict[int, Any] = {}
+            arguments = list(map(copies.setdefault, map(id, args), arguments))
         return Node(self, tuple(arguments), keyword_names, None, binding)
 
     def create_binding(self, root_sets: tuple[RootSet, ...]) -> Binding:
@@ -235,7 +238,7 @@ def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:
     if value_type is Node:
         root_sets[value.output_roots] = None
         return value
-    if value_type is list and _NODE_TYPES.issuperset(map(type, value)):
+    if value_type is list and value and _NODE_TYPES.issuperset(map(type, value)):
         root_sets.update(dict.fromkeys(map(_get_output_roots, value)))
         return value.copy()
     if (

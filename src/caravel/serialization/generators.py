@@ -15,6 +15,7 @@ from typing import Any
 from caravel.protocol.errors import SharedGeneratorError
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.serialization.classes import has_base_class
+from caravel.serialization.reducers import is_process_singleton
 
 _BASE_CLASSES = frozenset(
     {
@@ -82,6 +83,12 @@ def call_and_check_generators(
     result = function(*args, **kwargs)
     for generator, initial_state in zip(generators, initial_states, strict=True):
         if _serialize_state(generator) != initial_state:
+            if is_process_singleton(generator):
+                name = "random" if type(generator).__name__ == "Random" else "numpy.random"
+                raise SharedGeneratorError(
+                    f"the task drew from {name}, but the client's {name}.seed does not apply to "
+                    f"tasks; pass each task its own seed, and call {name}.seed(seed) in it"
+                )
             raise SharedGeneratorError(
                 f"the task drew from a {type(generator).__name__} of which other tasks have a "
                 "copy, so they would draw the same numbers; pass each task its own seed, or one "

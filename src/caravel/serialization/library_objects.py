@@ -94,6 +94,19 @@ def _reduce_array_subclass(array: Any) -> Any:
     return array_class.view, arguments, attributes, None, None, set_attributes
 
 
+def _reduce_data_frame(frame: Any) -> Any:
+    """The pickle of pandas omits an attribute that the user has added, such as `frame.sensor`."""
+    attributes = {
+        name: value
+        for name, value in vars(frame).items()
+        if not name.startswith("_") and not hasattr(type(frame), name)
+    }
+    if not attributes:
+        return NotImplemented
+    constructor, arguments, state, *_ = frame.__reduce_ex__(PICKLE_PROTOCOL)
+    return constructor, arguments, attributes | state
+
+
 def set_attributes(value: object, attributes: dict[str, Any]) -> None:
     vars(value).update(attributes)
 
@@ -103,6 +116,8 @@ _REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     ("torch.storage", "TypedStorage"): _reduce_storage,
     ("torch.storage", "UntypedStorage"): _reduce_storage,
     ("scipy.spatial._ckdtree", "cKDTree"): _reduce_kd_tree,
+    ("pandas.core.generic", "NDFrame"): _reduce_data_frame,
+    ("geopandas.base", "GeoPandasBase"): _reduce_data_frame,
     ("pyarrow.lib", "Array"): _reduce_arrow_array,
     ("matplotlib.transforms", "TransformNode"): _reduce_plot_transform,
 }

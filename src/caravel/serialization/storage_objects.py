@@ -27,6 +27,7 @@ def _reduce_local_store(store: Any) -> Any:
         return NotImplemented
     store = copy.copy(store)
     store.root = store.root.absolute()
+    store._is_open = False  # Its first use then checks that the worker has the directory.
     return store.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
 
 

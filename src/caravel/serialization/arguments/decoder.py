@@ -8,6 +8,7 @@ arguments come last, or of `(INDIRECT_FORMAT, location, ())`, which locates such
     location:   the bytes themselves | (literal position, offset, size)
 
 The last kind of expression is a pickle whose persistent IDs are indices into its references.
+Arguments that are one object have one expression object, which the pickle's memo preserves.
 """
 
 import io
@@ -49,7 +50,7 @@ def load_arguments(
                 values[index] = inputs[expression[0]]
             else:
                 loader = loader or _ReferenceLoader(inputs, literals)
-                values[index] = loader.load_expression(*expression)
+                values[index] = loader.load_argument(expression)
     if not keyword_names:
         return values, {}
     count = len(values) - len(keyword_names)
@@ -93,6 +94,13 @@ class _ReferenceLoader:
         self._inputs = inputs
         self._literals = literals
         self._aliased_locations: set[Location] = set()
+        # Each entry holds its expression, so that the `id` is not reused.
+        self._arguments: dict[int, tuple[object, object]] = {}
+
+    def load_argument(self, expression: tuple[Any, ...]) -> object:
+        if id(expression) not in self._arguments:
+            self._arguments[id(expression)] = self.load_expression(*expression), expression
+        return self._arguments[id(expression)][0]
 
     def load_expression(
         self, location: Location, references: list[int | Location] | None = None

@@ -45,6 +45,7 @@ class ArgumentEncoder:
         input_positions: dict[Dependency, int] = {}
         blob_positions: dict[int, int] = {}
         expressions: list[object] = []
+        expressions_by_id: dict[int, object] = {}
         for value in arguments:
             value_type = type(value)
             if value_type in NUMBER_TYPES:
@@ -58,7 +59,8 @@ class ArgumentEncoder:
                     [input_positions.setdefault(item, len(input_positions)) for item in value]
                 )
             else:
-                expressions.append(self._build_expression(value, input_positions, blob_positions))
+                expression = self._build_expression(value, input_positions, blob_positions)
+                expressions.append(expressions_by_id.setdefault(id(value), expression))
         data = pickle.dumps((DIRECT_FORMAT, expressions, keyword_names), PICKLE_PROTOCOL)
         self._inline_size += len(data)
         if (

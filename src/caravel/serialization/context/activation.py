@@ -31,7 +31,10 @@ class ActiveContext:
         if context.time_zone is not None:
             apply_time_zone(context.time_zone)
         path = context.working_directory
-        self.working_directory = WorkingDirectory(os.getcwdb() if path is None else path)
+        home_directory = os.fsdecode(dict(context.machine_variables).get(b"HOME", b""))
+        self.working_directory = WorkingDirectory(
+            os.getcwdb() if path is None else path, home_directory
+        )
         self.working_directory.enter_directory()
         self._umask = os.umask(0o077) if context.umask is None else context.umask
         os.umask(self._umask)

@@ -1,5 +1,6 @@
 """Gives tasks the client's environment variables, and undoes each task's assignments."""
 
+import functools
 import os
 import re
 import time
@@ -25,6 +26,19 @@ from caravel.serialization.context.variable_copies import (
 _SLOT_NAME = re.compile(r"\w+_NUM_THREADS|GDAL_CACHEMAX|CUDA_VISIBLE_DEVICES|CARAVEL_\w+")
 
 
+def _redirect_home_paths(home_directory: str) -> None:
+    """Keep `~/map.tif` out of the worker's home, which all users share. `~/.cache` stays there."""
+    expand_user = os.path.expanduser
+
+    @functools.wraps(expand_user)
+    def expand_client_home(path: Any) -> Any:
+        if isinstance(text := os.fspath(path), str) and re.match(r"~/[^.]", text):
+            return os.path.join(home_directory, text[2:])
+        return expand_user(path)
+
+    vars(os.path)["expanduser"] = expand_client_home
+
+
 class TaskVariables:
     def __init__(self, context: ClientContext) -> None:
         exported = {
@@ -38,6 +52,8 @@ class TaskVariables:
         # Libraries expand `~` too, but they also create their caches there.
         if home_directory and os.access(home_directory, os.W_OK):
             exported.setdefault("HOME", home_directory)
+        elif home_directory and "HOME" not in exported:
+            _redirect_home_paths(home_directory)
         assign_variables({k: v for k, v in exported.items() if get_process_variable(k) != v})
         self._private_names = context.private_variable_names
         self._assigned_names = set(exported)

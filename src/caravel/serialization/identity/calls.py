@@ -48,9 +48,12 @@ class CallHasher:
             data = self._read_location(expressions, literal_blob_ids)
             _, expressions, keyword_names = load_without_code(data)
         self._argument_names = frozenset[str]()  # Those that the code in the arguments mentions.
-        for index, item in enumerate(expressions):
+        first_indices: dict[int, int] = {}  # Two arguments may be one object.
+        for index, item in enumerate(expressions[:]):
             if type(item) is tuple and type(item[0]) is not int:
                 expressions[index] = self._hash_expression(literal_blob_ids, *item)
+                if (first_index := first_indices.setdefault(id(item), index)) != index:
+                    expressions[index] = {first_index}
         code_digest = self._hash_code(function_blob_id, environment_blob_id, self._argument_names)
         content = code_digest, expressions, keyword_names
         return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()[:16]

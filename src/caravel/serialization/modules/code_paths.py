@@ -64,6 +64,8 @@ class CodePaths:
             elif type(constant) is str and not self.names.isdisjoint(("query", "eval")):
                 for name in _QUERY_VARIABLE.findall(constant):
                     self._add_path(GlobalPath(module_name, (name,)))
+            if type(constant) is str and constant.partition("://")[0] == "memory":
+                self.names.add("memory://")
             if type(constant) is str and "patch" in self.names and _DOTTED_NAME.fullmatch(constant):
                 package_name, *names = constant.split(".")
                 self.assigned_paths[GlobalPath(package_name, tuple(names))] = None

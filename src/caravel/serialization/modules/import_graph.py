@@ -125,6 +125,11 @@ def _expand_wildcard(name: str) -> Iterator[str]:
         for module_name in list_local_modules():
             yield from (module_name, f"{module_name}.*")
         if script_path := get_namespace(sys.modules["__main__"]).get("__file__"):
-            yield from (item.name for item in pkgutil.iter_modules([os.path.dirname(script_path)]))
+            yield from _iterate_modules([os.path.dirname(script_path)], "")
     elif name.endswith(".*") and (location := locate_local_module(name[:-2])):
-        yield from (item.name for item in pkgutil.iter_modules(location[1] or [], name[:-1]))
+        yield from _iterate_modules(location[1] or [], name[:-1])
+
+
+def _iterate_modules(directories: Iterable[str], prefix: str) -> Iterator[str]:
+    for _, name, is_package in pkgutil.iter_modules(directories, prefix):
+        yield from (name, f"{name}.*") if is_package else (name,)

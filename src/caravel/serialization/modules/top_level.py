@@ -6,6 +6,7 @@ come from the client, so a statement that fails there, such as a read of a file,
 
 import ast
 import copy
+import re
 import types
 from collections.abc import Iterator
 
@@ -16,6 +17,9 @@ _UNCONFIGURED_PACKAGE_NAMES = frozenset(
     {"atexit", "caravel", "dotenv", "logging", "os", "pathlib", "shutil", "subprocess", "sys"}
     | {"json", "numpy", "pprint", "random", "time", "warnings"}
 )
+WRITER_NAME = re.compile(r"(im)?(write|save)\w*|dump|export\w*|to_\w+|Create(Copy|DataSource)?")
+# A call that writes a file configures nothing. A log sink stays in the client, and a style travels.
+_SKIPPABLE_CALL = re.compile(rf".*\b({WRITER_NAME.pattern}|logger\.add|style\.use|rc_file)")
 _DEFINITION_TYPES = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
 _GUARD_SOURCE = "try: pass\nexcept BaseException: __loader__.skip_statement({})"
 
@@ -61,6 +65,8 @@ class TopLevel:
         """Yield the names in those parts of `statement` that act on an installed package."""
         targets: list[ast.expr] = []
         match statement:
+            case ast.Expr(ast.Call(function)) if _SKIPPABLE_CALL.fullmatch(ast.unparse(function)):
+                return
             case ast.Expr(ast.Call() as target) | ast.AugAssign(target):
                 targets = [target]
             case ast.Assign():

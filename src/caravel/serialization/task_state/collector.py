@@ -48,10 +48,12 @@ from caravel.serialization.reducers import (
     SINGLE_DISPATCH_CODE,
     get_global_name,
     is_installed,
+    is_process_singleton,
     reduce_empty_cache,
     reduce_single_dispatch,
 )
-from caravel.serialization.task_state import class_state, installed_changes
+from caravel.serialization.task_state import class_state, global_seeds, installed_changes
+from caravel.serialization.task_state.frozen_globals import require_unchanged_globals
 from caravel.serialization.task_state.live_state import (
     ABSENT,
     assign_global,
@@ -122,6 +124,7 @@ class StateCollector(ReferenceCollector):
         self._assigned_names: set[tuple[int, str]] = set()
         self._namespace_references: dict[int, Call] = {}
         self._called_ids: set[int] = set()
+        self._global_generators: set[object] = set()  # Those that the code draws from.
 
     def build_payload(self, function: object) -> object:
         """Return the object to pickle. `instances` and `generators` are complete when it ends."""
@@ -161,7 +164,20 @@ class StateCollector(ReferenceCollector):
             else:
                 items.append(root)
         is_complete = is_idle and not (items or self._pending_items or self._optional_roots)
+        if is_complete:
+            self._add_seeded_generators()
         return (tuple, ()) if is_complete else (len, ([*items, _Remainder()],))
+
+    def _add_seeded_generators(self) -> None:
+        """Have a draw refused if it relies on the client's seed, and not on the task's own."""
+        names = set[str]().union(*(item.names for item in self.code_paths))
+        if not names.isdisjoint(("rvs", "sample", "train_test_split")):
+            self._global_generators.add(global_seeds.get_numpy_generator())
+        if self._global_generators and names.isdisjoint(("seed", "set_state", "setstate")):
+            self.fingerprints.append(global_seeds.has_numpy_seed)
+            for generator in global_seeds.list_seeded_generators():
+                if generator in self._global_generators:
+                    self._reduce_generator(generator)
 
     def _list_subclasses(self) -> list[type]:
         if not any("__subclasses__" in item.names for item in self.code_paths):
@@ -228,7 +244,7 @@ class StateCollector(ReferenceCollector):
             return self._read_namespace(namespace)
         items = self._read_global(namespace, names[0])
         value = namespace.get(names[0], ABSENT)
-        self._check_unpickling(value)
+        self._check_library_function(value)
         if value is importlib.import_module and names[0] != "import_module":
             self._add_root(ANY_MODULE)
         if module_name := get_registered_name(get_namespace(value)):
@@ -261,7 +277,7 @@ class StateCollector(ReferenceCollector):
         namespace = resolve_namespace(full_name)
         for name in names[full_name.count(".") - module_name.count(".") :][:1]:
             value = namespace.get(name)
-            self._check_unpickling(value)
+            self._check_library_function(value)
             is_patch = type(value) is functools.partial or class_state.is_user_function(
                 class_state.get_plain_function(value)
             )
@@ -298,8 +314,11 @@ class StateCollector(ReferenceCollector):
         del missing_resources[missing_count:]  # Only a task that uses such a value fails.
         return [Call(installed_changes.assign_attribute, target, value)]
 
-    def _check_unpickling(self, value: Any) -> None:
-        """A file that a task unpickles may hold instances of any of the user's classes."""
+    def _check_library_function(self, value: Any) -> None:
+        is_method = type(value) in (types.MethodType, types.BuiltinMethodType)
+        if is_method and is_process_singleton(value.__self__):
+            self._global_generators.add(value.__self__)
+        # A file that a task unpickles may hold instances of any of the user's classes.
         is_function = type(value) in (types.FunctionType, types.BuiltinFunctionType)
         if is_function and _UNPICKLING_FUNCTION.fullmatch(f"{value.__module__}:{value.__name__}"):
             self._optional_roots += [
@@ -477,6 +496,8 @@ class StateCollector(ReferenceCollector):
         cls: Any = type(value)
         if (reducer := find_state_reducer(cls)) is not None:
             return reducer(value)
+        if cls.__name__ == "CPUDispatcher":
+            require_unchanged_globals(value)
         if cls is typing.TypeVar and get_module_kind(value.__module__) is not ModuleKind.INSTALLED:
             # cloudpickle would add a random ID.
             constructor = functools.partial(typing.TypeVar, bound=value.__bound__)

@@ -34,6 +34,7 @@ from caravel.serialization.modules.locations import (
     get_registered_name,
 )
 from caravel.serialization.reducers import get_global_name
+from caravel.serialization.task_state.class_state import get_plain_function, is_user_function
 from caravel.serialization.task_state.library_registries import iterate_registries
 from caravel.serialization.task_state.live_state import ABSENT, get_active_state
 
@@ -78,9 +79,10 @@ def list_targets() -> list[Target]:
 @functools.lru_cache(1)
 def _find_targets(*cache_key: object) -> tuple[list[Target], frozenset[str]]:
     """Return the targets of the program's assignments, and all the names in its code."""
-    programs = [*_iterate_scripts(), *(source.code_paths for source in list_script_sources())]
+    programs = list_programs()
     imported_names = [name for code_paths in programs for name in code_paths.imported_names]
     paths = dict.fromkeys(path for code_paths in programs for path in code_paths.assigned_paths)
+    paths |= dict.fromkeys(_iterate_indirect_paths(programs))
     targets = [
         target
         for path in paths
@@ -89,6 +91,25 @@ def _find_targets(*cache_key: object) -> tuple[list[Target], frozenset[str]]:
         and not ".".join((target.module_name, *target.names)).startswith(_EXCLUDED_PREFIXES)
     ]
     return targets, frozenset[str]().union(*(code_paths.names for code_paths in programs))
+
+
+def list_programs() -> list[CodePaths]:
+    """Return the code of the script or notebook, and of the local modules that it imports."""
+    return [*_iterate_scripts(), *(source.code_paths for source in list_script_sources())]
+
+
+def _iterate_indirect_paths(programs: list[CodePaths]) -> Iterator[GlobalPath]:
+    """Code that receives a module or a class, as in `patch(numpy)`, may assign its attributes."""
+    stored_names = set[str]().union(*(code_paths.stored_names for code_paths in programs))
+    for path in (path for item in programs for path, is_value in item.paths.items() if is_value):
+        value = sys.modules.get(path.module_name) if path.names else None
+        for name in path.names:
+            value = get_namespace(value).get(name)
+        namespace = vars(value) if issubclass(type(value), type) else get_namespace(value)
+        for name, item in list(namespace.items()):
+            is_constant = type(item) in SCALAR_TYPES or issubclass(type(item), type)
+            if (is_constant and name in stored_names) or is_user_function(get_plain_function(item)):
+                yield GlobalPath(path.module_name, (*path.names, name))
 
 
 def _iterate_scripts() -> Iterator[CodePaths]:

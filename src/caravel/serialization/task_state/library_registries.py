@@ -1,5 +1,6 @@
 """The state that the registration functions of libraries change, by the function's name."""
 
+import importlib
 import logging
 import socket
 import sys
@@ -20,9 +21,10 @@ _LOADERS = "Loader FullLoader SafeLoader UnsafeLoader CLoader CSafeLoader"
 _DUMPERS = "Dumper SafeDumper CDumper CSafeDumper"
 _CONSTRUCTORS = _combine_names("yaml", _LOADERS, "yaml_constructors yaml_multi_constructors")
 _REPRESENTERS = _combine_names("yaml", _DUMPERS, "yaml_representers yaml_multi_representers")
+_MEMORY_MODULE_NAME = "fsspec.implementations.memory"
 _LOGGING_LEVELS = [f"{__name__}:process_settings.logging_levels"]
 
-# For the name of a function or base class, the `module:path` of each value that it changes.
+# For the name of a function, base class or protocol, the `module:path` of each value it changes.
 _REGISTRY_PATHS: dict[str, Sequence[str]] = {
     **dict.fromkeys(("add_constructor", "add_multi_constructor"), _CONSTRUCTORS),
     **dict.fromkeys(("add_representer", "add_multi_representer"), _REPRESENTERS),
@@ -33,6 +35,7 @@ _REGISTRY_PATHS: dict[str, Sequence[str]] = {
     **dict.fromkeys(("basicConfig", "dictConfig", "fileConfig", "setLevel"), _LOGGING_LEVELS),
     "add_type": ["mimetypes:_db", "mimetypes:types_map", "mimetypes:inited"],
     "install_opener": ["urllib.request:_opener"],
+    "memory://": [f"{__name__}:process_settings.memory_files"],
     **dict.fromkeys(("parallel_backend", "parallel_config"), ("joblib.parallel:_backend.config",)),
     "register_adapter": [f"sqlite3:adapters.{ANY_ITEM}"],
     "register_converter": [f"sqlite3:converters.{ANY_ITEM}"],
@@ -85,6 +88,19 @@ class _ProcessSettings:
         # The client's handlers stay there, so this one writes the records to the task's log.
         if logging.lastResort is not None:
             logging.lastResort.setLevel(min([logging.WARNING, *levels.values()]))
+
+    @property
+    def memory_files(self) -> dict[str, bytes]:
+        module = sys.modules.get(_MEMORY_MODULE_NAME)
+        files = module.MemoryFileSystem.store if module else {}
+        return {path: file.getvalue() for path, file in files.items()}
+
+    @memory_files.setter
+    def memory_files(self, files: dict[str, bytes]) -> None:
+        if files != self.memory_files:
+            file_system = importlib.import_module(_MEMORY_MODULE_NAME).MemoryFileSystem()
+            file_system.store.clear()
+            file_system.pipe(files)
 
     @property
     def is_proj_network_enabled(self) -> object:
