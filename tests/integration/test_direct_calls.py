@@ -219,3 +219,16 @@ def test_annotations_that_cannot_be_evaluated(cluster_file, tmp_path):
 
 def test_module_in_a_directory_that_is_not_utf_8(cluster_file, tmp_path):
     run_program(cluster_file, tmp_path / "caf\udce9", PROGRAMS["imports_inside_functions"])
+
+
+def test_changed_global_of_a_numba_function_is_refused(cluster_file, tmp_path):
+    pytest.importorskip("numba")
+    program = """
+        import numba
+        GAIN = 2
+        kernel = numba.njit(lambda: GAIN)
+        compare_call(lambda: kernel())
+        GAIN = 5
+        assert_refused("GAIN has changed since an earlier bind", lambda: kernel())
+    """
+    run_program(cluster_file, tmp_path, program)

@@ -10,6 +10,7 @@ from typing import Any
 
 from caravel.protocol.errors import GraphError
 
+_is_accessible = os.access  # Before `WorkingDirectory` wraps it: an unused store is no error.
 _GLOBAL_LOCK_NAMES = (
     ("rioxarray._io", "RASTERIO_LOCK"),
     ("xarray.backends.locks", "HDF5_LOCK"),
@@ -27,8 +28,15 @@ def _reduce_local_store(store: Any) -> Any:
         return NotImplemented
     store = copy.copy(store)
     store.root = store.root.absolute()
-    store._is_open = False  # Its first use then checks that the worker has the directory.
-    return store.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    reduction = store.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    return (*reduction[:3], None, None, set_store_state) if store._is_open else reduction
+
+
+def set_store_state(store: Any, state: dict[str, Any]) -> None:
+    """A machine without the store must neither read fill values nor create a store of its own."""
+    vars(store).update(state)
+    if not _is_accessible(store.root, os.F_OK):
+        store._is_open, store._read_only = False, True  # Any use raises `FileNotFoundError`.
 
 
 def _reduce_zip_store(store: Any) -> Any:

@@ -163,7 +163,7 @@ def _is_user_path(path: str, is_listing_call: bool) -> bool:
 
 def _list_library_frames() -> list[FrameType]:
     """Return the frames up to the innermost one of the user or Caravel, and that of a loader."""
-    frames = []
+    frames: list[FrameType] = []
     frame: FrameType | None = sys._getframe(1)
     while frame is not None and not is_user_file(frame.f_code.co_filename):
         if frame.f_globals is not globals():
