@@ -114,8 +114,9 @@ class Sender:
                 else:
                     self._close_transfer(transfer)
         self._send_frames()
-        if reader.transfers:
+        if reader.transfers and reader not in self._busy_readers:
             self._busy_readers[reader] = None
+            reader.has_sent = False  # A reader that suspects this worker waits for one tick only.
             if not self._is_ticking:
                 self._is_ticking = True
                 self._clock.call_later(wire.KEEPALIVE_INTERVAL_S, self._handle_tick)
