@@ -76,7 +76,8 @@ for path in directory.glob("*.run"):
         rows.append(
             (
                 round(excess_s, 2),
-                f"total={end - fault_time:.2f} tasks={len(tasks)} restores={len(items)} {counts} {text} {run_id}:{index}",
+                f"total={end - fault_time:.2f} tasks={len(tasks)} restores={len(items)} "
+                f"{counts} {text} {run_id}:{index}",
             )
         )
 rows.sort(reverse=True)

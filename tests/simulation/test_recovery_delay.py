@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.faults.harness.graphs import build_chain, build_reduction
+from tests.faults.harness.graphs import build_chain, build_fork_join, build_reduction
 from tests.simulation.system_scenario import patch_global_state
 from tests.simulation.test_fair_sharing import TIMEOUT_S, start_fault_free_system, submit_run
 
@@ -34,6 +34,17 @@ def test_lost_subtree_is_recomputed_on_all_workers(system):
         system.start_worker(node)
     # The 63 tasks take at least 7 task durations on four workers, and 17 on one.
     assert measure_remaining_s(system, get_record) < 11 * TASK_DURATION_S
+
+
+def test_cached_copy_replaces_a_lost_output(system):
+    get_record = submit_run(system, build_fork_join(64), TASK_DURATION_S, "user")
+    assert system.clock.run_until(lambda: any(get_record().outputs[1:]), TIMEOUT_S)
+    system.workers[get_record().outputs[0].holder].kill(closes_connections=True)
+    for node in "new-0:1", "new-1:1":
+        system.start_worker(node)
+    measure_remaining_s(system, get_record)
+    assert get_record().outputs[0].generation == 1
+    assert not get_record().fault_counts[0].restore_count
 
 
 def test_takeover_waits_briefly_for_a_released_holder(system):

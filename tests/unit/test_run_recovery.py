@@ -108,16 +108,35 @@ def test_first_mismatch_fails_the_run_only_if_the_holder_has_exited(has_exited):
     assert (run.record.status == "failed") == has_exited
 
 
-def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
+def commit_root_and_reader():
     run = RunDriver(DIAMOND)
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT)
+    return run
+
+
+def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
+    run = commit_root_and_reader()
+    assert run.report_output("w3", ROOT).tickets
     run.table.release_worker("w1", True)
     for expected_failure in (False, True):
         run.report_output("w3", ROOT)
         run.commit_task("w3", ROOT, b"other")
         assert run.record.outputs[ROOT].holder == "w2"
         assert (run.record.status == "failed") == expected_failure
+
+
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_readers_copy_is_tried_before_a_restore(has_exited):
+    run = commit_root_and_reader()
+    run.table.release_worker("w1", has_exited)
+    assert not run.report_output("w3", ROOT).tickets
+    assert run.record.outputs[ROOT].holder == "w2"
+    run.restore_snapshot()
+    assert run.report_output("w3", ROOT).tickets
+    run.commit_task("w3", ROOT, b"other")
+    assert run.record.outputs[ROOT].holder == "w1"
+    assert (run.record.status == "failed") == has_exited
 
 
 def test_restore_goes_to_the_leader_if_the_reporter_has_another_cpu_type():

@@ -69,6 +69,7 @@ class FaultCounts(Record):
     takeover_delay_s: float = 0.0
     has_cpu_mismatch: bool = False  # A restore on another CPU type gave other bytes.
     tried_reader_ids: list[WorkerId] = []  # They became the holder because they may have a copy.
+    lost_holder: WorkerId | None = None  # While one of those readers takes its place.
 
 
 class Decline(Record):

@@ -21,6 +21,9 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> list[int]:
             moved_outputs.append(output)
             continue
         assignment = record.assignments.get(task_index)
+        if assignment is None and (copy := _redirect_to_copy(run, output, reporter)):
+            moved_outputs.append(copy)
+            continue
         if assignment is None and _should_restore_on_reporter(run, output, reporter):
             assignment = start_restore(run, task_index, reporter)
             owned_indices.append(task_index)
@@ -36,6 +39,26 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> list[int]:
     return owned_indices
 
 
+def _redirect_to_copy(
+    run: ActiveRun, output: OutputReference, reporter: WorkerId
+) -> OutputReference | None:
+    """Replace a released holder by a reader, whose cached copy would spare the whole lineage."""
+    if not run.context.rules.max_tried_copy_count:
+        return None
+    faults = run.get_fault_counts(output.task_index)
+    lost_holder = faults.lost_holder or output.holder
+    if (
+        lost_holder is None
+        or lost_holder in run.context.live_worker_ids
+        or len(faults.tried_reader_ids) >= run.context.rules.max_tried_copy_count
+        or (reader := _find_untried_reader(run, output, [reporter])) is None
+    ):
+        return None
+    faults.lost_holder = lost_holder
+    faults.tried_reader_ids.append(reader)
+    return _move_output(run, output, reader)
+
+
 def _should_restore_on_reporter(
     run: ActiveRun, output: OutputReference, reporter: WorkerId
 ) -> bool:
@@ -47,6 +70,11 @@ def _should_restore_on_reporter(
 
 
 def start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
+    faults, output = run.record.fault_counts.get(task_index), run.record.outputs[task_index]
+    if output and faults and faults.lost_holder:
+        # If the restore gives other bytes, the run needs this holder to return.
+        _move_output(run, output, faults.lost_holder)
+        faults.lost_holder = None
     for input_index in run.get_inputs(task_index):
         run.record.pending_reader_counts[input_index] += 1
     return run.ownership.assign_task(task_index, owner)
@@ -76,7 +104,8 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
     """Apply the result of the current restore of `output`, and return the successors now ready."""
     task_index, worker_id, result = command.task_index, command.worker_id, command.output
     faults = run.get_fault_counts(task_index)
-    is_replaceable = run.record.assignments[task_index].is_replaceable and not result.returned_graph
+    assignment = run.record.assignments[task_index]
+    is_replaceable = assignment.is_replaceable and not result.returned_graph
     if result.digest == output.digest or is_replaceable:
         faults.restore_count += 1
         if result.digest != output.digest:
@@ -93,7 +122,11 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
         faults.has_cpu_mismatch = True
         run.ownership.renew_assignment(task_index, None)
         run.request_directed_offer(task_index)
-    elif reader := _find_untried_reader(run, output):
+    elif (
+        _is_holder_gone(run, output)
+        and len(faults.tried_reader_ids) < run.context.rules.max_mismatched_restore_count
+        and (reader := _find_untried_reader(run, output, assignment.waiters or []))
+    ):
         faults.tried_reader_ids.append(reader)
         _end_restore(run, _move_output(run, output, reader), None)
     else:
@@ -107,15 +140,11 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
     return []
 
 
-def _find_untried_reader(run: ActiveRun, output: OutputReference) -> WorkerId | None:
+def _find_untried_reader(
+    run: ActiveRun, output: OutputReference, reporters: list[WorkerId]
+) -> WorkerId | None:
     """Return a live worker that has read the lost `output`, and so may have a cached copy."""
-    tried_ids = run.get_fault_counts(output.task_index).tried_reader_ids
-    if (
-        not _is_holder_gone(run, output)
-        or len(tried_ids) >= run.context.rules.max_mismatched_restore_count
-    ):
-        return None
-    excluded_ids = {*tried_ids, *(run.record.assignments[output.task_index].waiters or ())}
+    excluded_ids = {*run.get_fault_counts(output.task_index).tried_reader_ids, *reporters}
     for successor in run.get_successors(output.task_index):
         commit, assignment = run.record.commits[successor], run.record.assignments.get(successor)
         reader = commit.worker_id if commit else assignment.owner if assignment else None
@@ -139,6 +168,8 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> None:
         output = run.record.outputs[task_index]
         if output is not None and output.generation == generation:
             output = _move_output(run, output, command.worker_id)
+            if faults := run.record.fault_counts.get(task_index):
+                faults.lost_holder = None
             if (assignment := run.record.assignments.get(task_index)) is None:
                 continue
             if run.context.rules.version == 1:

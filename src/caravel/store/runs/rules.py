@@ -27,6 +27,7 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_plan_size: int = 0
     max_total_failure_size: int = 0
     min_failure_text_length: int = 200
+    max_tried_copy_count: int = 0  # Readers that are asked for a lost output before its restore.
 
 
 CURRENT_RULES = ApplyRules(
@@ -44,6 +45,7 @@ CURRENT_RULES = ApplyRules(
     max_plan_size=limits.MAX_PLAN_SIZE,
     max_total_failure_size=run_data_limits.MAX_TOTAL_FAILURE_SIZE,
     min_failure_text_length=run_data_limits.MIN_FAILURE_TEXT_LENGTH,
+    max_tried_copy_count=3,
 )
 
 # The constants of 0.2.1 and earlier releases. They are part of log entry format 1.
