@@ -19,6 +19,7 @@ from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
 from caravel.protocol.worker_messages import (
     CodeBlobs,
+    CommandResult,
     DrainRequest,
     HandOver,
     HoldersSuspected,
@@ -96,6 +97,9 @@ class WorkerNode:
         self._scheduler.handle_tick()
 
     def _handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
+        if type(message) is CommandResult:
+            self._scheduler.handle_store_message(shard_index, message)
+            return
         if type(message) is CodeBlobs:
             for blob_id, data in message.blobs.items():
                 self._runner.blobs.add_code(blob_id, data)

@@ -97,7 +97,7 @@ class Dispatcher:
         """Fetch for the first queued tasks, and return True as soon as one leaves the queue."""
         state = self._state
         free_count = max(state.free_slot_count, 0)
-        if free_count and self.short_tasks.templates and self.short_tasks.start_batch():
+        if free_count and self.short_tasks.function_ids and self.short_tasks.start_batch():
             return True
         fetch_count = free_count + self._prefetch_count
         run, due_count = None, 0
@@ -190,7 +190,7 @@ class Dispatcher:
             self._state.set_task_state(task, RUNNING)
 
     def handle_task_interrupted(self, spec: TaskSpec) -> None:
-        self.short_tasks.templates.discard(spec.template)
+        self.short_tasks.function_ids.discard(spec.template.function_blob_id)
         if task := self._find_task(spec):
             self._state.set_task_state(task, QUEUED)
             self._on_change()
@@ -201,8 +201,10 @@ class Dispatcher:
         state = self._state
         self.executed_task_count += 1
         task.output = output
-        task.estimate.add_sample(output.duration_s, output.size)
-        self.short_tasks.record_output(spec, output)
+        is_batched = task.state is BATCHED
+        if not is_batched:  # The first and the last task of a batch stand for the rest.
+            task.estimate.add_sample(output.duration_s, output.size)
+            self.short_tasks.record_output(spec, output)
         is_restore = spec.expected_digest is not None
         if output.inline_data is None or task.run.output_sizes:
             stored_size = 0 if spec.is_durable or is_restore else output.size
@@ -222,7 +224,8 @@ class Dispatcher:
             state.slot_count,
         )
         self._commands.send_command(command, self._handle_report_result, task)
-        self._on_change()
+        if not is_batched:
+            self._on_change()
 
     def _should_reserve_slot(self, task: LocalTask) -> bool:
         """Return whether a successor's expected wait for another slot exceeds the idle time."""

@@ -52,7 +52,10 @@ class TaskQueue:
         run.queued_slot_count -= task.slot_count
         if len(run.queued_tasks) == 1:
             self.detach_run(run)
-        remove_sorted(run.queued_tasks, task, get_task_order)
+        if run.queued_tasks[0] is task:
+            run.queued_tasks.popleft()
+        else:
+            remove_sorted(run.queued_tasks, task, get_task_order)
 
     def attach_run(self, run: LocalRun) -> None:
         if run.is_suspended or not run.queued_tasks:

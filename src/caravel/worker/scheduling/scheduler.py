@@ -142,7 +142,7 @@ class Scheduler:
             for run in state.runs.values():
                 for task in run.list_waiting_tasks():
                     self.placer.remove_task(task)
-        if dispatcher.short_tasks.templates and dispatcher.short_tasks.defer_start():
+        if dispatcher.short_tasks.function_ids and dispatcher.short_tasks.defer_start():
             return
         dispatcher.start_tasks()
         self._loads.schedule_corrections()

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable, Iterator
 
+from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_SHORT_TEMPLATE_COUNT
-from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskOutput, TaskSpec
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.runner import Runner
@@ -14,12 +14,12 @@ MAX_SHORT_DURATION_S = 0.0002
 
 
 class ShortTaskBatcher:
-    """A task is short if the last one of its template was. The runner corrects a wrong estimate."""
+    """A task is short if the last one of its function was. The runner corrects a wrong estimate."""
 
     def __init__(
         self, state: WorkerState, host: SchedulerHost, runner: Runner, on_change: Callable[[], None]
     ) -> None:
-        self.templates: set[TaskTemplate] = set()
+        self.function_ids: set[BlobId] = set()
         self._state = state
         self._host = host
         self._runner = runner
@@ -33,12 +33,12 @@ class ShortTaskBatcher:
             or output.log_text
             or output.size > MAX_HEAP_OBJECT_SIZE
         ):
-            if self.templates:
-                self.templates.discard(spec.template)
-        elif spec.template.cpu_count == 1 and not spec.template.memory_size:
-            if len(self.templates) >= MAX_SHORT_TEMPLATE_COUNT:
-                self.templates.clear()
-            self.templates.add(spec.template)
+            if self.function_ids:
+                self.function_ids.discard(spec.template.function_blob_id)
+        elif spec.template.function_blob_id not in self.function_ids:
+            if len(self.function_ids) >= MAX_SHORT_TEMPLATE_COUNT:
+                self.function_ids.clear()
+            self.function_ids.add(spec.template.function_blob_id)
 
     def defer_start(self) -> bool:
         """Return whether `on_change` follows, after the other events of this loop iteration."""
@@ -73,7 +73,9 @@ class ShortTaskBatcher:
     def _is_short(self, task: LocalTask) -> bool:
         spec = task.spec
         return (
-            spec.template in self.templates
+            spec.template.function_blob_id in self.function_ids
+            and task.cpu_count == 1
+            and not spec.template.memory_size
             and task.state is not FETCHING
             and not (spec.must_claim_start or spec.is_isolated)
         )

@@ -4,6 +4,8 @@ import enum
 from collections import deque
 from dataclasses import dataclass, field
 
+import msgspec
+
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.placement import TaskEstimate
 from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec
@@ -109,8 +111,7 @@ class LocalRun:
         return self.queued_slot_count * (first.duration_s + last.duration_s) / 2
 
 
-@dataclass(slots=True, eq=False)
-class LocalTask:
+class LocalTask(msgspec.Struct, eq=False):
     run: LocalRun
     spec: TaskSpec
     estimate: TaskEstimate  # Shared by the run's tasks of one template.
