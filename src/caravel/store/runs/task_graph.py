@@ -16,13 +16,12 @@ class TaskGraph:
 
     def __init__(self, plan: Plan, expansions: Sequence[Expansion] = ()) -> None:
         self._plan = plan
-        # An array is faster to index and to slice than a memoryview.
         self._template_indices = array("I", plan.template_indices)
-        self._input_offsets = array("I", plan.input_offsets)
-        self._input_indices = array("I", plan.input_indices)
-        self._successor_offsets = array("I", plan.successor_offsets)
-        self._successor_indices = array("I", plan.successor_indices)
-        self._argument_offsets = array("I", plan.argument_offsets)
+        self._input_offsets = unpack_indices(plan.input_offsets)
+        self._input_indices = unpack_indices(plan.input_indices)
+        self._successor_offsets = unpack_indices(plan.successor_offsets)
+        self._successor_indices = unpack_indices(plan.successor_indices)
+        self._argument_offsets = unpack_indices(plan.argument_offsets)
         self._literal_offsets = unpack_indices(plan.literal_offsets)
         self._literal_indices = unpack_indices(plan.literal_indices)
         self._added_tasks: dict[int, AddedTask] = {}
