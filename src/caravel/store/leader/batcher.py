@@ -79,7 +79,9 @@ class CommandBatcher:
                 and command.output.size <= MAX_HEAP_OBJECT_SIZE
             ):
                 interval_s = self._backlog_interval_s
-            self._command_interval_s = min(MAX_ROUND_INTERVAL_S, interval_s)
+            if interval_s > MAX_ROUND_INTERVAL_S:
+                interval_s = MAX_ROUND_INTERVAL_S
+            self._command_interval_s = interval_s
             if interval_s < MAX_POLLED_INTERVAL_S:
                 self.poller.start_polling(POLL_DURATION_S)
         if self._command_interval_s < self._round_interval_s:

@@ -33,7 +33,10 @@ class TaskOwnership:
 
     def unassign_task(self, task_index: int) -> Assignment:
         assignment = self._assignments.pop(task_index)
-        self._get_task_set(assignment).remove(task_index)
+        if assignment.delay_s is None:
+            self._tasks_by_owner[assignment.owner].remove(task_index)
+        else:
+            self.directed_indices.remove(task_index)
         return assignment
 
     def renew_assignment(self, task_index: int, owner: WorkerId | None) -> None:

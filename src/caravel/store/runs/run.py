@@ -206,11 +206,12 @@ class ActiveRun:
     def decrement_successors(self, task_index: int, owner: WorkerId | None) -> list[int]:
         """Return the successors that wait for no other input. They are ready and `owner`'s."""
         ready_indices = []
-        pending_counts = self.record.pending_input_counts
+        record, pending_counts = self.record, self.record.pending_input_counts
         for successor in self.graph.get_successors(task_index):
-            pending_counts[successor] -= 1
-            if not pending_counts[successor]:
-                self.mark_ready(successor, owner)
+            pending_count = pending_counts[successor] = pending_counts[successor] - 1
+            if not pending_count:
+                record.ready_indices[successor] = self.context.log_index
+                self.ownership.assign_task(successor, owner)
                 ready_indices.append(successor)
         return ready_indices
 
