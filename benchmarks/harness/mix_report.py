@@ -1,7 +1,7 @@
 """The figures of one run of the Caldera mix."""
 
 import bisect
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import Any
 
 from benchmarks.harness.load import RunOutcome
@@ -87,7 +87,7 @@ def summarize_faults(
 ) -> dict[str, Any]:
     """Delays are against the ideal scheduler, so they include recomputation and all overhead."""
     touched_delays_s, exposed_delays_s, other_delays_s = [], [], []
-    takeovers_s, net_takeovers_s = [], []
+    takeovers_s, net_takeovers_s, first_takeovers_s = [], [], []
     for outcome, ideal_latency_s in zip(outcomes, ideal_latencies_s, strict=True):
         delay_s = outcome.latency_s - ideal_latency_s
         arrival_time = start_time + outcome.arrival_s
@@ -98,16 +98,21 @@ def summarize_faults(
         (exposed_delays_s if is_exposed else other_delays_s).append(delay_s)
         if outcome.details.get("is_touched"):
             touched_delays_s.append(delay_s)
+        delays_by_fault = defaultdict(list)
         for started_at, committed_at, recomputation_s in outcome.details.get("takeovers", ()):
             fault_count = bisect.bisect(fault_times, committed_at)
             # A task that started before the fault was committed by its paused worker.
             if fault_count and (delay_s := started_at - fault_times[fault_count - 1]) > 0:
                 takeovers_s.append(delay_s)
                 net_takeovers_s.append(max(delay_s - recomputation_s, 0.0))
+                delays_by_fault[fault_count].append(net_takeovers_s[-1])
+        # The later tasks of a wide run were queued, and would have waited without the fault too.
+        first_takeovers_s += map(min, delays_by_fault.values())
     return {
         "fault_count": len(fault_times),
         "fault_to_task_restart_s": summarize_samples(takeovers_s),
         "fault_to_task_restart_beyond_recomputation_s": summarize_samples(net_takeovers_s),
+        "fault_to_first_restart_beyond_recomputation_s": summarize_samples(first_takeovers_s),
         "delay_of_runs_that_lost_work_s": summarize_samples(touched_delays_s),
         "delay_of_runs_active_at_a_fault_s": summarize_samples(exposed_delays_s),
         "delay_of_other_runs_s": summarize_samples(other_delays_s),
