@@ -1,0 +1,75 @@
+# The cost of a new executor, and of a task
+
+An executor serves [one client](executor-templates.md), so the mix starts 0.27 to 0.29 executors per task
+(16 workers, 900 users). The scripts are in `experiments/executor-cost/`. Unless a figure says "idle", it
+is one run on a shared 32-core VM with a load average of 20 to 60, on CPython 3.11. Page faults are counts.
+
+## Roofline
+
+| Step | CPU ms |
+|---|---|
+| `fork` and exit of a process with NumPy, without running Python | 1.7 |
+| With the executor's modules, and one small task (400 faults) | 3.9 |
+| Each further 1,000 copied pages, with their release | 3.9 |
+
+A reference count is a write, so an executor copies a page for nearly every object that it touches.
+Applying a context, importing the user's modules and loading a function touch about 700 more. That
+gives about 7 ms before the interpreter's own work on cold caches.
+
+## Kept
+
+`measure.py new` counts fork, first task and exit, with NumPy / with xarray and scikit-learn too. A
+profiler whose clock was the fault counter showed where the faults were.
+
+| Change | Faults | CPU ms |
+|---|---|---|
+| First version | 1,654 / 3,136 | 15.0 / 36.8 |
+| No iteration over `sys.modules`, which copied the page of each name | -255 / -1,471 | |
+| Library options that equal the template's are not written | -241 / -256 | |
+| Huge pages for a heap over 64 MiB (alone, in `fork_variants.py`) | | 3.9 to 3.6, so not used / 16.0 to 11.0 |
+| Those three | 1,267 / 1,504 | 11.2 / 22.3 |
+| Libraries' modified pages move to a memfd | 1,255 / 1,526 | 11.4 / 19.7 |
+| Now, idle, three runs. The worker adds 1.0 ms. | 1,230 / 1,490 | 10.1 to 10.7 / 17.5 to 19.2 |
+
+**Ancestors cost time.** 256 executors started at a constant 1.5 to 2.5 ms each although 16 processes forked
+them. The guess was a lack of CPU. In fact 40% of the samples were in `anon_vma_clone`: for each mapping
+with private pages, the kernel inserts a node into one tree per ancestor, under one lock. The memfd left
+about 200 of 700 such mappings, and the insertions fell from 33% to 15% of the samples. Spawners' clones no
+longer have clones, and templates are 0.15 s of imports apart instead of 0.05. These three were not timed
+apart. Together they took a new user's run from 0.96-1.10 s to 0.76-0.83 s, once 1.02 (idle).
+
+**Idle executors** were first limited to four per slot. Eight clients on two slots need 16, so each worker of
+the no-op benchmark started about 100 executors. Limited by memory, it starts 17.
+
+**A no-op task** rewrote NumPy's options, because each task has a new `contextvars.Context`. Skipping default
+options took a batched task from 84 to 42 µs in the executor. A client with other options still pays that.
+
+**The allocation round trip** is gone for outputs up to twice their function's mean size and 8 MiB: the
+worker allocates before the task, and frees the unused part after it. A task with a 200 kB output took 317 to
+337 µs against 433 to 512, and 132 to 158 µs of the worker's CPU against 184 to 205 (idle, alternating).
+Larger outputs keep the round trip, because their memory would be held for the whole task.
+
+## Rejected
+
+| Attempt | Result |
+|---|---|
+| Merge each library's five mappings into two with `mprotect` | 3.9 to 3.7 / 16.0 to 12.2 ms. It makes constants executable and relocations writable in processes that parse untrusted files. |
+| Copy the known pages with one `process_madvise` call | 3.5 ms per 1,000 pages against 3.9. The exception is not the cost. |
+| Fork from a process that has already loaded the client's code | Not built. It would save about 700 faults per executor, but a worker starts only about three per run, and the forks would share the connections that top levels open. |
+| Pass idle executors between the workers of a machine | Not built. It would help only a machine with many workers, which a fleet does not have. |
+| Send a task before its predecessor ends | Not built. The wake that receives a reply already starts the next queued task, short tasks go 24 to a batch, and a successor may not start before the commit. |
+
+## Result
+
+Idle 32-core machine, alternating, three runs each. The other changes of 0.3.0 are included.
+
+| | 0.2.1 | Now | Goal |
+|---|---|---|---|
+| `benchmarks.throughput --runs 640`, no-ops/s | 106,000 to 110,000 | 96,000 to 107,000 | 150,000 |
+| CPU µs per no-op: store, worker, executors and interrupts | 102, 58, 60 | 106, 66, 79 | |
+| `benchmarks.single_runs --graphs chain`, ms per hop | 0.98 to 1.26 | 1.30 to 1.36 | 0.9 |
+
+Both goals are missed. At the 26 cores that this benchmark keeps busy, 150,000 tasks/s allows 173 µs per
+task, of which the store and the client take 122. The profiles of the worker and the executor are flat: no
+function of the worker has over 9%. The executor's increase is the comparison of options and captured state
+before each task.
