@@ -12,6 +12,7 @@ from caravel.protocol.client_messages import GetReplicaStatus, ReplicaStatus
 from caravel.protocol.limits import MAX_TASK_COUNT
 
 CHAIN_LENGTH = 3
+DENSE_INPUT_COUNT = 7  # At the task limit, one more exceeds the plan size limit.
 
 
 def build_outputs(task_count: int) -> list[caravel.Node]:
@@ -23,6 +24,12 @@ def build_outputs(task_count: int) -> list[caravel.Node]:
     return [
         measure.bind(save.bind(create.bind(index))) for index in range(task_count // CHAIN_LENGTH)
     ]
+
+
+def build_dense_outputs(task_count: int) -> list[caravel.Node]:
+    roots = list(map(caravel.task(abs).bind, range(DENSE_INPUT_COUNT)))
+    add = caravel.task(sum)
+    return [add.bind(roots, index) for index in range(task_count - len(roots))]
 
 
 def monitor_shard(config: ClusterConfig, is_finished: threading.Event) -> str:
@@ -58,6 +65,7 @@ def main() -> None:
             return run
 
         measure_run("flat", list(map(caravel.task(abs).bind, range(task_count))))
+        measure_run("dense", build_dense_outputs(task_count))
         run = measure_run("chains", build_outputs(task_count))
         measure_run("reuse", build_outputs(task_count), reuse=run)
 
