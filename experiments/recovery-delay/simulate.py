@@ -1,6 +1,6 @@
 """Print the delay that one fault causes a run on an otherwise idle simulated cluster.
 
-Run it with the repository's root in PYTHONPATH, and `kill`, `pause` or `machine` as its argument.
+Usage: PYTHONPATH=. python experiments/recovery-delay/simulate.py kill|pause|machine|reset
 """
 
 import random
@@ -34,6 +34,8 @@ def measure_duration_s(shape, seed, fault_name=None, fault_delay_s=0):
             for worker in workers:
                 if fault_name == "kill":
                     worker.kill(closes_connections=True)
+                elif fault_name == "reset":
+                    worker._connection.close()
                 else:
                     worker.process.pause(100)
         assert system.clock.run_until(lambda: get_record().status == "completed", 100)
