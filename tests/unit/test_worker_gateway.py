@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from caravel.graph.compiler import compile_keyed_graph
-from caravel.protocol.placement import Ticket
+from caravel.protocol.placement import Backlog, Ticket
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import (
     CodeBlobs,
@@ -149,6 +149,19 @@ def test_silence_timeout_is_short_again_after_congestion(lost_count):
     run_ticks(gateway, 110, dict.fromkeys(sessions, 7) | {sessions[-1]: 18})
     run_ticks(gateway, ACTIVE_SILENCE_TICK_COUNT, dict.fromkeys(sessions[lost_count:], 7))
     assert [session for session in sessions if session.is_suspected] == sessions[:lost_count]
+
+
+@pytest.mark.parametrize("is_holder", [False, True])
+def test_delegation_restarts_the_silence_timeout_unless_a_heartbeat_is_overdue(is_holder):
+    gateway, (idle, sender) = start_busy_workers(2)
+    ownership = gateway._state.table.runs[RUN_ID].ownership
+    ownership.is_owner.return_value, ownership.is_participant.return_value = False, is_holder
+    run_ticks(gateway, ACTIVE_SILENCE_TICK_COUNT - 5, {sender: 1})
+    assert bool(sender.list_peer_loads([idle])) != is_holder
+    idle.add_incoming_backlog(Backlog(1.0, 1, 1.0))
+    ownership.is_owner.return_value = True
+    run_ticks(gateway, 5, {sender: 1})
+    assert idle.is_suspected == is_holder
 
 
 def test_readers_learn_of_a_lost_holder_at_its_release():

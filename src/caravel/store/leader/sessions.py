@@ -38,6 +38,7 @@ class WorkerSession:
     silent_tick_count: int = 0
     load_at: float = 0.0
     taskless_tick_count: int = 0  # The start of that silence, in which it owned no task.
+    overdue_tick_count: int = 0  # At the last check: the part of it in which a message was due.
     is_available: bool = True  # Connected, and not draining.
     is_suspected: bool = False  # The leader closed the connection, because the worker was silent.
     local_failure_count: int = 0  # See `WorkerInfo`.
@@ -69,8 +70,9 @@ class WorkerSession:
             self._extend_load(self.incoming)
 
     def add_incoming_backlog(self, backlog: Backlog) -> None:
-        if self.is_idle():  # It had no reason to send anything.
-            self.silent_tick_count = 0
+        if self.is_idle():  # It had no reason to send anything, unless it holds outputs.
+            self.silent_tick_count = min(self.silent_tick_count, self.overdue_tick_count)
+            self.taskless_tick_count = 0
         self.incoming.deadline_s = backlog.deadline_s
         self.incoming.slot_count += backlog.slot_count
         self.incoming.work_s += backlog.work_s
@@ -91,7 +93,8 @@ class WorkerSession:
         loads, now = [], time.monotonic()
         for peer in dict.fromkeys(peers):
             if peer is not self and (
-                peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT or peer.is_idle()
+                peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT
+                or (peer.overdue_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT and peer.is_idle())
             ):
                 peer.load.age_s = now - peer.load_at
                 loads.append(peer.load)

@@ -277,6 +277,7 @@ class WorkerGateway:
             if tick_count % SILENCE_CHECK_TICK_COUNT:
                 continue
             overdue_tick_count = self._count_overdue_ticks(worker_id, session)
+            session.overdue_tick_count = overdue_tick_count
             if overdue_tick_count >= LATE_TICK_COUNT:
                 limit.record_silence(worker_id, overdue_tick_count)
             if overdue_tick_count >= limit.tick_count or tick_count >= IDLE_SILENCE_TICK_COUNT:
