@@ -106,6 +106,19 @@ async def test_grants_are_bounded_and_pass_over_silent_senders():
 
 
 @run_in_event_loop
+async def test_late_sender_gets_more_grants_only_while_the_link_has_no_queue():
+    scheduler, flow = LinkScheduler(), Flow(0, 100 * MIB, lambda _: None)
+    with scheduler.open_flow(flow):
+        initial_size = flow.granted_size
+        scheduler.adjust_window(has_queue=True)
+        assert flow.granted_size == initial_size
+        for _ in range(20):
+            assert scheduler.is_window_full.is_set()
+            scheduler.adjust_window(has_queue=False)
+        assert flow.granted_size > 4 * initial_size
+
+
+@run_in_event_loop
 async def test_cancelled_upload_leaves_no_file_and_no_grant(tmp_path, monkeypatch):
     async with open_blob_shard(tmp_path) as shard:
         gate = block_method(monkeypatch, PartialFile, "write_chunks")

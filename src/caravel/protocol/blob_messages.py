@@ -65,7 +65,11 @@ class SignUpload(Message):
     blob_id: CheckedBlobId
 
 
-RequestBody = ReadChunk | FindBlobs | WriteBlobs | UploadBlob | RelayBlob | SignUpload
+class Ping(Message):
+    """Returns itself."""
+
+
+RequestBody = Ping | ReadChunk | FindBlobs | WriteBlobs | UploadBlob | RelayBlob | SignUpload
 
 
 class BlobRequest(Message):
@@ -140,6 +144,7 @@ class RequestRefused(Message):
 BlobResult = (
     Chunk
     | BlobMissing
+    | Ping
     | RelayFailed
     | SignedUpload
     | BlobsSaved

@@ -13,21 +13,24 @@ from collections.abc import AsyncIterator, Callable, Iterator
 
 from caravel.protocol import limits
 
-MAX_DELAY_S = 20.0
-"""After this wait, a transfer of the lowest priority precedes those of new large runs."""
-
 # The bytes in flight are those that arrive in this time, which therefore bounds the link's queue.
 WINDOW_DURATION_S = 0.01
 _MIN_WINDOW_SIZE = 512 * limits.KIB
 _MAX_WINDOW_SIZE = 12 * limits.MIB
+# Senders on busy links answer grants late, so more may be granted while this link has no queue.
+_EXTRA_WINDOW_STEP_SIZE = 512 * limits.KIB
+_MAX_EXTRA_WINDOW_SIZE = 32 * limits.MIB
 _INITIAL_RATE = 200e6
 _RATE_INTERVAL_S = 0.02
 _RATE_DECAY = 0.9
 # A run's transfers are due when a link of this rate would finish them, so small runs go first.
-_NOMINAL_RATE = 50e6
+# It must be below a run's real share, or that run's transfers become overdue and precede them.
+_NOMINAL_RATE = 1e6
+_MAX_UPLOAD_DELAY_S = 300.0
+_BACKGROUND_DELAY_S = 2 * _MAX_UPLOAD_DELAY_S
+_OVERDUE_REPAIR_DELAY_S = 100.0
 # A grant that is still unused after this time does not count: its sender is slow or paused.
 _GRANT_TIMEOUT_S = 0.1
-_MIN_REPAIR_DELAY_S = 1.0  # Even an overdue repair yields to a small run.
 _MIN_GRANT_SIZE = 128 * limits.KIB
 
 
@@ -46,6 +49,8 @@ class Flow:
 
 class LinkScheduler:
     def __init__(self) -> None:
+        self.is_window_full = asyncio.Event()
+        self._extra_window_size = 0
         self._flows: list[Flow] = []  # In deadline order.
         self._granted_flows: set[Flow] = set()
         self._group_deadlines: dict[bytes, float] = {}  # Least recently used first.
@@ -57,16 +62,17 @@ class LinkScheduler:
     def compute_deadline(self, group_id: bytes, size: int, is_background: bool) -> float:
         now, deadlines = asyncio.get_running_loop().time(), self._group_deadlines
         if is_background:
-            return now + MAX_DELAY_S
+            return now + _BACKGROUND_DELAY_S
         while deadlines and deadlines[oldest_id := next(iter(deadlines))] < now:
             del deadlines[oldest_id]
         start_time = max(now, deadlines.pop(group_id, now))
-        deadlines[group_id] = min(start_time + size / _NOMINAL_RATE, now + MAX_DELAY_S / 2)
+        deadlines[group_id] = min(start_time + size / _NOMINAL_RATE, now + _MAX_UPLOAD_DELAY_S)
         return deadlines[group_id]
 
     @contextlib.contextmanager
     def open_flow(self, flow: Flow) -> Iterator[None]:
         if not self._flows:
+            self._extra_window_size = 0
             self._interval_start_time, self._interval_size = time.monotonic(), 0
         bisect.insort(self._flows, flow, key=lambda item: item.deadline)
         self.send_grants()
@@ -78,19 +84,23 @@ class LinkScheduler:
             self.send_grants()
 
     @contextlib.asynccontextmanager
-    async def reserve_link(self, deadline: float, size: int) -> AsyncIterator[None]:
-        """Wait until a repair may request a reply of `size` bytes."""
+    async def reserve_link(self, due_time: float, size: int) -> AsyncIterator[None]:
+        """Wait until a repair may request `size` bytes. From `due_time`, large runs yield."""
         is_granted = asyncio.Event()
 
         def take_whole_size(_: int) -> None:
             flow.granted_size = size
             is_granted.set()
 
-        min_deadline = asyncio.get_running_loop().time() + _MIN_REPAIR_DELAY_S
-        flow = Flow(max(deadline, min_deadline), size, take_whole_size)
-        with self.open_flow(flow):
-            await is_granted.wait()
-            yield
+        for delay_s, timeout_at in (_BACKGROUND_DELAY_S, due_time), (_OVERDUE_REPAIR_DELAY_S, None):
+            flow = Flow(asyncio.get_running_loop().time() + delay_s, size, take_whole_size)
+            with self.open_flow(flow):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout_at(timeout_at):
+                        await is_granted.wait()
+                if is_granted.is_set():
+                    yield
+                    return
 
     def record_arrival(self, flow: Flow, size: int) -> None:
         self._interval_size += size
@@ -111,13 +121,19 @@ class LinkScheduler:
         if was_full:
             self.send_grants()
 
+    def adjust_window(self, has_queue: bool) -> None:
+        self.is_window_full.clear()
+        grown_size = min(self._extra_window_size + _EXTRA_WINDOW_STEP_SIZE, _MAX_EXTRA_WINDOW_SIZE)
+        self._extra_window_size = self._extra_window_size // 2 if has_queue else grown_size
+        self.send_grants()
+
     def send_grants(self) -> None:
         if self._unwritten_size >= limits.MAX_UNWRITTEN_BLOB_SIZE:
             return
         loop = asyncio.get_running_loop()
         now = loop.time()
         window_size = max(int(self._rate * WINDOW_DURATION_S), _MIN_WINDOW_SIZE)
-        window_size = min(window_size, _MAX_WINDOW_SIZE)
+        window_size = min(window_size, _MAX_WINDOW_SIZE) + self._extra_window_size
         free_size = window_size - sum(
             flow.granted_size - flow.received_size
             for flow in self._granted_flows
@@ -125,6 +141,7 @@ class LinkScheduler:
         )
         for flow in self._flows:
             if free_size < _MIN_GRANT_SIZE:
+                self.is_window_full.set()
                 self._timer = self._timer or loop.call_later(_GRANT_TIMEOUT_S, self._handle_timer)
                 return
             # One sender may be unable to fill the link, so it leaves a part to the next.
@@ -132,6 +149,8 @@ class LinkScheduler:
             if flow.is_distant:
                 end = flow.received_size + _MAX_WINDOW_SIZE // 2
             end = min(end, flow.available_size)
+            if end < flow.available_size:
+                self.is_window_full.set()
             size = end - flow.granted_size
             if size >= _MIN_GRANT_SIZE or (size > 0 and end == flow.available_size):
                 free_size -= size

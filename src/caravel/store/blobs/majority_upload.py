@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import time
 from collections.abc import Awaitable, Callable
 
 from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
@@ -22,7 +23,7 @@ _STRAGGLER_TIMEOUT_S = 0.5
 class MajorityUpload:
     """The first of `links` gets the large blobs, and relays them to the rest of a majority.
 
-    The other replicas copy them once they are referenced. If the upload takes long, they get them
+    The other replicas copy them once they are referenced. If the upload stalls, they get them
     at the lowest priority. If they finish first even so, or after a failure, the writer sends
     to every replica itself.
     """
@@ -32,7 +33,8 @@ class MajorityUpload:
         self._parts = parts
         self._retry = retry
         self._majority_count = len(links) // 2 + 1
-        self._streamed_size = sum(part.blob_size for part in parts if type(part) is BufferSource)
+        self._sources = [part for part in parts if isinstance(part, BufferSource)]
+        self._streamed_size = sum(source.blob_size for source in self._sources)
         self._is_direct = asyncio.Event()
         self._receipts: dict[int, BlobReceipt] = {}
 
@@ -85,9 +87,15 @@ class MajorityUpload:
         return await self._send_directly(index)
 
     async def _send_as_hedge(self, index: int) -> BlobReceipt | None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(HEDGE_DELAY_S + self._streamed_size / _MIN_EXPECTED_RATE):
-                await self._is_direct.wait()
+        delay_s = HEDGE_DELAY_S + self._streamed_size / _MIN_EXPECTED_RATE
+        # While the upload advances, the writer's own link may be its bottleneck.
+        while not self._is_direct.is_set():
+            idle_s = time.monotonic() - max(source.last_read_time for source in self._sources)
+            if idle_s >= delay_s:
+                break
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay_s - idle_s):
+                    await self._is_direct.wait()
         receipt = await self._send_directly(index, is_background=not self._is_direct.is_set())
         asyncio.get_running_loop().call_later(HEDGE_DELAY_S, self._is_direct.set)
         return receipt

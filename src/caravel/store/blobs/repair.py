@@ -17,7 +17,7 @@ from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.link import BlobLink
-from caravel.store.blobs.link_scheduler import MAX_DELAY_S, LinkScheduler
+from caravel.store.blobs.link_scheduler import LinkScheduler
 from caravel.store.blobs.queues import DelayQueue
 
 logger = logging.getLogger(__name__)
@@ -28,6 +28,7 @@ REPAIR_DELAY_S = 0.5
 LOSS_REPORT_DELAY_S = 60.0
 """A replica that replays the log references blobs that its peers deleted at a later entry."""
 
+_BACKGROUND_DURATION_S = 20.0
 _SILENCE_TIMEOUT_S = 2.0
 _CONCURRENT_REPAIR_COUNT = 8
 _RECHECKED_LOSS_COUNT = 64
@@ -121,7 +122,7 @@ class BlobRepairer:
             blob_ids = await self._queue.take_batch()
             # Uploads go first, but not for so long that the copies fall ever further behind.
             if not self._is_behind:
-                self._batch_deadline = asyncio.get_running_loop().time() + MAX_DELAY_S
+                self._batch_deadline = asyncio.get_running_loop().time() + _BACKGROUND_DURATION_S
             self._is_behind = len(blob_ids) == MAX_BLOB_BATCH_COUNT
             missing_ids = self._host.find_referenced_blobs(await self._find_missing_blobs(blob_ids))
             complete_ids = set(blob_ids) - missing_ids

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import time
 from collections.abc import Iterator, Mapping
 from typing import Protocol
 
@@ -42,6 +43,7 @@ class BufferSource:
     def __init__(self, blob_id: BlobId, data: memoryview) -> None:
         self.blob_id, self.blob_size = blob_id, len(data)
         self.data = data
+        self.last_read_time = time.monotonic()
         self.is_offered = asyncio.Event()
 
     def get_available_size(self) -> int:
@@ -52,6 +54,7 @@ class BufferSource:
 
     async def read_range(self, offset: int, size: int) -> memoryview:
         self.is_offered.set()
+        self.last_read_time = time.monotonic()
         return self.data[offset : offset + size]
 
 

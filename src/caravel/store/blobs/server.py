@@ -133,6 +133,11 @@ class BlobServer:
         ):
             session.connection.send(messages.BlobReply(request.request_id, chunk))
             return
+        if isinstance(body, messages.Ping):
+            session.connection.send(
+                messages.BlobReply(request.request_id, body), expects_more=False
+            )
+            return
         request_size = _estimate_memory_size(body)
         session.pending_count += 1
         self._busy_sessions.add(session)
@@ -171,6 +176,7 @@ class BlobServer:
         if isinstance(body, messages.ReadChunk):
             return await self._reader.read_chunk(body) or messages.BlobMissing()
         principal = session.connection.principal
+        assert not isinstance(body, messages.Ping)
         if isinstance(body, messages.RelayBlob):
             _check_write_permission(principal, [body.blob_id])
             return await self._relay_blob(session, body)

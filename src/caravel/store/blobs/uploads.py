@@ -47,7 +47,7 @@ class IncomingUpload:
                 with self._scheduler.open_flow(self._flow):
                     await self._write_chunks(storage)
         except BaseException:
-            self._flow.granted_size = 0
+            self._flow.granted_size, self.is_finished = 0, True
             if self.writer is not None:
                 await self.writer.abort_blob()
             raise
