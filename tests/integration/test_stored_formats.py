@@ -1,3 +1,4 @@
+import sys
 import tarfile
 
 import pytest
@@ -41,5 +42,9 @@ def test_store_of_a_release_serves_its_results_and_finishes_its_run(client):
     assert isinstance(raised.value.__cause__, ValueError)
 
     unfinished_run = client.get_run(client.list_runs(name_prefix="unfinished")[0].id)
+    if sys.version_info[:2] != (3, 11):  # The archives hold bytecode of that version.
+        with pytest.raises(TimeoutError, match=r"no available worker runs Python 3\.11"):
+            unfinished_run.wait(timeout=2)
+        return
     assert unfinished_run.result(timeout=60) == fixture.EXPECTED_RESUMED_OUTPUTS
     assert unfinished_run.list_tasks()[0].restore_count == 1

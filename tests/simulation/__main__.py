@@ -35,7 +35,7 @@ def main():
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
     totals, failure_count = Counter(), 0
-    with multiprocessing.Pool(arguments.process_count) as pool:
+    with multiprocessing.get_context("fork").Pool(arguments.process_count) as pool:
         for seed, counters, error in pool.imap(partial(run_seed, arguments.scenario), seeds, 10):
             totals += counters
             if error is not None:
