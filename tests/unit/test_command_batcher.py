@@ -85,3 +85,17 @@ def test_leader_polls_briefly_and_only_for_a_narrow_run_of_short_tasks(
         assert leader.batcher.poller.is_polling == is_polling
 
     uvloop.run(run_scenario())
+
+
+def test_commit_does_not_wait_for_the_end_of_a_slow_round(monkeypatch):
+    async def run_scenario():
+        leader, max_depth = Leader(monkeypatch, 1), batcher_module.MAX_TIMED_PIPELINE_DEPTH
+        for _ in range(max_depth + 2):
+            await leader.commit_tasks([0.4])
+            leader.now += batcher_module.MAX_ROUND_INTERVAL_S
+            await asyncio.sleep(2 * batcher_module.MAX_ROUND_INTERVAL_S)
+        assert leader.entry_sizes == [1] * max_depth
+        leader.complete_round()
+        assert leader.entry_sizes == [1] * max_depth + [2]
+
+    uvloop.run(run_scenario())

@@ -26,6 +26,8 @@ from caravel.store.leader.busy_polling import BusyPoller
 # leader applies one entry while the followers apply another.
 PIPELINED_COMMAND_COUNT = 128
 MAX_PIPELINE_DEPTH = 8
+# A smaller batch waits at most `MAX_ROUND_INTERVAL_S` for fewer than this many rounds in flight.
+MAX_TIMED_PIPELINE_DEPTH = 4
 OVERLOADED_ROUND_DURATION_S = 0.1
 MAX_BATCH_COMMAND_COUNT = 1024
 MAX_BATCH_SIZE = 4 * MIB
@@ -86,7 +88,7 @@ class CommandBatcher:
                 self.poller.start_polling(POLL_DURATION_S)
         if self._command_interval_s < self._round_interval_s:
             self._round_interval_s = self._command_interval_s
-            if not self.proposed_batches:
+            if self._can_start_timed_round():
                 self._schedule_round(self._compute_round_delay_s())
         if len(queue) == PIPELINED_COMMAND_COUNT:
             self.propose_batches()
@@ -106,8 +108,12 @@ class CommandBatcher:
         }
         return ROUND_INTERVAL_PER_READY_TASK_S * sum(map(self._count_ready_tasks, run_ids))
 
+    def _can_start_timed_round(self) -> bool:
+        return len(self.proposed_batches) < MAX_TIMED_PIPELINE_DEPTH
+
     def _compute_round_delay_s(self) -> float:
-        delay_s = self._round_start_time + self._round_interval_s - time.monotonic()
+        interval_s = MAX_ROUND_INTERVAL_S if self.proposed_batches else self._round_interval_s
+        delay_s = self._round_start_time + interval_s - time.monotonic()
         return delay_s if delay_s >= TIMER_RESOLUTION_S else 0.0
 
     def _schedule_round(self, delay_s: float) -> None:
@@ -135,7 +141,7 @@ class CommandBatcher:
         queue, proposed = self.queued_commands, self.proposed_batches
         while not self._is_closed and len(proposed) < MAX_PIPELINE_DEPTH:
             if len(queue) < PIPELINED_COMMAND_COUNT:
-                if proposed or not queue:
+                if not queue or not self._can_start_timed_round():
                     return
                 if delay_s := self._compute_round_delay_s():
                     self._schedule_round(delay_s)
