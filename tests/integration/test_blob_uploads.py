@@ -17,14 +17,20 @@ from tests.integration.test_blob_service import block_method
 from tests.support import wait_until_async
 
 
+def create_large_flow(delay_s):
+    return Flow(asyncio.get_running_loop().time() + delay_s, 100 * MIB, lambda _: None)
+
+
 @pytest.fixture
 def without_hedging(monkeypatch):
     monkeypatch.setattr(majority_upload, "HEDGE_DELAY_S", TIMEOUT_S)
 
 
-@pytest.mark.parametrize("size", [100_000, MIB, 9 * MIB + 1])
+@pytest.mark.parametrize(("size", "sent_count"), [(100_000, 2), (2 * MIB, 2), (9 * MIB + 1, 1)])
 @run_in_event_loop
-async def test_writer_sends_one_copy(tmp_path, monkeypatch, without_hedging, size):
+async def test_writer_sends_a_large_blob_once(
+    tmp_path, monkeypatch, without_hedging, size, sent_count
+):
     sent_chunks, send_notice = [], BlobLink.send_notice
 
     def record_chunk(link, message):
@@ -39,7 +45,8 @@ async def test_writer_sends_one_copy(tmp_path, monkeypatch, without_hedging, siz
         copies = [shard.replicas[receipt.replica_index].read_copy(blob_id) for receipt in receipts]
         assert copies == [data] * 2
         writer_links = shard.client._links._links.values()
-        assert sum(chunk_size for link, chunk_size in sent_chunks if link in writer_links) == size
+        sent_size = sum(chunk_size for link, chunk_size in sent_chunks if link in writer_links)
+        assert sent_size == sent_count * size
         assert shard.commit_blobs([blob_id], receipts)
         await wait_until_async(lambda: shard.count_copies(blob_id) == 3)
 
@@ -92,14 +99,14 @@ async def test_small_run_overtakes_the_tiles_of_a_large_run(tmp_path, monkeypatc
 @run_in_event_loop
 async def test_grants_are_bounded_and_pass_over_silent_senders():
     scheduler = LinkScheduler()
-    flows = [Flow(deadline, 100 * MIB, lambda _: None) for deadline in range(4)]
+    flows = [create_large_flow(100 + index) for index in range(4)]
     with (
         scheduler.open_flow(flows[0]),
         scheduler.open_flow(flows[1]),
         scheduler.open_flow(flows[3]),
         scheduler.open_flow(flows[2]),
     ):
-        assert 0 < sum(flow.granted_size for flow in flows) <= 2 * MIB
+        assert 0 < sum(flow.granted_size for flow in flows) <= 4 * MIB
         assert flows[2].granted_size == 0
         await wait_until_async(lambda: flows[3].granted_size)
         assert flows[2].granted_size >= flows[3].granted_size
@@ -107,12 +114,12 @@ async def test_grants_are_bounded_and_pass_over_silent_senders():
 
 @run_in_event_loop
 async def test_late_sender_gets_more_grants_only_while_the_link_has_no_queue():
-    scheduler, flow = LinkScheduler(), Flow(0, 100 * MIB, lambda _: None)
+    scheduler, flow = LinkScheduler(), create_large_flow(100)
     with scheduler.open_flow(flow):
         initial_size = flow.granted_size
         scheduler.adjust_window(has_queue=True)
         assert flow.granted_size == initial_size
-        for _ in range(20):
+        for _ in range(40):
             assert scheduler.is_window_full.is_set()
             scheduler.adjust_window(has_queue=False)
         assert flow.granted_size > 4 * initial_size

@@ -30,7 +30,7 @@ def test_an_archive_exists():
     assert ARCHIVE_PATHS
 
 
-def test_store_of_a_release_serves_its_results_and_finishes_its_run(client):
+def test_store_of_a_release_serves_its_results_and_finishes_its_run(client, request):
     for name in ("before-snapshot", "after-snapshot"):
         run = client.submit(fixture.bind_call(int), idempotency_key=name)
         assert run.result(timeout=60) == fixture.EXPECTED_OUTPUTS
@@ -42,7 +42,8 @@ def test_store_of_a_release_serves_its_results_and_finishes_its_run(client):
     assert isinstance(raised.value.__cause__, ValueError)
 
     unfinished_run = client.get_run(client.list_runs(name_prefix="unfinished")[0].id)
-    if sys.version_info[:2] != (3, 11):  # The archives hold bytecode of that version.
+    # The archives are from Python 3.11. Runs record their version since 0.2.0.
+    if sys.version_info[:2] != (3, 11) and "0.1.0" not in request.node.name:
         with pytest.raises(TimeoutError, match=r"no available worker runs Python 3\.11"):
             unfinished_run.wait(timeout=2)
         return

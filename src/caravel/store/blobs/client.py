@@ -22,7 +22,7 @@ from caravel.protocol.limits import MAX_DIRECT_BUCKET_UPLOAD_SIZE
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
-from caravel.store.blobs.majority_upload import MajorityUpload
+from caravel.store.blobs.majority_upload import MAX_UNRELAYED_SIZE, MajorityUpload
 from caravel.store.blobs.sending import (
     MAX_BATCHED_BLOB_SIZE,
     MAX_UNCONDITIONAL_BATCH_SIZE,
@@ -187,8 +187,11 @@ class BlobClient:
                 shard_index, [index], lambda link, _: upload(link), failures
             )
 
-        # The random order spreads the load, and lets a repeat avoid a replica with stale receipts.
-        indices = self._order_replicas(shard_index, random.getrandbits(16))
+        # A fixed order reuses connections. A random one spreads large blobs, and lets a repeat
+        # avoid a replica with stale receipts.
+        size = sum(part.blob_size for part in parts if isinstance(part, BufferSource))
+        rotation = random.getrandbits(16) if size > MAX_UNRELAYED_SIZE else 0
+        indices = self._order_replicas(shard_index, rotation)
         links = {index: self._get_link(shard_index, index) for index in indices}
         return await MajorityUpload(links, parts, retry_upload).collect_receipts()
 

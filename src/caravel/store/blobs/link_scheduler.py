@@ -15,7 +15,7 @@ from caravel.protocol import limits
 
 # The bytes in flight are those that arrive in this time, which therefore bounds the link's queue.
 WINDOW_DURATION_S = 0.01
-_MIN_WINDOW_SIZE = 512 * limits.KIB
+_MIN_WINDOW_SIZE = 4 * limits.MIB
 _MAX_WINDOW_SIZE = 12 * limits.MIB
 # Senders on busy links answer grants late, so more may be granted while this link has no queue.
 _EXTRA_WINDOW_STEP_SIZE = 512 * limits.KIB
@@ -26,6 +26,9 @@ _RATE_DECAY = 0.9
 # A run's transfers are due when a link of this rate would finish them, so small runs go first.
 # It must be below a run's real share, or that run's transfers become overdue and precede them.
 _NOMINAL_RATE = 1e6
+# A run's first bytes, which are due within this time, have a window beyond the shared one.
+_URGENT_DELAY_S = 6.0
+_URGENT_WINDOW_SIZE = 6 * limits.MIB
 _MAX_UPLOAD_DELAY_S = 300.0
 _BACKGROUND_DELAY_S = 2 * _MAX_UPLOAD_DELAY_S
 _OVERDUE_REPAIR_DELAY_S = 100.0
@@ -42,6 +45,7 @@ class Flow:
     available_size: int  # What the sender has so far.
     on_grant: Callable[[int], None]
     is_distant: bool = False  # Its bytes are in flight for long, without being in a queue.
+    is_urgent: bool = False
     granted_size: int = 0
     received_size: int = 0
     grants: deque[tuple[int, float]] = dataclasses.field(default_factory=deque)  # (end, time)
@@ -72,8 +76,9 @@ class LinkScheduler:
     @contextlib.contextmanager
     def open_flow(self, flow: Flow) -> Iterator[None]:
         if not self._flows:
-            self._extra_window_size = 0
+            self._extra_window_size //= 2
             self._interval_start_time, self._interval_size = time.monotonic(), 0
+        flow.is_urgent = flow.deadline <= asyncio.get_running_loop().time() + _URGENT_DELAY_S
         bisect.insort(self._flows, flow, key=lambda item: item.deadline)
         self.send_grants()
         try:
@@ -140,14 +145,16 @@ class LinkScheduler:
             if flow.grants[0][1] > now - _GRANT_TIMEOUT_S and not flow.is_distant
         )
         for flow in self._flows:
-            if free_size < _MIN_GRANT_SIZE:
+            urgent_size = _URGENT_WINDOW_SIZE * flow.is_urgent
+            if free_size + urgent_size < _MIN_GRANT_SIZE:
                 self.is_window_full.set()
                 self._timer = self._timer or loop.call_later(_GRANT_TIMEOUT_S, self._handle_timer)
                 return
             # One sender may be unable to fill the link, so it leaves a part to the next.
             end = min(flow.received_size + window_size * 3 // 4, flow.granted_size + free_size)
+            end += urgent_size
             if flow.is_distant:
-                end = flow.received_size + _MAX_WINDOW_SIZE // 2
+                end = max(end, flow.received_size + _MAX_WINDOW_SIZE // 2)
             end = min(end, flow.available_size)
             if end < flow.available_size:
                 self.is_window_full.set()

@@ -1,12 +1,12 @@
-"""Makes blobs durable on a majority of a shard's disks, with one copy on the writer's link."""
+"""Makes blobs durable on a majority of a shard's disks."""
 
 import asyncio
 import contextlib
-import random
 import time
 from collections.abc import Awaitable, Callable
 
 from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
+from caravel.protocol.limits import MIB
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.concurrency import cancel_tasks
 from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink
@@ -16,12 +16,14 @@ from caravel.store.blobs.sending import BufferSource, ReplicaUpload, UploadPart
 Retrier = Callable[[int, Callable[[BlobLink], Awaitable[BlobReceipt]]], Awaitable[BlobReceipt]]
 
 HEDGE_DELAY_S = 0.3
+# Up to this size, a second copy on the writer's link takes less time than a relay's round trips.
+MAX_UNRELAYED_SIZE = 4 * MIB
 _MIN_EXPECTED_RATE = 40e6
 _STRAGGLER_TIMEOUT_S = 0.5
 
 
 class MajorityUpload:
-    """The first of `links` gets the large blobs, and relays them to the rest of a majority.
+    """The first majority of `links` gets the streamed blobs, the large ones through one relay.
 
     The other replicas copy them once they are referenced. If the upload stalls, they get them
     at the lowest priority. If they finish first even so, or after a failure, the writer sends
@@ -40,12 +42,13 @@ class MajorityUpload:
 
     async def collect_receipts(self) -> list[BlobReceipt]:
         first_index, *other_indices = self._links
-        other_indices.sort(key=lambda index: (self._links[index].is_suspected, random.random()))
         relayed_indices = other_indices[: self._majority_count - 1]
         if self._streamed_size:
             uploads = {self._send_directly(first_index): first_index}
             for index in other_indices:
-                if index in relayed_indices:
+                if index in relayed_indices and self._streamed_size <= MAX_UNRELAYED_SIZE:
+                    uploads[self._send_directly(index)] = index
+                elif index in relayed_indices:
                     uploads[self._send_through_relay(index, first_index)] = index
                     uploads[self._send_after_failure(index)] = index
                 else:
@@ -106,10 +109,12 @@ class MajorityUpload:
             timeout_s = None
             if len(self._receipts) >= self._majority_count:
                 epochs = [receipt.gc_epoch for receipt in self._receipts.values()]
-                if self._streamed_size or epochs.count(max(epochs)) >= self._majority_count:
+                is_relayed = self._streamed_size > MAX_UNRELAYED_SIZE
+                if is_relayed or epochs.count(max(epochs)) >= self._majority_count:
                     return
                 # A fast replica that lags behind the log would make every attempt's receipts stale.
                 timeout_s = _STRAGGLER_TIMEOUT_S
+                self._is_direct.set()
             done, pending = await asyncio.wait(
                 pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
             )

@@ -13,7 +13,7 @@ from caravel.store.blobs.link_scheduler import LinkScheduler
 
 _INTERVAL_S = 0.01
 _TIMEOUT_S = 0.1
-_MAX_QUEUE_DELAY_S = 0.003
+_MAX_QUEUE_DELAY_S = 0.005
 
 
 async def probe_link_queue(

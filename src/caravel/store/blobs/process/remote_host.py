@@ -15,8 +15,9 @@ from caravel.store.blobs.process import messages
 from caravel.transport.credentials import Principal
 from caravel.transport.framing import FrameDecoder, FrameEncoder
 
-# The answers that each request needs are reused this long. A receipt from an outdated one is stale.
+# Each query waits for the replica's event loop, so the answers that every request needs are reused.
 _CACHE_DURATION_S = 0.05
+_STATE_CACHE_DURATION_S = 1.0  # At worst, a receipt is stale.
 _READ_SIZE = 64 * KIB
 
 
@@ -28,7 +29,7 @@ class RemoteHost:
         self._encoder = FrameEncoder()
         self._decoder = FrameDecoder(Any)
         self._cache: dict[bytes, Any] = {}
-        self._cache_deadline = 0.0
+        self._cache_deadline = self._state_deadline = 0.0
 
     @property
     def gc_epoch(self) -> int:
@@ -63,15 +64,19 @@ class RemoteHost:
         return bool(self._get_cached_answer(messages.CheckRevocation(principal.credential_id)))
 
     def clear_cache(self) -> None:
-        self._cache.clear()
-        self._cache_deadline = time.monotonic() + _CACHE_DURATION_S
+        self._cache_deadline = self._state_deadline = 0.0
 
     def _get_state(self) -> messages.HostState:
-        return messages.HostState(*self._get_cached_answer(messages.GetHostState()))
+        if time.monotonic() > self._state_deadline:
+            self._state = messages.HostState(*self._send_query(messages.GetHostState()))
+            is_logged = self._state.nonce == self._state.logged_nonce
+            duration_s = _STATE_CACHE_DURATION_S if is_logged else _CACHE_DURATION_S
+            self._state_deadline = time.monotonic() + duration_s
+        return self._state
 
     def _get_cached_answer(self, query: messages.HostQuery) -> Any:
         if time.monotonic() > self._cache_deadline:
-            self.clear_cache()
+            self._cache, self._cache_deadline = {}, time.monotonic() + _CACHE_DURATION_S
         if (key := msgspec.msgpack.encode(query)) not in self._cache:
             self._cache[key] = self._send_query(query)
         return self._cache[key]
