@@ -13,19 +13,16 @@ from caravel.transport.listener import Listener
 
 
 async def wrap_socket(
-    local_socket: socket.socket, message_type: Any, on_message: Callable[[Any], None]
-) -> Connection:
-    """Return a connection over one end of a socket pair, which needs no handshake."""
-    connections: list[Connection] = []
+    local_socket: socket.socket, message_type: Any, on_connection: Callable[[Connection], None]
+) -> None:
+    """Pass `on_connection` one end of a socket pair, before any message from it arrives."""
 
     class Attacher(asyncio.Protocol):
         def connection_made(self, transport: asyncio.BaseTransport) -> None:
             stream = cast(asyncio.Transport, transport)
-            connections.append(Connection(stream, NODE_PRINCIPAL, message_type))
-            connections[0].on_message = on_message
+            on_connection(Connection(stream, NODE_PRINCIPAL, message_type))
 
     await asyncio.get_running_loop().create_unix_connection(Attacher, sock=local_socket)
-    return connections[0]
 
 
 class SocketReceiver(socket.socket):

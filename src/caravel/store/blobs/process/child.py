@@ -13,6 +13,7 @@ from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.blobs.process import messages
 from caravel.store.blobs.process.remote_host import RemoteHost
 from caravel.store.blobs.service import BlobService
+from caravel.transport.connection import Connection
 from caravel.transport.listener import Listener
 from caravel.transport.socket_passing import SocketReceiver, wrap_socket
 
@@ -39,12 +40,14 @@ class BlobChild:
         self._sent_status = messages.ServiceStatus()
 
     async def serve_replica(self) -> None:
-        self._events = await wrap_socket(
-            self._sockets.events, messages.ReplicaEvent, self._handle_event
-        )
-        self._events.on_close = lambda: os._exit(os.EX_OK)
+        await wrap_socket(self._sockets.events, messages.ReplicaEvent, self._attach_events)
         trim_heap_periodically()
         await asyncio.Future()
+
+    def _attach_events(self, connection: Connection) -> None:
+        self._events = connection
+        connection.on_message = self._handle_event
+        connection.on_close = lambda: os._exit(os.EX_OK)
 
     def _handle_event(self, event: Any) -> None:
         if not isinstance(event, messages.BlobsReferenced):

@@ -19,6 +19,7 @@ from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.blobs.process import messages
 from caravel.store.blobs.process.child import BlobChild
+from caravel.transport.connection import Connection
 from caravel.transport.listener import Listener
 from caravel.transport.socket_passing import SocketRouter, wrap_socket
 
@@ -60,13 +61,16 @@ class BlobProcess:
 
     async def connect_sockets(self) -> None:
         self._start_result = asyncio.Future[messages.ServiceStarted]()
-        self._events = await wrap_socket(
-            self._sockets.events, messages.ServiceEvent, self._handle_event
-        )
-        self._events.on_close = self._handle_exit
-        self._queries = await wrap_socket(
-            self._sockets.queries, messages.HostQuery, self._handle_query
-        )
+        await wrap_socket(self._sockets.events, messages.ServiceEvent, self._attach_events)
+        await wrap_socket(self._sockets.queries, messages.HostQuery, self._attach_queries)
+
+    def _attach_events(self, connection: Connection) -> None:
+        self._events = connection
+        connection.on_message, connection.on_close = self._handle_event, self._handle_exit
+
+    def _attach_queries(self, connection: Connection) -> None:
+        self._queries = connection
+        connection.on_message = self._handle_query
 
     def start_service(
         self,
