@@ -65,6 +65,9 @@ concatenated the result, and then saved it as one blob. The client now concatena
 | QR | 0.44 (0.44 to 0.48) | 0.66 (0.60 to 0.80) |
 | Temporal composite | 0.95 (0.92 to 1.18) | 0.87 (0.87 to 1.38) |
 
+Compilation explains little of the slowdown: its CPU time rose from 212 to 232 ms for the tree and from 91 to 98 ms for
+QR (the least of four, loaded machine). The rest was not located. A cluster's first run includes its imports.
+
 ## Shuffles, generators and warnings
 
 - A materialized disk shuffle keeps Dask's own partition and collect functions, with a buffer in memory for `partd`.

@@ -1,4 +1,5 @@
 import os
+import shutil
 import signal
 
 import dask
@@ -141,3 +142,23 @@ def test_shuffle_has_the_rows_and_index_of_the_local_scheduler(partition_count, 
     frame = build_frame(dd.from_pandas(table, npartitions=partition_count))
     expected = frame.compute(scheduler="sync")
     pd.testing.assert_frame_equal(frame.compute().sort_values("area"), expected.sort_values("area"))
+
+
+@pytest.mark.parametrize("method_name", ["to_csv", "to_json", "to_parquet", "to_textfiles"])
+def test_worker_without_the_output_directory_does_not_create_it(client, tmp_path, method_name):
+    def compute_without_directory(dsk, keys, **options):
+        graph = compile_dask_graph(dsk, keys, retries=0)
+        shutil.rmtree(tmp_path / "table")  # As on another machine.
+        return client.submit(graph.outputs).result(timeout=60)
+
+    frame = dd.from_pandas(TABLE, npartitions=2)
+    collection = frame.to_bag().map(str) if method_name == "to_textfiles" else frame
+    write_files = getattr(collection, method_name)
+    write_files(str(tmp_path / "table"))
+    assert len(list((tmp_path / "table").iterdir())) == 2
+    with (
+        dask.config.set(scheduler=compute_without_directory),
+        pytest.raises(caravel.RunFailedError, match="not on this worker"),
+    ):
+        write_files(str(tmp_path / "table"))
+    assert not (tmp_path / "table").exists()

@@ -19,7 +19,7 @@ FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "code-0.2.1.pickle.xz"
 def test_shipped_code_of_an_earlier_release_keeps_its_digests(client, monkeypatch):
     plan, blobs, result, digests = pickle.loads(lzma.decompress(FIXTURE_PATH.read_bytes()))
     graph = CompiledGraph(msgspec.msgpack.decode(plan, type=Plan), blobs)
-    monkeypatch.setattr(client_module, "compile_outputs", lambda *args, **kwargs: graph)
+    monkeypatch.setattr(client_module, "compile_submission", lambda outputs, _: (graph, outputs))
     run = client.submit(None)
     assert run.result(120) == result == [15, 3, 2, False, "fast"]
     assert [task.digest for task in run.list_tasks()] == digests

@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import os
 import types
 from typing import Any
 
@@ -59,6 +60,18 @@ class OperandClassifier:
 
 def is_fsspec_file(value: object) -> bool:
     return type(value).__name__ == "OpenFile" and type(value).__module__.startswith("fsspec.")
+
+
+def find_output_directory(operand: Any) -> str | None:
+    """Return the directory of the client's machine into which `operand` writes a partition."""
+    if type(operand).__name__ == "ToParquetFunctionWrapper":
+        directory = operand.path
+    elif is_fsspec_file(operand) and "w" in operand.mode:
+        directory = os.path.dirname(operand.path)
+    else:
+        return None
+    is_local = type(operand.fs).__name__ == "LocalFileSystem" and os.path.isdir(directory)
+    return str(os.path.abspath(directory)) if is_local else None
 
 
 def get_qualified_name(function: Any) -> str:

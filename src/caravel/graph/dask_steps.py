@@ -7,9 +7,14 @@ from typing import Any
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
-from caravel.graph.dask_operands import OperandClassifier, OperandKind
+from caravel.graph.dask_operands import OperandClassifier, OperandKind, find_output_directory
 from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
-from caravel.graph.dask_runtime import Step, is_process_local_store, store_chunk
+from caravel.graph.dask_runtime import (
+    Step,
+    is_process_local_store,
+    require_output_directory,
+    store_chunk,
+)
 from caravel.graph.dask_zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node
@@ -102,6 +107,10 @@ class StepBuilder:
             writes.add_write(target, index, region)
         return ()
 
+    def _add_directory_check(self, operand: object) -> None:
+        if directory := find_output_directory(operand):
+            self._add_call(require_output_directory, [directory], ())
+
     def _add_call(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...]
     ) -> Register:
@@ -120,7 +129,9 @@ class StepBuilder:
             elif type(value) not in _UNSHARED_TYPES:
                 if get_kind(value) in _CLIENT_KINDS:
                     raise _build_local_step_error(value)
+                self._add_directory_check(value)
                 values[index] = SharedValue(remove_xarray_graphs(value))
+        self._add_directory_check(function)
         function = remove_xarray_graphs(function)
         self._steps.append((SharedValue(function), values, keyword_names, argument_registers))
         return Register(len(self._steps) - 1)
