@@ -41,8 +41,8 @@ a run's median for building and submitting, in ms. 0.2.1 ships neither large glo
 | A sweep of one global | 12, 11, 15 | 2,113, 2,139, 2,644 |
 | Each wraps one list of 1,000 paths | 4,589, 4,829, 4,962 | 65, 67, 74 |
 
-The 100 ms are missed. A plain `bind` takes 9 µs instead of 1, over half of it for the context. The array is
-uploaded at each submission, which takes about 45 ms; asking the store whether it has the blob would remove that.
+The 100 ms are missed. A plain `bind` takes 9 µs instead of 1, over half of it for the context. The array
+added 45 ms to each submission. [A later entry](store-and-submission-cost.md) has the cause and newer figures.
 
 ## Wrong guesses
 

@@ -93,3 +93,4 @@ per tile. Two changes narrowed it:
 
 At 240,001 tasks on a loaded machine, a first run took 71 s and a complete reuse 35 s, during which the shard changed its
 leader. Applying the imports blocks a replica for about 8 µs per task, nearly half of it in reference lookups.
+It [no longer causes an election](largest-runs.md).
