@@ -95,7 +95,7 @@ class BulkEndpoint:
         stream.handler = self.create_handler(stream, initiator_id)
         try:
             stream.handler.handle_header(header, 0)
-        except ValueError as error:
+        except (OSError, ValueError) as error:
             stream.report_failure(error)
         stream.flush_answer()
 
