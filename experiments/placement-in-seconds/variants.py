@@ -67,10 +67,10 @@ VARIANTS = {
         LEADER + "sessions.WorkerSession.list_peer_loads": list_neighbor_loads,
         LEADER + "worker_gateway.WorkerGateway.send_offer": send_offer_down_tree,
     },
-    "flat-prices": {WORKER + "policy.LINK_WEIGHT_PER_WAVE": 0, WORKER + "policy.SLACK_SHARE": 0},
+    "flat-prices": {WORKER + "policy.LINK_WEIGHT_SLOPE": 0, WORKER + "policy.SLACK_SHARE": 0},
     "costly-transfers": {
         WORKER + "policy.MIN_LINK_WEIGHT": 3,
-        WORKER + "policy.LINK_WEIGHT_PER_WAVE": 8,
+        WORKER + "policy.LINK_WEIGHT_SLOPE": 8,
         WORKER + "policy.MAX_LINK_WEIGHT": 20,
         WORKER + "placement.PAST_WAIT_SHARE": 0.5,
     },

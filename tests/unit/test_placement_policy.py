@@ -5,7 +5,7 @@ import pytest
 from caravel.protocol.limits import GIB
 from caravel.protocol.placement import Backlog, InputSummary, Load, TaskProfile, Ticket
 from caravel.worker.scheduling.assignment import assign_tickets
-from caravel.worker.scheduling.policy import Candidate, compute_prices
+from caravel.worker.scheduling.policy import Candidate, build_cost_model
 
 LINK_RATE = 1e9
 DEADLINE_S = 1.0
@@ -19,12 +19,16 @@ def build_load(worker_id, queued_s=None, deadline_s=DEADLINE_S, slot_count=8):
     return Load(worker_id, slot_count, GIB, [0.02] * slot_count, [backlog])
 
 
-def count_assignments(profile, loads, task_count=1, link_rate=LINK_RATE, wave_count=0.0):
+def count_assignments(profile, loads, task_count=1, link_rate=LINK_RATE, tasks_per_slot=0.0):
     """Return the task count of each of `loads`. The first is the owner's."""
     candidates = [Candidate(load, DEADLINE_S, is_owner=load is loads[0]) for load in loads]
     tickets = [Ticket(index, 1) for index in range(task_count)]
     assign_tickets(
-        tickets, [profile], candidates, candidates[0], compute_prices(link_rate, wave_count, 0.4)
+        tickets,
+        [profile],
+        candidates,
+        candidates[0],
+        build_cost_model(link_rate, tasks_per_slot, 0.4),
     )
     return [len(candidate.tickets) for candidate in candidates]
 
@@ -69,11 +73,11 @@ def test_join_goes_to_the_worker_with_most_of_its_bytes(collector, expected_coun
     assert count_assignments(profile, [build_load(name) for name in "abc"]) == expected_counts
 
 
-@pytest.mark.parametrize(("wave_count", "expected_counts"), [(0.01, [0, 1]), (5.0, [1, 0])])
-def test_task_of_a_wide_run_waits_longer_for_its_input(wave_count, expected_counts):
+@pytest.mark.parametrize(("tasks_per_slot", "expected_counts"), [(0.01, [0, 1]), (5.0, [1, 0])])
+def test_task_of_a_wide_run_waits_longer_for_its_input(tasks_per_slot, expected_counts):
     profile = TaskProfile(0.4, 0, [InputSummary(0, "a", 30_000_000, 1)])
     loads = [build_load("a", 1.0), build_load("b")]
-    assert count_assignments(profile, loads, wave_count=wave_count) == expected_counts
+    assert count_assignments(profile, loads, tasks_per_slot=tasks_per_slot) == expected_counts
 
 
 def test_short_readers_of_a_large_input_use_few_copies():

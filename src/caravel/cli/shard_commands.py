@@ -98,7 +98,7 @@ def replace_replica(
     cluster: ClusterOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Retire a lost or stopped replica for good. Its successor starts empty and catches up."""
+    """Retire a lost or stopped replica permanently. Its successor starts empty and catches up."""
     cluster_file = resolve_cluster_file(cluster)
     shard_members.replace_replica(cluster_file, shard_index, replica_index, address, is_lost)
     print_report(

@@ -17,7 +17,7 @@ from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
 from caravel.executor.lazy_imports import LazyImportRecorder
-from caravel.executor.leftovers import LeftoverDetector
+from caravel.executor.leaks import LeakDetector
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
@@ -29,7 +29,7 @@ from caravel.protocol.executor_messages import (
     ExecutorChanged,
     FileRange,
     FunctionStarted,
-    Leftovers,
+    Leaks,
     OutputAllocated,
     TaskFailed,
     TaskSucceeded,
@@ -42,7 +42,7 @@ from caravel.serialization.values import deserialize_value, serialize_output
 
 
 class Executor:
-    leftovers: LeftoverDetector  # Set after the fork.
+    leak_detector: LeakDetector  # Set after the fork.
 
     def __init__(
         self,
@@ -63,7 +63,7 @@ class Executor:
         self._process_state = process_state
         self._secret_exposure = secret_exposure
         self._lazy_imports = LazyImportRecorder()
-        self._reported_state = Leftovers.NONE, 0
+        self._reported_state = Leaks.NONE, 0
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
 
     def serve_forever(self) -> NoReturn:
@@ -87,7 +87,7 @@ class Executor:
 
     def _send_last_reply(self, reply: TaskSucceeded | TaskFailed) -> None:
         try:
-            state = self.leftovers.find_leftovers(), self.heap.grown_size
+            state = self.leak_detector.find_leaks(), self.heap.grown_size
         except OSError:
             state, reply.should_retire = self._reported_state, True
         if state == self._reported_state and not self._lazy_imports.module_names:

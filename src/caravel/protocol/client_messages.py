@@ -76,7 +76,7 @@ class RunInfo(Record):
     stall_reason: str | None = None  # Why an unfinished run is not moving.
     pool: str = DEFAULT_POOL
     is_shared: bool = False  # Whether every user may read the run.
-    failed_count: int = 0  # Tasks that have failed for good. With `finish_branches`, several can.
+    failed_count: int = 0  # Permanently failed tasks. With `finish_branches`, several can.
     reused_count: int = 0  # Committed tasks whose output is from an earlier run.
     retry_of: RunId | None = None
     is_cancelled: bool = False  # Then `status` is `failed`.

@@ -33,7 +33,7 @@ class ExecutorGreeting(Record):
     exit_socket_path: str  # Its parent reports its exit code here.
 
 
-class Leftovers(enum.IntEnum):
+class Leaks(enum.IntEnum):
     """What the tasks of an executor have left in it."""
 
     NONE = 0
@@ -89,7 +89,7 @@ class TaskSucceeded(Message):
 class ExecutorChanged(Message):
     """Precedes a task's reply if one of its fields has changed."""
 
-    leftovers: Leftovers
+    leaks: Leaks
     memory_size: int  # The growth since the fork.
     lazy_module_names: list[str]  # Those since the previous message.
 

@@ -33,7 +33,7 @@ class RunSummary(Record):
     priority: int  # Orders the runs of `user` only.
     # Seconds from now, so that shards need no common clock. Queues serve the lowest first.
     deadline_s: float
-    wave_count: float = 0.0  # The run's uncommitted tasks per slot of its pool.
+    tasks_per_slot: float = 0.0  # The run's uncommitted tasks per slot of its pool.
     mean_duration_s: float = 0.0  # Of those tasks.
 
 

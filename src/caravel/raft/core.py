@@ -162,10 +162,10 @@ class RaftCore:
             self._become_follower()
             self._accepted_request, self._match_index = None, 0
             self.member_id = self.voter.member_id = member_id
-            self._renounce_nonce()
+            self._invalidate_nonce()
         return member_id == self.member_id
 
-    def _renounce_nonce(self) -> None:
+    def _invalidate_nonce(self) -> None:
         """Start over as damaged: another disk may hold promises made under this member ID."""
         nonce, self.complete_version = draw_nonce(self._random), 0
         self.state = replace(self.state, nonce=nonce, trust=Trust.DAMAGED, member_id=self.member_id)
@@ -394,7 +394,7 @@ class RaftCore:
         log.commit_index = max(log.commit_index, min(commit_index, self._match_index))
         is_superseded = log.latest_nonces.get(self.member_id) != self.state.nonce
         if is_superseded and self.state.trust is Trust.VERIFIED:
-            self._renounce_nonce()
+            self._invalidate_nonce()
 
     def _acknowledge_entries(self) -> None:
         if (request := self._accepted_request) is not None:

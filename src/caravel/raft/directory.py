@@ -131,7 +131,7 @@ def initialize_raft_directory(directory: Path, identity: str) -> None:
 
 
 def force_verify_replica(directory: Path, identity: str, replica_index: int) -> None:
-    """Make a stopped replica count as verified. Commits that it has lost may be lost for good."""
+    """Make a stopped replica count as verified. Commits that it lacks may be lost permanently."""
     if not directory.is_dir():
         raise ConfigurationError(
             f"directory={directory} does not exist; pass a replica's directory"

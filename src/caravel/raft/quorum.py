@@ -44,7 +44,7 @@ class Quorum:
         voters, newest_members = membership.list_voters(), membership.list_newest_members()
         self._majority = get_majority(len(voters))
         self._tolerated_loss_count = get_tolerated_loss_count(membership.count_replicas())
-        self._staying_ids = {voter.member_id for voter in voters if voter.role is Role.VOTER}
+        self._retained_ids = {voter.member_id for voter in voters if voter.role is Role.VOTER}
         self._voter_ids = {voter.member_id for voter in voters if voter.role is not Role.LOST}
         self._lost_ids = [voter.member_id for voter in voters if voter.role is Role.LOST]
         self._leaving_members = [voter for voter in voters if voter.role is Role.LEAVING]
@@ -54,7 +54,7 @@ class Quorum:
         self._unanimous_sets = [self._voter_ids]
         # If a majority retired without logging it, one empty disk would complete a second quorum.
         if len(_list_indices([*successor_ids, *self._lost_ids])) <= self._tolerated_loss_count:
-            self._unanimous_sets.insert(0, self._staying_ids | successor_ids)
+            self._unanimous_sets.insert(0, self._retained_ids | successor_ids)
 
     def compute_value(
         self,
@@ -69,7 +69,7 @@ class Quorum:
         values = [
             value
             for voter, value in acknowledgements
-            if voter.member_id in self._staying_ids and voter.counts_as_verified(latest_nonces)
+            if voter.member_id in self._retained_ids and voter.counts_as_verified(latest_nonces)
         ]
         if len(values) >= self._majority:
             values.sort()

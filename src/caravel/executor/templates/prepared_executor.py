@@ -11,7 +11,7 @@ from typing import NoReturn
 import msgspec
 
 from caravel.executor.global_generators import seed_tracker
-from caravel.executor.leftovers import LeftoverDetector
+from caravel.executor.leaks import LeakDetector
 from caravel.executor.prctl import become_subreaper
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
@@ -64,7 +64,7 @@ class PreparedExecutor:
         statm = os.open("/proc/self/statm", os.O_RDONLY)
         executor.heap.start_monitoring(statm)
         descriptors = [connection.fileno(), self._arena_descriptor, self._log_descriptor]
-        executor.leftovers = LeftoverDetector(
+        executor.leak_detector = LeakDetector(
             [*descriptors, liveness, executor.batch_descriptor, statm]
         )
         executor.serve_forever()

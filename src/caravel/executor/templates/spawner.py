@@ -21,7 +21,7 @@ from caravel.executor.heap import (
     occupy_free_blocks,
     release_free_pages,
 )
-from caravel.executor.leftovers import track_user_threads
+from caravel.executor.leaks import track_user_threads
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.scratch_directories import scratch_directories
 from caravel.executor.templates import fork_handlers

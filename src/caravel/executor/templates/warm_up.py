@@ -15,7 +15,7 @@ from typing import Any, cast
 import msgspec
 
 from caravel.executor.global_generators import seed_tracker
-from caravel.executor.leftovers import LeftoverDetector
+from caravel.executor.leaks import LeakDetector
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
@@ -70,10 +70,10 @@ def _execute_tasks(tasks: list[ExecuteTask]) -> None:
         state = ProcessState(sys.stderr.fileno())
         executor = Executor(executor_end, 0, _NO_DESCRIPTOR, state, SecretExposure())
         executor.functions = cast(Any, _SampleFunctions())
-        executor.leftovers = LeftoverDetector([])
+        executor.leak_detector = LeakDetector([])
         executor.heap.start_monitoring(statm_file.fileno())
         for task in tasks:
             worker_end.sendall(b"".join(encode_task(msgspec.structs.replace(task))))
             executor.serve_task()
             worker_end.recv(_MAX_REPLY_SIZE)
-        executor.leftovers.close()
+        executor.leak_detector.close()

@@ -93,7 +93,7 @@ class DirectedOffers:
             ticket = run.ownership.get_ticket(task_index)
             if session := self._choose_session(run, task_index):
                 tickets[session, run_id, _should_pin_task(run, task_index)].append(ticket)
-            elif self._is_declined_for_good(run, task_index):
+            elif self._is_permanently_declined(run, task_index):
                 self._add_command(AbandonDeclinedTask(run_id, task_index, ticket.epoch))
         for (session, run_id, is_pinned), session_tickets in tickets.items():
             self._send_offer(session, run_id, session_tickets, is_pinned)
@@ -158,7 +158,7 @@ class DirectedOffers:
         elapsed_s = abs(time.time() - run.record.assignments[task_index].delayed_at)
         return elapsed_s < DECLINED_RUN_TIMEOUT_S
 
-    def _is_declined_for_good(self, run: ActiveRun, task_index: int) -> bool:
+    def _is_permanently_declined(self, run: ActiveRun, task_index: int) -> bool:
         worker_ids = {item.load.worker_id for item in self._list_capable_sessions(run, task_index)}
         if not worker_ids or worker_ids.difference(run.get_declining_workers(task_index)):
             return False  # As any other task, it waits for a worker.

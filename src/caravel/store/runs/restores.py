@@ -123,7 +123,7 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
         run.ownership.renew_assignment(task_index, None)
         run.request_directed_offer(task_index)
     elif (
-        _is_holder_gone(run, output)
+        _is_holder_lost(run, output)
         and len(faults.tried_reader_ids) < run.context.rules.max_mismatched_restore_count
         and (reader := _find_untried_reader(run, output, assignment.waiters or []))
     ):
@@ -153,7 +153,7 @@ def _find_untried_reader(
     return None
 
 
-def _is_holder_gone(run: ActiveRun, output: OutputReference) -> bool:
+def _is_holder_lost(run: ActiveRun, output: OutputReference) -> bool:
     """Return False if the holder may only be slow, paused or cut off."""
     holder = output.holder
     if holder is None:
@@ -183,7 +183,7 @@ def abandon_restore(
 ) -> None:
     """Fail the run if a task waits for the output, and its holder has had its time to return."""
     outputs, max_count = _list_dependent_restores(run, failed_output), 1
-    if all(_is_holder_gone(run, output) for output in outputs):
+    if all(_is_holder_lost(run, output) for output in outputs):
         timeout_s = 0
     elif failure.kind == "digest_mismatch":
         max_count = run.context.rules.max_mismatched_restore_count

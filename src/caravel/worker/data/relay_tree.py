@@ -24,12 +24,12 @@ class RelayTree:
     Only a leaf moves to another subtree, so transfers never wait for each other in a cycle.
     """
 
-    __slots__ = ("_child_counts", "_failed_relays", "_parents", "_vacancies")
+    __slots__ = ("_available_parents", "_child_counts", "_failed_relays", "_parents")
 
     def __init__(self) -> None:
         self._parents: dict[WorkerId, WorkerId | None] = {}
         self._child_counts: Counter[WorkerId | None] = Counter()
-        self._vacancies: deque[WorkerId | None] = deque([None] * MAX_DIRECT_READER_COUNT)
+        self._available_parents: deque[WorkerId | None] = deque([None] * MAX_DIRECT_READER_COUNT)
         self._failed_relays: set[WorkerId] = set()
 
     def select_relay(self, reader: WorkerId, failed_relays: list[WorkerId]) -> WorkerId | None:
@@ -43,21 +43,21 @@ class RelayTree:
         if len(failed_relays) >= MAX_FAILED_RELAY_COUNT:
             parent = None
         elif is_new or (parent in self._failed_relays and not self._child_counts[reader]):
-            parent = self._take_vacancy(reader)
+            parent = self._pop_available_parent(reader)
         while parent in self._failed_relays:
             parent = self._parents[parent]
         self._parents[reader] = parent
         self._child_counts[parent] += 1
         if is_new:
-            self._vacancies += [reader] * MAX_DIRECT_READER_COUNT
+            self._available_parents += [reader] * MAX_DIRECT_READER_COUNT
         return parent
 
-    def _take_vacancy(self, reader: WorkerId) -> WorkerId | None:
-        vacancies = self._vacancies
-        for _ in range(len(vacancies)):
-            parent = vacancies.popleft()
+    def _pop_available_parent(self, reader: WorkerId) -> WorkerId | None:
+        available_parents = self._available_parents
+        for _ in range(len(available_parents)):
+            parent = available_parents.popleft()
             if parent == reader:
-                vacancies.append(parent)
+                available_parents.append(parent)
             elif parent not in self._failed_relays:
                 return parent
         return None

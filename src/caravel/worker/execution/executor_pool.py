@@ -19,7 +19,7 @@ from caravel.protocol.executor_messages import (
     FileRange,
     FunctionCode,
     FunctionStarted,
-    Leftovers,
+    Leaks,
     OutputAllocated,
     TaskSucceeded,
 )
@@ -242,8 +242,8 @@ class ExecutorPool(Generic[ExecutionT]):
         execution = self._executions[executor]
         if isinstance(reply, ExecutorChanged):
             executor.memory_size = MIN_EXECUTOR_SIZE + reply.memory_size
-            executor.has_threads = reply.leftovers is Leftovers.LIBRARY_THREADS
-            if reply.leftovers is Leftovers.RUN_RESOURCES:
+            executor.has_threads = reply.leaks is Leaks.LIBRARY_THREADS
+            if reply.leaks is Leaks.RUN_RESOURCES:
                 executor.exclusive_run_id = execution.spec.run_id
             if reply.lazy_module_names:
                 self._requests.add_lazy_modules(execution, reply.lazy_module_names)

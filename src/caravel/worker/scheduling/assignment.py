@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 
 from caravel.protocol.placement import TaskProfile, Ticket
 from caravel.worker.scheduling import policy
-from caravel.worker.scheduling.policy import Candidate, Prices
+from caravel.worker.scheduling.policy import Candidate, CostModel
 
 # A queued task does not move to a peer that has work for longer: a later sample decides better.
 MOVE_HORIZON_S = 2.0
@@ -27,7 +27,7 @@ def assign_tickets(
     profiles: Sequence[TaskProfile],
     candidates: Sequence[Candidate],
     owner: Candidate | None,
-    prices: Prices,
+    cost_model: CostModel,
 ) -> None:
     """Add each ticket to its cheapest candidate, or to none if no candidate can run its task.
 
@@ -52,11 +52,13 @@ def assign_tickets(
         options.append(least_loaded.find_candidate(profile))
         # Apart from its sibling, the task's output must cross a link to reach their join.
         is_sibling = ticket.join_index == previous_join_index != -1
-        split_cost_s = is_sibling * prices.link_weight * profile.output_size / prices.link_rate
+        split_cost_s = (
+            is_sibling * cost_model.link_weight * profile.output_size / cost_model.link_rate
+        )
         selected, min_cost_s = None, math.inf
         for candidate in dict.fromkeys(options):
             if candidate is not None and candidate.can_run(profile):
-                cost_s = candidate.estimate_cost_s(profile, ticket.epoch, prices)
+                cost_s = candidate.estimate_cost_s(profile, ticket.epoch, cost_model)
                 if candidate is not previous:
                     cost_s += split_cost_s
                 if cost_s < min_cost_s:
@@ -70,7 +72,7 @@ def assign_tickets(
             for item in profile.inputs:
                 if item.reader_count > 1 and item.task_index not in selected.input_indices:
                     readers.setdefault(item.task_index, []).append(selected)
-            selected.add_tickets(tickets[position:stop], profile, prices)
+            selected.add_tickets(tickets[position:stop], profile, cost_model)
         previous, previous_join_index, position = selected, tickets[stop - 1].join_index, stop
 
 

@@ -40,7 +40,7 @@ LAST_SIBLING_PROBABILITY = 0.6
 # A later run does not get the slot of a task whose inputs are due, or overdue, by less than this.
 FETCH_RESERVATION_S = 0.03
 # A run with few tasks per slot of the pool keeps few slots idle, so it may keep them for longer.
-NARROW_WAVE_COUNT = 0.25
+NARROW_TASKS_PER_SLOT = 0.25
 NARROW_FETCH_RESERVATION_S = 0.4
 
 
@@ -127,7 +127,7 @@ class Dispatcher:
             elif free_count:
                 due_count += abs(task.inputs_due_at - self._host.get_time()) < (
                     NARROW_FETCH_RESERVATION_S
-                    if task.run.wave_count < NARROW_WAVE_COUNT
+                    if task.run.tasks_per_slot < NARROW_TASKS_PER_SLOT
                     else FETCH_RESERVATION_S
                 )
         return False

@@ -39,7 +39,7 @@ class OutputBudget:
         if growth_size > 0 and task_index > run.frontier_index and _is_deferrable(task):
             if first_deferred_task and first_deferred_task.spec.task_index < task_index:
                 return False
-            if not self._has_room(task, growth_size):
+            if not self._has_capacity(task, growth_size):
                 return False
         self.set_output_size(run, task_index, size)
         return True
@@ -56,7 +56,7 @@ class OutputBudget:
         for task_index in task_indices:
             self.set_output_size(run, task_index, 0)
 
-    def _has_room(self, task: LocalTask, growth_size: int) -> bool:
+    def _has_capacity(self, task: LocalTask, growth_size: int) -> bool:
         run, estimate, task_index = task.run, task.estimate, task.spec.task_index
         allowed_size = max(
             self.budget_size - (self.stored_size - run.stored_size),

@@ -15,7 +15,7 @@ from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.policy import (
     MOVE_COST_S,
     Candidate,
-    compute_prices,
+    build_cost_model,
     is_expedited,
 )
 from caravel.worker.scheduling.runner import Runner
@@ -73,7 +73,7 @@ class Placer:
         tickets = [ticket for ticket in offer.tickets if ticket.task_index not in run.tasks]
         owner = self._build_owner(run, run.deadline_s)
         # These tasks have not settled here, so the owner's wait counts in full.
-        prices = compute_prices(self._runner.get_link_rate(), run.wave_count, 0.0)
+        cost_model = build_cost_model(self._runner.get_link_rate(), run.tasks_per_slot, 0.0)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
         if owner and is_pinned:
             movable_tickets = []
@@ -84,7 +84,7 @@ class Placer:
                     profile.has_connected_holder and len(owner.tickets) < self._state.slot_count
                 )
                 if (is_kept or offer.is_pinned) and owner.can_hold(profile):
-                    owner.add_tickets([ticket], profile, prices)
+                    owner.add_tickets([ticket], profile, cost_model)
                 else:
                     movable_tickets.append(ticket)
             tickets = movable_tickets
@@ -92,14 +92,14 @@ class Placer:
             [owner] if owner else []
         )
         self._exclude_other_cpu_types(profiles, candidates)
-        assign_tickets(tickets, profiles, candidates, owner, prices)
+        assign_tickets(tickets, profiles, candidates, owner, cost_model)
         if any(profile.excluded_worker_ids for profile in profiles):
             # A worker that has failed a task may be the only one left.
             assigned = {ticket.task_index for item in candidates for ticket in item.tickets}
             tickets = [ticket for ticket in tickets if ticket.task_index not in assigned]
             for profile in profiles:
                 profile.excluded_worker_ids = ()
-            assign_tickets(tickets, profiles, candidates, owner, prices)
+            assign_tickets(tickets, profiles, candidates, owner, cost_model)
         self._send_delegations(run, candidates, is_pinned)
 
     def rebalance_tasks(self, loads: list[Load]) -> None:
@@ -135,7 +135,7 @@ class Placer:
         load = measure_load(self._state, now)
         if (first_index := run.queued_tasks[0].spec.task_index) != run.first_task_index:
             run.first_task_index, run.first_task_seen_at = first_index, now
-        elif run.wave_count < 1:  # Successors of more urgent runs may keep taking the slots.
+        elif run.tasks_per_slot < 1:  # Successors of more urgent runs may keep taking the slots.
             delay_s = PAST_WAIT_SHARE * (now - run.first_task_seen_at)
             load.slot_times_s = [time_s and time_s + delay_s for time_s in load.slot_times_s]
         owner = Candidate(load, run.deadline_s, is_owner=True)
@@ -211,9 +211,11 @@ class Placer:
         ]
         profiles = [_build_profile(run, spec) for spec in specs]
         candidates = [*peers, owner] if owner else peers
-        prices = compute_prices(self._runner.get_link_rate(), run.wave_count, run.mean_duration_s)
+        cost_model = build_cost_model(
+            self._runner.get_link_rate(), run.tasks_per_slot, run.mean_duration_s
+        )
         self._exclude_other_cpu_types(profiles, peers)
-        assign_tickets(tickets, profiles, candidates, owner, prices)
+        assign_tickets(tickets, profiles, candidates, owner, cost_model)
         self._send_delegations(run, peers)
         return {ticket.task_index for peer in peers for ticket in peer.tickets}
 

@@ -17,33 +17,34 @@ MAX_COUNTED_MOVE_COUNT = 5
 # wait matters less the more tasks per slot of the pool its run has left.
 MIN_LINK_WEIGHT = 1.0
 MAX_LINK_WEIGHT = 8.0
-LINK_WEIGHT_PER_WAVE = 3.0
+LINK_WEIGHT_SLOPE = 3.0
 # A run with several tasks per slot queues anyway. Up to this share of that time, a wait on the
 # owner counts only `SLACK_WAIT_WEIGHT`.
 SLACK_SHARE = 0.7
 SLACK_WAIT_WEIGHT = 0.1
-# Per wave, the readers that share one copy of an input. A busy worker gets few tasks of a fan-out.
+# Times the slot count and `tasks_per_slot`: the readers that share one copy of an input. A busy
+# worker gets few tasks of a fan-out.
 READERS_PER_SLOT = 0.25
 SPILL_BYTES_PER_S = 1e8
 # Another worker's wait is less certain than the owner's, so it counts this much more.
 WAIT_TOLERANCE = 1.25
 
 
-class Prices(NamedTuple):
+class CostModel(NamedTuple):
     link_rate: float  # Bytes per second.
     link_weight: float
     slack_s: float
     readers_per_slot: float
 
 
-def compute_prices(link_rate: float, wave_count: float, mean_duration_s: float) -> Prices:
-    """`wave_count` and `mean_duration_s` are those of `RunSummary`."""
-    link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_PER_WAVE * wave_count, MAX_LINK_WEIGHT)
-    return Prices(
+def build_cost_model(link_rate: float, tasks_per_slot: float, mean_duration_s: float) -> CostModel:
+    """`tasks_per_slot` and `mean_duration_s` are those of `RunSummary`."""
+    link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_SLOPE * tasks_per_slot, MAX_LINK_WEIGHT)
+    return CostModel(
         link_rate,
         link_weight,
-        SLACK_SHARE * max(wave_count - 1, 0) * mean_duration_s,
-        READERS_PER_SLOT * max(wave_count, 1),
+        SLACK_SHARE * max(tasks_per_slot - 1, 0) * mean_duration_s,
+        READERS_PER_SLOT * max(tasks_per_slot, 1),
     )
 
 
@@ -106,7 +107,7 @@ class Candidate:
     def estimate_wait_s(self, task_slot_count: int = 1) -> float:
         return self.slot_times_s[task_slot_count - 1]
 
-    def estimate_cost_s(self, profile: TaskProfile, epoch: int, prices: Prices) -> float:
+    def estimate_cost_s(self, profile: TaskProfile, epoch: int, cost_model: CostModel) -> float:
         """Return the time until the task starts, plus the link and disk time that it uses."""
         missing_size, charged_size = 0, 0.0
         load = self.load
@@ -119,15 +120,15 @@ class Candidate:
                 ):
                     missing_size += item.size
                     charged_size += item.size / min(
-                        item.reader_count, max(load.slot_count * prices.readers_per_slot, 1)
+                        item.reader_count, max(load.slot_count * cost_model.readers_per_slot, 1)
                     )
         cost_s = self.estimate_wait_s(self.count_task_slots(profile))
         if not self.is_owner:
             cost_s += (WAIT_TOLERANCE - 1) * min(cost_s, profile.duration_s)
-        cost_s = max(cost_s - self.is_owner * prices.slack_s, SLACK_WAIT_WEIGHT * cost_s)
+        cost_s = max(cost_s - self.is_owner * cost_model.slack_s, SLACK_WAIT_WEIGHT * cost_s)
         if missing_size:
-            cost_s = max(cost_s, self.transfer_s + missing_size / prices.link_rate)
-            cost_s += prices.link_weight * charged_size / prices.link_rate
+            cost_s = max(cost_s, self.transfer_s + missing_size / cost_model.link_rate)
+            cost_s += cost_model.link_weight * charged_size / cost_model.link_rate
         new_size = missing_size + profile.output_size
         if (excess_size := load.stored_size + new_size - load.memory_limit) > 0:
             cost_s += min(excess_size, new_size) / SPILL_BYTES_PER_S
@@ -136,7 +137,9 @@ class Candidate:
             cost_s += MOVE_COST_S * (min(epoch, MAX_COUNTED_MOVE_COUNT) ** 2 + (not self.tickets))
         return cost_s
 
-    def add_tickets(self, tickets: Sequence[Ticket], profile: TaskProfile, prices: Prices) -> None:
+    def add_tickets(
+        self, tickets: Sequence[Ticket], profile: TaskProfile, cost_model: CostModel
+    ) -> None:
         self.tickets += tickets
         slot_count = len(tickets) * self.count_task_slots(profile)
         self.backlog.slot_count += slot_count
@@ -149,4 +152,4 @@ class Candidate:
                 and item.task_index not in self.input_indices
             ):
                 self.input_indices.add(item.task_index)
-                self.transfer_s += item.size / prices.link_rate
+                self.transfer_s += item.size / cost_model.link_rate

@@ -64,7 +64,10 @@ class WorkerState:
             self.queue.detach_run(run)
             run.user, run.priority = summary.user, summary.priority
             run.deadline_s = summary.deadline_s
-            run.wave_count, run.mean_duration_s = summary.wave_count, summary.mean_duration_s
+            run.tasks_per_slot, run.mean_duration_s = (
+                summary.tasks_per_slot,
+                summary.mean_duration_s,
+            )
             self.queue.attach_run(run)
         return run
 
@@ -82,7 +85,6 @@ class WorkerState:
             self.set_task_state(task, ABSENT)
         self.outputs.release_outputs(run, list(run.output_sizes))
         run.blocked_tasks.clear()
-        run.is_released = True
         del self.runs[run.run_id], self.runs_by_shard[run.shard_index][run.run_id]
 
     def can_run(self, spec: TaskSpec) -> bool:

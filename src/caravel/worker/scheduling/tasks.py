@@ -71,7 +71,7 @@ class LocalRun:
     user: str = ""
     priority: int = 0
     deadline_s: float = 0.0
-    wave_count: float = 0.0
+    tasks_per_slot: float = 0.0
     mean_duration_s: float = 0.0
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
     queued_tasks: deque["LocalTask"] = field(default_factory=deque)  # In their order.
@@ -82,7 +82,6 @@ class LocalRun:
     estimates: dict[int, TaskEstimate] = field(default_factory=dict)  # By template index.
     # The shard may have released this worker, so no task starts until it answers a heartbeat.
     is_suspended: bool = False
-    is_released: bool = False
     # Consecutive heartbeat replies whose count of owned tasks differed from `len(tasks)`.
     mismatch_count: int = 0
     # The outputs of other workers that were requested here, and those that delegations made peers

@@ -152,9 +152,9 @@ class RunHints:
             (time.time() - record.submitted_at + remaining_s) / self._bound_s,
             len(record.assignments) * self.backlog.run_count / slot_count,
         )
-        header, wave_count = record.header, task_count / slot_count
+        header, tasks_per_slot = record.header, task_count / slot_count
         return RunSummary(
-            header.run_id, header.user, header.priority, deadline_s, wave_count, mean_duration_s
+            header.run_id, header.user, header.priority, deadline_s, tasks_per_slot, mean_duration_s
         )
 
     def build_memory_need(self, worker_count: int) -> MemoryNeed:

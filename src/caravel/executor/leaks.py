@@ -13,7 +13,7 @@ import weakref
 from collections.abc import Iterable
 
 from caravel.executor.process_status import has_child_processes
-from caravel.protocol.executor_messages import Leftovers
+from caravel.protocol.executor_messages import Leaks
 from caravel.serialization.context.user_code import is_called_by_user
 
 # They start threads for their caller.
@@ -42,7 +42,7 @@ def track_user_threads() -> None:
     threading.Thread.start = record_start  # type: ignore[method-assign,assignment]
 
 
-class LeftoverDetector:
+class LeakDetector:
     """Construct it after the last fork."""
 
     def __init__(self, own_descriptors: Iterable[int]) -> None:
@@ -57,7 +57,7 @@ class LeftoverDetector:
         os.close(self._descriptor_directory)
         os.close(self._thread_directory)
 
-    def find_leftovers(self) -> Leftovers:
+    def find_leaks(self) -> Leaks:
         """Raises `OSError` if a task has closed the executor's descriptors."""
         has_threads = os.fstat(self._thread_directory).st_nlink != _SINGLE_THREAD_LINK_COUNT
         if (
@@ -65,8 +65,8 @@ class LeftoverDetector:
             or has_child_processes()
             or (has_threads and any(map(threading.Thread.is_alive, list(_user_threads))))
         ):
-            return Leftovers.RUN_RESOURCES
-        return Leftovers.LIBRARY_THREADS if has_threads else Leftovers.NONE
+            return Leaks.RUN_RESOURCES
+        return Leaks.LIBRARY_THREADS if has_threads else Leaks.NONE
 
     def _flush_data_files(self) -> bool:
         """Flush and unlock the data files that are open, and return whether there are any.
