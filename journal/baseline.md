@@ -1,6 +1,6 @@
 # The baseline
 
-`fcb3125`, tagged `baseline`, is the first commit at which the engine ran the map pipeline end to end and
+`fcb3125` is the first commit at which the engine ran the map pipeline end to end and
 `make test` passed in a fresh clone. It already has the fixes of [overload.md](overload.md).
 
 `python -m benchmarks.mix --duration 30 --timeout 30 --seed S` on an otherwise idle 32-core VM,

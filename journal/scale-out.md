@@ -282,5 +282,5 @@ transfers.
 - `py-spy --native` stops the process for each sample. On a loaded leader that caused an election.
 - Clocks differ by up to tens of milliseconds, so time moves between the `commit` and `queue` phases of
   a critical path. Their sum and the slowdown, which one client's clock measures, are unaffected.
-- Copy `../shared/data/wfinstances` to the client machines, and check that `slowdown_by_shape` of the
+- Copy the WfInstances traces to the client machines, and check that `slowdown_by_shape` of the
   warm-up run lists `montage` and `seismology`.

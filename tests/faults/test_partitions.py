@@ -11,7 +11,7 @@ from tests.faults.harness.scenario import wait_for_progress
 def test_runs_complete_while_the_partition_lasts(start_scenario, partition):
     scenario = start_scenario(uses_network=True)
     with scenario.apply_load() as load:
-        # Outputs of these sizes move in UDP datagrams and over TCP.
+        # Outputs of these sizes are on the worker's heap and in its arena.
         for payload_size in (6_000, 600_000):
             shape = build_layers(8, depth=3)
             graph = build_uniform_graph(shape, payload_size=payload_size, duration_s=0.2)

@@ -7,11 +7,14 @@ import sys
 from pathlib import Path
 
 import pytest
+from synthetic_scene import generate_scene
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
+README_NAME = "../README.md"
+PAGE_NAMES = [README_NAME, "tutorial.md", "api.md", "cli.md", "dask.md", "dynamic-graphs.md"]
 
 
-@pytest.mark.parametrize("page_name", ["tutorial.md", "api.md", "cli.md", "dynamic-graphs.md"])
+@pytest.mark.parametrize("page_name", PAGE_NAMES)
 def test_examples_run(page_name, cluster, tmp_path):
     """A block that starts with `# NAME.py` is a file; the others form one script per language."""
     text = (DOCS_DIRECTORY / page_name).read_text()
@@ -22,6 +25,9 @@ def test_examples_run(page_name, cluster, tmp_path):
         else:
             scripts[language] += source
     assert any(scripts.values())
+    if page_name == README_NAME:
+        (tmp_path / "output").mkdir()
+        generate_scene(tmp_path / "output" / "generated_scene.tif", 2048)
     (tmp_path / "page.py").write_text(scripts["python"])
     environment = os.environ | {
         "CARAVEL_CLUSTER": str(cluster.cluster_file),

@@ -8,7 +8,7 @@ import caravel
 from tests.faults.harness import tasks
 from tests.faults.harness.values import compute_literal_token, encode_value
 
-# The sizes select each path: commit, datagram, stream, arena, relay tree and several blob chunks.
+# The sizes select each path: commit, heap, arena, relay tree and several blob chunks.
 _SIZE_WEIGHTS = {0: 30, 700: 35, 6_000: 20, 40_000: 8, 150_000: 5, 600_000: 1.5, 1_500_000: 0.5}
 _LITERAL_SIZE_WEIGHTS = {2_000: 5, 50_000: 3, 200_000: 2}
 _KIND_WEIGHTS = {
