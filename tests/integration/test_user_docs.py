@@ -1,5 +1,6 @@
 """Runs the code blocks of the users' documentation in order, as a reader would."""
 
+import importlib
 import os
 import re
 import subprocess
@@ -35,3 +36,13 @@ def test_examples_run(page_name, cluster, tmp_path):
     }
     for command in ([sys.executable, "page.py"], ["bash", "-euc", scripts["bash"]]):
         assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == 0
+
+
+def test_names_in_stored_pickles_exist():
+    text = (DOCS_DIRECTORY / "stored-formats.md").read_text()
+    section = text.split("## Names in stored pickles")[1].split("##")[0]
+    rows = re.findall(r"^\| `([\w.]+)` \| (.*)", section, re.M)
+    assert rows
+    for module_name, names_text in rows:
+        module = importlib.import_module(f"caravel.{module_name}")
+        assert set(re.findall(r"`(\w+)`", names_text)) <= vars(module).keys()

@@ -1,0 +1,114 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their figures, and the choice. It describes the code of
+its time; [docs/](../README.md#documentation) describes the present. Losing designs and scripts are in `experiments/`, under the
+entry's name.
+
+## Scheduling
+
+- [placement-in-seconds](placement-in-seconds.md): One cost function, the queue order and the worker's state machine.
+- [relayed-delegation](relayed-delegation.md): Moving tasks through the shard leader.
+- [memory-by-scheduling](memory-by-scheduling.md): Loads that wait for their consumers.
+- [short-task-batches](short-task-batches.md): No-op throughput.
+- [hop-latency](hop-latency.md): The latency of one hop.
+- [placement](placement.md): Neighbors and delegation trees. *Superseded* by placement-in-seconds and relayed-delegation.
+- [placement-by-bytes](placement-by-bytes.md): Locality rules. *Superseded* by placement-in-seconds.
+- [scheduling-variants](scheduling-variants.md): Each policy by itself, and a central dispatcher. *Superseded* by placement-in-seconds.
+- [burst-scheduling](burst-scheduling.md): Queue order in bursts. *Superseded* by placement-in-seconds.
+- [peak-load](peak-load.md): The real peak against its model. *Superseded* by placement-in-seconds.
+
+## Data movement
+
+- [transfer-scheduling](transfer-scheduling.md): Transfers in order of urgency.
+- [transfer-encryption](transfer-encryption.md): Noise instead of TLS.
+- [arena-retention](arena-retention.md): How long free pages stay.
+- [hand-off-and-lineage](hand-off-and-lineage.md): Recomputing, copying or storing an output.
+- [early-commit](early-commit.md): Committing an output during its copy.
+- [data-plane](data-plane.md): The arena, spilling and transfers. *Partly superseded* by transfer-scheduling.
+- [prefetch](prefetch.md): Moving inputs early. *Partly superseded* by placement-in-seconds.
+- [full-payloads](full-payloads.md): The mix with outputs of 1 to 60 MB. *Partly superseded* by placement-in-seconds.
+- [fresh-pages](fresh-pages.md): The cost of page zeroing. *Partly superseded* by arena-retention.
+- [handshake-and-framing](handshake-and-framing.md): Authenticating a connection. *Partly superseded* by transfer-encryption.
+
+## Store
+
+- [store-consensus](store-consensus.md): Raft with empty and old disks. *Partly superseded* by shard-membership.
+- [shard-membership](shard-membership.md): Replacing and adding replicas.
+- [replica-health](replica-health.md): When a replica may be taken away.
+- [commit-protocol](commit-protocol.md): One log entry per finished task. *Partly superseded* by recovery.
+- [store-group-commit](store-group-commit.md): The cost of a commit.
+- [store-and-submission-cost](store-and-submission-cost.md): CPU time per task in the leader and the client.
+- [largest-runs](largest-runs.md): Runs near the task limit.
+- [store-history](store-history.md): Finished runs in SQLite.
+- [log-replay](log-replay.md): Replay under changed limits.
+- [saving-outputs](saving-outputs.md): Uploads that do not delay commits.
+- [durable-blobs](durable-blobs.md): Saving and collecting blobs. *Partly superseded* by saving-outputs.
+- [leader-balance](leader-balance.md): Spreading leaders over machines.
+
+## Faults
+
+- [recovery](recovery.md): Lost outputs, retries and faulty workers.
+- [recovery-delay](recovery-delay.md): The time that a fault costs a run.
+- [congestion-and-suspicion](congestion-and-suspicion.md): Timeouts under congestion.
+- [leader-failover](leader-failover.md): Replacing a lost leader.
+- [overload](overload.md): Collapse under CPU starvation. *Partly superseded* by cpu-priorities and congestion-and-suspicion.
+
+## Executors and processes
+
+- [executor-templates](executor-templates.md): One executor per client.
+- [executor-cost](executor-cost.md): The cost of a fork and of a task.
+- [task-isolation](task-isolation.md): Hiding the cluster secret.
+- [node-launcher](node-launcher.md): Starting and stopping nodes.
+- [cpu-priorities](cpu-priorities.md): Shard count and niceness on one machine.
+- [cold-cache-cost](cold-cache-cost.md): Why a task costs more among 1,000 workers.
+- [executor-model](executor-model.md): A process per slot. *Partly superseded* by executor-templates.
+- [process-memory](process-memory.md): The memory of 9,000 processes. *Partly superseded* by executor-cost.
+
+## Code and values
+
+- [live-state](live-state.md): A task equals its direct call.
+- [change-detection](change-detection.md): Changes between binds.
+- [client-context](client-context.md): Directory, variables, options and package versions.
+- [byte-stable-serialization](byte-stable-serialization.md): Equal bytes for equal values.
+- [code-shipping](code-shipping.md): Modules and classes. *Partly superseded* by live-state.
+- [module-values](module-values.md): Scanning for changed globals. *Superseded* by live-state.
+- [task-state](task-state.md): Mutations, argument snapshots and generators. *Partly superseded* by live-state.
+- [code-versions](code-versions.md): Many code versions in one executor. *Partly superseded* by executor-templates.
+
+## Client and features
+
+- [client](client.md): Choosing a shard.
+- [client-interrupts-and-portability](client-interrupts-and-portability.md): Ctrl-C, paging and other operating systems.
+- [idempotency-keys](idempotency-keys.md): Binding a key to its graph.
+- [private-runs](private-runs.md): Who may read a run.
+- [returned-graphs](returned-graphs.md): Runs that grow.
+- [edit-loop](edit-loop.md): Reuse, replay and errors.
+- [dashboard](dashboard.md): Showing faults.
+- [dask-adapter](dask-adapter.md): Converting Dask graphs. *Partly superseded* by dask-client-steps.
+- [dask-client-steps](dask-client-steps.md): Steps that need the client's process.
+- [dask-persist](dask-persist.md): Persisted and submitted collections.
+- [dask-side-effects](dask-side-effects.md): Appends and overlapping writes.
+
+## Measurements
+
+- [release-timings-0.3](release-timings-0.3.md): 0.3.0 against 0.2.1 and the baseline.
+- [whole-peak](whole-peak.md): The whole peak load at once.
+- [realistic-benchmarks](realistic-benchmarks.md): The mix, and capped links.
+- [peers](peers.md): Configuring Dask and Ray.
+- [scale-out](scale-out.md): 4,000 workers, before 0.3.0.
+- [separate-machines](separate-machines.md): Power loss and broadcasts, before 0.3.0.
+- [baseline](baseline.md): The first working commit.
+
+## Checks
+
+- [release-check-0.3](release-check-0.3.md): The promises of 0.3.0 under faults.
+- [replacement-check](replacement-check.md): Replacements and recovery.
+- [direct-call-check](direct-call-check.md): Tasks against direct calls.
+- [caveat-review](caveat-review.md): Documented caveats that were faults.
+- [simulation](simulation.md): The deterministic simulator.
+- [fault-harness](fault-harness.md): Recording and checking histories.
+- [soak](soak.md): Leaks and long campaigns.
+- [test-reliability](test-reliability.md): Intermittent test failures.
+- [final-check](final-check.md): The promises, up to 0.2.1.
+- [audit](audit.md): Code audits, up to 0.2.1.
+- [new-user-check](new-user-check.md): Following only the docs, before 0.3.0.
