@@ -318,7 +318,7 @@ The simulator models executors and transfers, so their real overhead is no longe
 The test with real processes still checks the promises, and that the small run ends before the large one.
 200 system seeds give identical counters before and after the change to the simulator's setup.
 
-**The replacement (2711542): accepted by a second reviewer, who did not write it.** It is as strict for
+**The replacement (2711542): accepted by a second model, which did not write it.** It is as strict for
 scheduling: the graphs, task durations, 16 slots, 80 warm-up commits and limit of 2 are the same, and its
 32 tests pass, including one in which the chain exceeds the limit without slot reservation. It is weaker
 end to end: latencies are modeled and the client is bypassed, so a regression in real executor, transfer

@@ -22,7 +22,7 @@ python -m benchmarks.scale_out report */*.json
 
 These machines are slower than a fleet would be. Their network is a user-space tunnel on their own
 cores: a round trip takes 2 to 5 ms even when idle, and on a leader's machine the tunnel and the
-guest's agent use more than a core. Steal time was mostly under 10%, and reached 37% on single machines.
+VM's own services use more than a core. Steal time was mostly under 10%, and reached 37% on single machines.
 Processors differ between machines by up to a factor of 2.
 
 ## Current results
