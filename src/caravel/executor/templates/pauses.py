@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from caravel.executor.process_status import ProcessStatus, read_process_status
 
 _CHECK_INTERVAL_S = 0.4
+_BUSY_CHECK_INTERVAL_S = 3.0  # On a saturated machine, thousands of requests can be waiting.
 # A profiler also stops a process, but only briefly, and its CPU time then advances.
 _MAX_STOPPED_CHECK_COUNT = 3
 
@@ -36,9 +37,10 @@ def kill_if_paused(pid: int) -> Iterator[None]:
 
     def check_process() -> None:
         nonlocal timer
-        timer = loop.call_later(_CHECK_INTERVAL_S, check_process)
         if detector.check_process():
             kill_process_group(pid)
+        delay_s = _CHECK_INTERVAL_S if detector.status.is_stopped else _BUSY_CHECK_INTERVAL_S
+        timer = loop.call_later(delay_s, check_process)
 
     timer = loop.call_later(_CHECK_INTERVAL_S, check_process)
     try:

@@ -19,8 +19,9 @@ logger = logging.getLogger(__name__)
 
 # The first retry is immediate: the usual cause is a template that has been evicted.
 _SPAWN_RETRY_DELAYS_S = (0.0, 0.1, 0.5, 1.0, 1.0, 2.0, 4.0)
-# For a fork that was paused before its greeting. It grows, because a long queue looks the same.
-_SPAWN_TIMEOUT_PER_ATTEMPT_S = 5.0
+# For a fork that was paused before its greeting. A long queue looks the same, and an abandoned
+# request still costs a fork, so this is long.
+_SPAWN_TIMEOUT_PER_ATTEMPT_S = 30.0
 # Each holds five descriptors, so they take at most an eighth of the worker's.
 _OPEN_FILES_PER_IDLE_EXECUTOR = 40
 
