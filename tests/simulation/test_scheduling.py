@@ -65,7 +65,7 @@ def test_priority_orders_the_runs_of_one_user(start_system):
     system = start_system()
     get_urgent_record = submit_run(system, [[]] * 320, 0.5, "user", priority=1)
     assert measure_duration_s(system, submit_run(system, [[]] * 64, 0.5, "user")) > 10
-    assert measure_duration_s(system, get_urgent_record) < 11.5  # Both runs take 12 s.
+    assert measure_duration_s(system, get_urgent_record) < 11
 
 
 def build_folds(fold_count, load_count, steps_per_load):
