@@ -1,7 +1,7 @@
 # Recovery that fails no sound run
 
 Each problem below was reproduced on 0.2.1 by a test in `tests/faults/test_recovery.py` or
-`test_bad_workers.py`. Alternatives were compared by argument unless a figure is given.
+`test_faulty_workers.py`. Alternatives were compared by argument unless a figure is given.
 
 ## Only the latest execution commits
 

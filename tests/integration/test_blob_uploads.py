@@ -54,7 +54,7 @@ async def test_writer_sends_a_large_blob_once(
 @pytest.mark.parametrize("fault", ["hung", "failing"])
 @pytest.mark.parametrize("position", [0, 1])
 @run_in_event_loop
-async def test_bad_disk_in_the_chain_stalls_no_upload(tmp_path, monkeypatch, fault, position):
+async def test_failing_disk_in_the_chain_stalls_no_upload(tmp_path, monkeypatch, fault, position):
     write_chunks, disks = PartialFile.write_chunks, []
     gate = block_method(monkeypatch, PartialFile, "write_chunks")
     write_when_open = PartialFile.write_chunks

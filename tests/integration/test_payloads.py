@@ -253,7 +253,7 @@ def test_fold_spills_nothing():
         assert sum_metric(cluster, "spilled_bytes_total") == 0
 
 
-def test_workers_with_full_disks_leave_a_large_join_to_one_with_room():
+def test_workers_with_full_disks_leave_a_large_join_to_one_with_free_space():
     size, count = 4 * MIB, 96
     total = sum_elements.bind([create_array.bind(size, 1) for _ in range(count)])
     with start_cluster(workers=6, slots=1, memory_limit=32 * MIB) as (cluster, client):

@@ -99,7 +99,7 @@ def test_commands_under_sudo_leave_files_to_the_service_account(shell):
     assert {path.stat().st_uid for path in paths} == {SERVICE_ACCOUNT_ID}
 
 
-def test_copy_of_a_replica_starts_only_once_the_original_is_gone(shell):
+def test_copy_of_a_replica_starts_only_once_the_original_is_deleted(shell):
     shell.run("up --workers 0 --replicas 1 --detach")
     shell.run("down")
     shutil.copytree(shell.directory, shell.working_directory / "copy")

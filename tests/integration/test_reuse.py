@@ -48,7 +48,7 @@ class Weights:
         return value * 1
 """
 LAZY_SOURCE = """
-def get_bonus():
+def get_increment():
     return get_base()
 
 def get_base():
@@ -69,7 +69,7 @@ def load(index, options, transform):
 @caravel.task(checkpoint=True)
 def shift(value):
     import lazy
-    return shift_value(value) + lazy.get_bonus() + fractions.MARKER
+    return shift_value(value) + lazy.get_increment() + fractions.MARKER
 
 @caravel.task
 def merge(values):

@@ -16,8 +16,8 @@ def reuse_identity_at_a_new_address():
         if any(item.has_lost_state or item.unrevoked_epoch is not None for item in shard.replicas):
             return
         # The retired machine keeps the first cluster file, and has no addresses in its log.
-        founders = create_founding_membership(map(str, range(len(shard.replicas))), 1000)
-        shard.replicas[replica_index].configured_membership = founders
+        membership = create_founding_membership(map(str, range(len(shard.replicas))), 1000)
+        shard.replicas[replica_index].configured_membership = membership
         shard.replicas[replica_index].lose_power()
         successor = shard.replicas[replica_index] = shard.add_machine(replica_index)
         successor.has_lost_state = True

@@ -13,7 +13,7 @@ from tests.simulation.environment import CrashError, CrashPoint, FakeDisk, FakeM
 class Replica:
     """The machine `shard.machines[index]`. `core` is None while its process is down."""
 
-    def __init__(self, shard, index, replica_index, configured_addresses, is_founder):
+    def __init__(self, shard, index, replica_index, configured_addresses, is_initial_member):
         self.shard, self.index, self.clock = shard, index, shard.clock
         self.replica_index, self.address = replica_index, str(index)
         self.configured_membership = create_founding_membership(configured_addresses)
@@ -27,7 +27,7 @@ class Replica:
         self.core = self.application = None
         self.process = Process(self.clock)
         self.process.is_alive = False
-        if is_founder:
+        if is_initial_member:
             initialize_wal(self._open_wal())
 
     def _open_wal(self):

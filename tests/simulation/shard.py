@@ -85,10 +85,10 @@ class Shard:
         """Return a machine with a current cluster file. Only a founding one is initialized."""
         index = len(self.machines)
         addresses = dict(enumerate(self.membership.list_addresses()))
-        is_founder = addresses.get(replica_index) == str(index)
+        is_initial_member = addresses.get(replica_index) == str(index)
         addresses[replica_index] = str(index)
         configured = [addresses.get(position, "0") for position in range(max(addresses) + 1)]
-        self.machines.append(Replica(self, index, replica_index, configured, is_founder))
+        self.machines.append(Replica(self, index, replica_index, configured, is_initial_member))
         return self.machines[-1]
 
     def get_machine(self, member):

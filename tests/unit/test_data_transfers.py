@@ -31,7 +31,7 @@ class PartialSource:
     """Makes `node` send only the first half of `reference`, until `send_rest`."""
 
     def __init__(self, node, reference, is_silent=True):
-        self._withheld = []
+        self._deferred_grants = []
         self._handle_messages = node.plane.sender.handle_messages
         self._max_size = reference.size // 2
         node.plane.sender.handle_messages = self._limit_grants
@@ -40,14 +40,14 @@ class PartialSource:
 
     def send_rest(self):
         self._max_size *= 2
-        for reader, grant in self._withheld:
+        for reader, grant in self._deferred_grants:
             self._handle_messages(reader, [grant])
 
     def _limit_grants(self, reader, messages):
         for message in messages:
             if getattr(message, "granted_size", 0) > self._max_size:
                 grant = wire.ExtendGrant(message.transfer_id, message.granted_size, 0.0)
-                self._withheld.append((reader, grant))
+                self._deferred_grants.append((reader, grant))
                 message.granted_size = self._max_size
         self._handle_messages(reader, messages)
 

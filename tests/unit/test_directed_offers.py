@@ -50,26 +50,26 @@ def test_restore_prefers_the_cpu_type_of_the_producer():
     assert start_leader(run, worker_ids)[1] == worker_ids[-1:]
 
 
-@pytest.mark.parametrize("worker_ids", [[], ["bad"], ["bad", "good"]])
+@pytest.mark.parametrize("worker_ids", [[], ["faulty"], ["faulty", "healthy"]])
 def test_run_fails_once_all_workers_have_declined_and_none_has_returned(clock, worker_ids):
     run = RunDriver([[]])
-    run.fail_attempt("bad", 0, "declined")
+    run.fail_attempt("faulty", 0, "declined")
     offers, recipient_ids, commands = start_leader(run, worker_ids)
     assert (recipient_ids, commands) == (worker_ids[1:], [])
     clock.return_value = DECLINED_RUN_TIMEOUT_S
     offers.send_due_offers()
     for command in commands:
         run.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
-    assert (run.record.status == "failed") == (worker_ids == ["bad"])
+    assert (run.record.status == "failed") == (worker_ids == ["faulty"])
 
 
 def test_retry_waits_for_a_disconnected_worker_before_it_returns_to_the_failed_one(clock):
     run = RunDriver([[]], retry_delay_s=0)
-    run.fail_attempt("bad", 0, "exception")
+    run.fail_attempt("faulty", 0, "exception")
     run.table.worker_ids.add("reconnecting")
-    offers, recipient_ids, commands = start_leader(run, ["bad"])
+    offers, recipient_ids, commands = start_leader(run, ["faulty"])
     assert not recipient_ids
     clock.return_value = DECLINED_RUN_TIMEOUT_S
     offers.record_disconnect()
     offers.send_due_offers()
-    assert (recipient_ids, commands) == (["bad"], [])
+    assert (recipient_ids, commands) == (["faulty"], [])

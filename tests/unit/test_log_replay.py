@@ -16,9 +16,9 @@ from tests.simulation.store import FakeHistory
 
 def replay_log(entries, is_leader=False):
     """Yield the state after each entry, and its expected checksum."""
-    verdicts = iter([verdict for entry in entries for verdict in entry[2]])
+    check_results = iter([check_result for entry in entries for check_result in entry[2]])
     ledger = BlobLedger(3)
-    ledger.are_receipts_current = lambda *_: next(verdicts)
+    ledger.are_receipts_current = lambda *_: next(check_results)
     state = ShardState(FakeHistory(), ledger)
     for log_index, payload, _, checksum in entries:
         state.apply_batch(log_index, decode_batch(payload), is_leader)

@@ -27,11 +27,11 @@ NONCES = [100, 101, 102, 103, 104]
 
 def create_follower(replica_count=3):
     """Return replica 0 in term 1, with a snapshot at index 5 in which every replica is verified."""
-    founders = create_founding_membership(map(str, range(replica_count)))
+    membership = create_founding_membership(map(str, range(replica_count)))
     nonces = dict(enumerate(NONCES[:replica_count]))
-    snapshot = SnapshotMetadata(5, 1, nonces, replace(founders, version=1))
+    snapshot = SnapshotMetadata(5, 1, nonces, replace(membership, version=1))
     recovered = WriteBatch(HardState(1, None, NONCES[0], Trust.VERIFIED), 5, 6, [], snapshot)
-    return RaftCore(0, "0", founders, recovered, Random(0), now=0)
+    return RaftCore(0, "0", membership, recovered, Random(0), now=0)
 
 
 def deliver_messages(core, *messages):

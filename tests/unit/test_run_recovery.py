@@ -221,10 +221,10 @@ def test_retry_discards_what_derives_from_any_lost_output_of_the_mismatched_func
 def test_restore_has_as_many_retries_as_the_first_execution(kind, retry_count):
     run = RunDriver([[], [ROOT]])
     for _ in range(retry_count):
-        run.fail_attempt("bad", ROOT, kind)
+        run.fail_attempt("faulty", ROOT, kind)
     run.commit_task("w1", ROOT)
     run.report_output("w2", ROOT)
     for _ in range(retry_count + 1):
         assert run.record.status == "running"
-        run.fail_attempt("bad", ROOT, kind)
+        run.fail_attempt("faulty", ROOT, kind)
     assert run.record.status == "failed"

@@ -46,20 +46,20 @@ class ShuffleBuffer:
     """Has the methods of a `partd` store that Dask's shuffle functions call."""
 
     def __init__(self) -> None:
-        self.pieces: dict[int, list[Any]] = {}  # By output partition.
+        self.fragments: dict[int, list[Any]] = {}  # By output partition.
 
-    def append(self, pieces: Mapping[int, Any], **options: object) -> None:
-        for index, piece in pieces.items():
-            self.pieces.setdefault(int(index), []).append(piece)
+    def append(self, fragments: Mapping[int, Any], **options: object) -> None:
+        for index, fragment in fragments.items():
+            self.fragments.setdefault(int(index), []).append(fragment)
 
     def get(self, index: int, **options: object) -> Any:
-        pieces = self.pieces.get(index, [])
-        if all(type(piece) is list for piece in pieces):
-            return list(itertools.chain.from_iterable(pieces))
-        return sys.modules["dask.dataframe.dispatch"].concat(pieces)
+        fragments = self.fragments.get(index, [])
+        if all(type(fragment) is list for fragment in fragments):
+            return list(itertools.chain.from_iterable(fragments))
+        return sys.modules["dask.dataframe.dispatch"].concat(fragments)
 
     def drop(self) -> None:
-        self.pieces.clear()
+        self.fragments.clear()
 
 
 def fill_buffer(write: Callable[..., object], *arguments: Any) -> ShuffleBuffer:
@@ -69,11 +69,11 @@ def fill_buffer(write: Callable[..., object], *arguments: Any) -> ShuffleBuffer:
 
 
 def merge_buffers(indices: range, *buffers: ShuffleBuffer) -> ShuffleBuffer:
-    """Return the pieces that `buffers` have for the output partitions `indices`."""
+    """Return the fragments that `buffers` have for the output partitions `indices`."""
     result = ShuffleBuffer()
     for buffer in buffers:
-        for index in filter(indices.__contains__, buffer.pieces):
-            result.pieces.setdefault(index, []).extend(buffer.pieces[index])
+        for index in filter(indices.__contains__, buffer.fragments):
+            result.fragments.setdefault(index, []).extend(buffer.fragments[index])
     return result
 
 

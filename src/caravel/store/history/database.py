@@ -119,9 +119,9 @@ def _select_mirrored(
 
 
 def _check_integrity(connection: sqlite3.Connection) -> None:
-    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-    if verdict != "ok":
-        raise CorruptStateError(f"the history file fails its integrity check: {verdict}")
+    (check_result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if check_result != "ok":
+        raise CorruptStateError(f"the history file fails its integrity check: {check_result}")
     statement = "SELECT run_id, info, result, archive FROM runs NATURAL JOIN run_details"
     for run_id, *values in connection.execute(statement):
         for value in values:

@@ -92,7 +92,7 @@ def list_stored_imports(outputs: Iterable[ImportedOutput]) -> dict[BlobId, Impor
 
 
 def list_logs(record: RunRecord) -> list[TaskLog]:
-    """Include the log of the run's failure, also if the record had no room for it."""
+    """Include the log of the run's failure, also if it exceeded the record's log limit."""
     failure = record.failure
     if failure is None or failure.task_index is None or not failure.failure.log_text:
         return record.logs

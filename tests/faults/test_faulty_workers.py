@@ -16,7 +16,7 @@ from caravel.protocol.client_messages import ListWorkers, WorkerInfo
 from tests.support import wait_until
 
 RLIMIT_LOCKS = 10
-BAD_WORKER_LOCK_LIMIT = 12345
+FAULTY_WORKER_LOCK_LIMIT = 12345
 
 
 def list_workers(cluster):
@@ -26,10 +26,10 @@ def list_workers(cluster):
 
 @pytest.fixture(scope="module")
 def cluster():
-    """Tasks recognize the worker named "bad" by a resource limit that Linux ignores."""
+    """Tasks recognize the worker named "faulty" by a resource limit that Linux ignores."""
     with caravel.LocalCluster(workers=2, slots=1, replicas=1) as cluster:
-        command = ["prlimit", f"--locks={BAD_WORKER_LOCK_LIMIT}"]
-        command += [sys.executable, "-m", "caravel", "worker", "--name=bad", "--slots=3"]
+        command = ["prlimit", f"--locks={FAULTY_WORKER_LOCK_LIMIT}"]
+        command += [sys.executable, "-m", "caravel", "worker", "--name=faulty", "--slots=3"]
         command += ["--memory-limit=256MiB", f"--cluster={cluster.cluster_file}"]
         with subprocess.Popen(
             command,
@@ -41,13 +41,13 @@ def cluster():
                 worker.terminate()
 
 
-def is_on_bad_worker():
-    return resource.getrlimit(RLIMIT_LOCKS)[0] == BAD_WORKER_LOCK_LIMIT
+def is_on_faulty_worker():
+    return resource.getrlimit(RLIMIT_LOCKS)[0] == FAULTY_WORKER_LOCK_LIMIT
 
 
 @caravel.task(retries=1)
 def read_tile(index):
-    if is_on_bad_worker():
+    if is_on_faulty_worker():
         raise FileNotFoundError(f"/mnt/private/{index}.tif")
     time.sleep(0.02)
     return index
@@ -66,13 +66,13 @@ def test_retry_runs_elsewhere_and_the_operator_sees_the_worker(cluster, client):
     ]
     nodes = json.loads(subprocess.check_output(command))
     [node] = [node for node in nodes if "succeeded elsewhere" in (node["detail"] or "")]
-    assert node["name"].startswith("bad")
+    assert node["name"].startswith("faulty")
     assert f"FileNotFoundError in run {run.id}" in node["detail"]
     assert "private" not in node["detail"]
 
 
 def load_plugin(is_installed_elsewhere):
-    if is_on_bad_worker() or not is_installed_elsewhere:
+    if is_on_faulty_worker() or not is_installed_elsewhere:
         raise ModuleNotFoundError("No module named 'plugin'", name="plugin")
     return 0.02
 
@@ -88,7 +88,7 @@ class PluginObject:
 def test_faults_of_one_worker_fail_no_task_without_retries(client):
     @caravel.task(retries=0)
     def read_mount():
-        if is_on_bad_worker():
+        if is_on_faulty_worker():
             raise OSError(errno.ESTALE, "Stale file handle")
         time.sleep(0.02)
 
