@@ -94,6 +94,7 @@ entry's name.
 - [release-timings-0.3](release-timings-0.3.md): 0.3.0 against 0.2.1 and the baseline.
 - [whole-peak](whole-peak.md): The whole peak load at once.
 - [realistic-benchmarks](realistic-benchmarks.md): The mix, and capped links.
+- [figures-0.2.1](figures-0.2.1.md): The performance page of 0.2.1.
 - [peers](peers.md): Configuring Dask and Ray.
 - [scale-out](scale-out.md): 4,000 workers, before 0.3.0.
 - [separate-machines](separate-machines.md): Power loss and broadcasts, before 0.3.0.

@@ -110,7 +110,7 @@ mix, a smaller cache, and keeping free arena pages for longer than 10 s.
 A fixed limit such as p99 ≤ 3 does not compare engines on 256 slots, where the ideal scheduler alone
 gives 1.4 to 4.3. A rate therefore passes if p99 is at most 1.25 times the ideal's. The seeds are the
 first four from 101 whose runs have 9,000 tasks, within 10%: 112, 117, 118 and 125. Every rate submits
-the same runs. The table is in [docs/performance.md](../docs/performance.md#full-payloads).
+the same runs. The table is in [figures-0.2.1.md](figures-0.2.1.md#full-payloads).
 
 Seed 118 first gave 2.26. Two runs of about 85 tasks waited 7 and 12 s for their first task, because
 their user had just submitted 4,827 tasks, and a user's backlog delays that user's new runs. Each

@@ -28,7 +28,7 @@ Processors differ between machines by up to a factor of 2.
 ## Current results
 
 Commit `5f5c164` on new seeds, with the set-up of the next section. The table is in
-[performance.md](../docs/performance.md#separate-machines). Every run was correct, no log had a warning, and no
+[figures-0.2.1.md](figures-0.2.1.md#separate-machines). Every run was correct, no log had a warning, and no
 run was discarded. By size, the warm-up runs of 10 s had p50 1.15, 1.15 and 1.08, and p99 2.54, 1.54 and 1.56.
 Each run started on all machines within 1 s, without waiting for the previous run's ideal simulation. At 4,000
 workers, that simulation overlapped the first 4 s of seed 233 on one client machine.

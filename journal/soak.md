@@ -204,7 +204,7 @@ fork server 0.1, and none of them a descriptor.
 
 With all five changes, under three loads, replicas had 86.1, 85.6, 85.7 and 86.8 MiB per 10 minutes, and workers
 47.6, 48.9, 49.6 and 49.4. A worker's free bytes still rose there, from 14 to 34 MiB; trimming keeps them from being
-resident. [docs/performance.md](../docs/performance.md#soak) has the final soaks.
+resident. [figures-0.2.1.md](figures-0.2.1.md#soak) has the final soaks.
 
 **A new cause.** In those, the supervisor that [balances the leaders](leader-balance.md) moved between 35 and 47 MiB.
 One passed the growth limit by only 0.3 MiB. Its probes were then repeated without the pause (1,000 are 2.8 hours):
