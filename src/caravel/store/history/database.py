@@ -265,6 +265,13 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
     scans = [(index_name, "1")]
     if query.search:
         scans = plan_search(connection, query.search, index_name, filter_condition, parameters)
+    elif index_suffix == "name":
+        # The index lacks `run_id`, so without this bound the sort reads the row of every match.
+        page_times = (
+            f"SELECT submitted_at FROM runs INDEXED BY {index_name} WHERE {filter_condition} "
+            "ORDER BY submitted_at DESC LIMIT :limit"
+        )
+        scans = [(index_name, f"submitted_at >= (SELECT min(submitted_at) FROM ({page_times}))")]
     values: dict[RunId, bytes] = {}
     for index_name, condition in scans:
         statement = (
