@@ -28,4 +28,8 @@ A search without matches is linear, so expect about 0.5 s for 1.8 million runs o
 
 Wrong guess: that SQLite would stop early in each user's index range. The tie-break on `run_id` is not in the
 index, which probably prevents that. A first query now finds the page's oldest time and bounds all scans by it.
-The table is from before that change, whose gain is not yet measured.
+The table is from before that change.
+
+After it, with 900,000 runs on a 32-core machine that otherwise ran only `benchmarks.history`, the medians of 5 were:
+15 to 23 ms for the first row, 209 ms for an absent substring (289 if not ASCII), 30 ms for all users, 44 ms for one, 202 ms for
+a run ID, and 204, 383 and 3,290 ms for the three run pages.

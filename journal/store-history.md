@@ -73,3 +73,13 @@ covering indexes, three on an idle 4-vCPU machine, so the columns do not show th
 | The slowest of seven kinds of list of 50: p99 (max), ms | 8.5 (15.8) | 3.2, 4.0, 8.7 (10.5) |
 | Kill and restart a replica, until it leads: slowest of 3, ms | 877 | 663, 655, 642 |
 | Replica RSS with one run on record; after these queries, MB | 31; 42-45 | 32; 36-42 |
+
+## 0.3.0
+
+One run with 1.8 million records, on a 32-core machine that otherwise ran only `benchmarks.dashboard`. The file had 4,783 MB,
+and the replicas used 44 to 46 MB, against 37 when empty. Status had p99 3.0 ms, and six kinds of list 1.9 to 3.6 ms. A restart
+until leading took a median of 0.17 s; the slowest of three took 1.38 s, for a reason that was not found.
+
+A list by a rare name prefix had p99 11.6 ms. The order's tie-break on `run_id` is not in the name index, so SQLite read the
+row of every match. A subquery on the index now finds the page's oldest time first. For 2,000 matches in a table of the same
+shape, on a loaded machine, that took the query from 4.0-7.2 ms to 0.9-1.1 ms. The benchmark was not repeated.
