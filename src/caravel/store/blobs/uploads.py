@@ -1,6 +1,7 @@
 """Receives one streamed blob, and offers its bytes for a relay to another replica."""
 
 import asyncio
+import contextlib
 
 from caravel.protocol.blob_messages import UploadBlob
 from caravel.protocol.errors import BlobTransferError
@@ -98,7 +99,8 @@ class RelaySource:
     async def read_range(self, offset: int, size: int) -> memoryview:
         upload = self._upload
         if upload is not None and upload.writer is not None and not upload.is_finished:
-            return memoryview(upload.writer.read_range(offset, size))
+            with contextlib.suppress(FileNotFoundError):  # An abort or a sweep is no disk failure.
+                return memoryview(upload.writer.read_range(offset, size))
         chunk = await self._storage.read_chunk(self.blob_id, offset, size)
         if chunk is None or chunk.blob_size != self.blob_size:
             raise BlobTransferError(f"blob_id={self.blob_id.hex()} has not arrived for its relay")
