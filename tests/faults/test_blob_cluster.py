@@ -98,7 +98,10 @@ def test_deleting_a_run_frees_its_space_also_on_a_replica_that_was_down(cluster,
 
     def has_freed_space(replica):
         table_paths = Path(replica.directory).glob("blobs/v1/small.*")
-        table_size = sum(path.stat().st_size for path in table_paths)
+        try:
+            table_size = sum(path.stat().st_size for path in table_paths)
+        except FileNotFoundError:  # The audit of the restarted replica is reopening the table.
+            return False
         return not list_blob_files(replica) and table_size < len(SMALL_COUNTS) * len(BLOCK) / 2
 
     wait_until(lambda: all(map(has_freed_space, replicas)))

@@ -16,6 +16,11 @@ from caravel.protocol import limits
 # The bytes in flight are those that arrive in this time, which therefore bounds the link's queue.
 WINDOW_DURATION_S = 0.01
 _MIN_WINDOW_SIZE = 4 * limits.MIB
+# Senders with a shorter round trip need only this part of the fixed windows. More causes losses.
+_NEAR_ROUND_TRIP_S = 0.0003
+_NEAR_WINDOW_DIVISOR = 6
+# From this round trip on, bytes are in flight for long without being in a queue.
+_DISTANT_ROUND_TRIP_S = 0.0075
 _MAX_WINDOW_SIZE = 12 * limits.MIB
 # Senders on busy links answer grants late, so more may be granted while this link has no queue.
 _EXTRA_WINDOW_STEP_SIZE = 512 * limits.KIB
@@ -44,11 +49,18 @@ class Flow:
     deadline: float
     available_size: int  # What the sender has so far.
     on_grant: Callable[[int], None]
-    is_distant: bool = False  # Its bytes are in flight for long, without being in a queue.
+    min_round_trip_s: float = 0.0
     is_urgent: bool = False
     granted_size: int = 0
     received_size: int = 0
     grants: deque[tuple[int, float]] = dataclasses.field(default_factory=deque)  # (end, time)
+
+    @property
+    def is_distant(self) -> bool:
+        return self.min_round_trip_s >= _DISTANT_ROUND_TRIP_S
+
+    def scale_window(self, size: int) -> int:
+        return size // _NEAR_WINDOW_DIVISOR if self.min_round_trip_s < _NEAR_ROUND_TRIP_S else size
 
 
 class LinkScheduler:
@@ -133,11 +145,12 @@ class LinkScheduler:
         self.send_grants()
 
     def send_grants(self) -> None:
-        if self._unwritten_size >= limits.MAX_UNWRITTEN_BLOB_SIZE:
+        if not self._flows or self._unwritten_size >= limits.MAX_UNWRITTEN_BLOB_SIZE:
             return
         loop = asyncio.get_running_loop()
         now = loop.time()
-        window_size = max(int(self._rate * WINDOW_DURATION_S), _MIN_WINDOW_SIZE)
+        min_window_size = self._flows[0].scale_window(_MIN_WINDOW_SIZE)
+        window_size = max(int(self._rate * WINDOW_DURATION_S), min_window_size)
         window_size = min(window_size, _MAX_WINDOW_SIZE) + self._extra_window_size
         free_size = window_size - sum(
             flow.granted_size - flow.received_size
@@ -145,7 +158,7 @@ class LinkScheduler:
             if flow.grants[0][1] > now - _GRANT_TIMEOUT_S and not flow.is_distant
         )
         for flow in self._flows:
-            urgent_size = _URGENT_WINDOW_SIZE * flow.is_urgent
+            urgent_size = flow.scale_window(_URGENT_WINDOW_SIZE) * flow.is_urgent
             if free_size + urgent_size < _MIN_GRANT_SIZE:
                 self.is_window_full.set()
                 self._timer = self._timer or loop.call_later(_GRANT_TIMEOUT_S, self._handle_timer)

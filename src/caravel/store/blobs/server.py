@@ -18,7 +18,7 @@ from caravel.store.blobs.collector import BlobCollector
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
 from caravel.store.blobs.link import MAX_SILENCE_S, BlobLink
-from caravel.store.blobs.link_scheduler import WINDOW_DURATION_S, Flow, LinkScheduler
+from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.sending import ReplicaUpload
 from caravel.store.blobs.storage import BlobStorage
@@ -215,7 +215,7 @@ class BlobServer:
             self._scheduler.compute_deadline(group_id, body.blob_size, body.is_background),
             min(body.available_size, body.blob_size),
             lambda size: connection.send(messages.Grant(body.upload_id, size), expects_more=False),
-            is_distant=_get_min_round_trip_s(connection) > WINDOW_DURATION_S * 3 / 4,
+            _get_min_round_trip_s(connection),
         )
         upload = session.uploads[body.upload_id] = IncomingUpload(body, self._scheduler, flow)
         try:
