@@ -14,7 +14,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MAX_CONCURRENT_BUCKET_UPLOADS
 from caravel.store.blobs.verification import BlobVerifier
 
-_SILENCE_TIMEOUT_S = 5.0
+_SILENCE_TIMEOUT_S = 20.0  # A slow bucket is no faster through a replica.
 
 _pool = ThreadPoolExecutor(MAX_CONCURRENT_BUCKET_UPLOADS, "bucket-upload")
 _get_tls_context = functools.cache(ssl.create_default_context)
