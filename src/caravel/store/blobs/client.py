@@ -64,6 +64,7 @@ class BlobClient:
         self._shards = shards
         self._links = LinkPool(credentials)
         self._uses_object_storage = False
+        self._streaming_size = 0  # Of all unfinished uploads, which share this machine's link.
         self._next_bucket_time = 0.0 if credentials.principal.role == "node" else math.inf
         self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
@@ -190,10 +191,15 @@ class BlobClient:
         # A fixed order reuses connections. A random one spreads large blobs, and lets a repeat
         # avoid a replica with stale receipts.
         size = sum(part.blob_size for part in parts if isinstance(part, BufferSource))
-        rotation = random.getrandbits(16) if size > MAX_UNRELAYED_SIZE else 0
+        is_relayed = size > 0 and self._streaming_size + size > MAX_UNRELAYED_SIZE
+        rotation = random.getrandbits(16) if is_relayed else 0
         indices = self._order_replicas(shard_index, rotation)
         links = {index: self._get_link(shard_index, index) for index in indices}
-        return await MajorityUpload(links, parts, retry_upload).collect_receipts()
+        self._streaming_size += size
+        try:
+            return await MajorityUpload(links, parts, retry_upload).collect_receipts(is_relayed)
+        finally:
+            self._streaming_size -= size
 
     async def _retry_transfer(
         self,

@@ -40,13 +40,13 @@ class MajorityUpload:
         self._is_direct = asyncio.Event()
         self._receipts: dict[int, BlobReceipt] = {}
 
-    async def collect_receipts(self) -> list[BlobReceipt]:
+    async def collect_receipts(self, is_relayed: bool) -> list[BlobReceipt]:
         first_index, *other_indices = self._links
         relayed_indices = other_indices[: self._majority_count - 1]
         if self._streamed_size:
             uploads = {self._send_directly(first_index): first_index}
             for index in other_indices:
-                if index in relayed_indices and self._streamed_size <= MAX_UNRELAYED_SIZE:
+                if index in relayed_indices and not is_relayed:
                     uploads[self._send_directly(index)] = index
                 elif index in relayed_indices:
                     uploads[self._send_through_relay(index, first_index)] = index
@@ -57,7 +57,7 @@ class MajorityUpload:
             uploads = {self._send_directly(index): index for index in self._links}
         tasks = {asyncio.create_task(upload): index for upload, index in uploads.items()}
         try:
-            await self._wait_for_majority(tasks)
+            await self._wait_for_majority(tasks, is_relayed)
         finally:
             await cancel_tasks(tasks)
         if self._streamed_size:
@@ -103,13 +103,14 @@ class MajorityUpload:
         asyncio.get_running_loop().call_later(HEDGE_DELAY_S, self._is_direct.set)
         return receipt
 
-    async def _wait_for_majority(self, tasks: dict[asyncio.Task[BlobReceipt | None], int]) -> None:
+    async def _wait_for_majority(
+        self, tasks: dict[asyncio.Task[BlobReceipt | None], int], is_relayed: bool
+    ) -> None:
         pending, failed_indices = set(tasks), set()
         while pending and len(self._receipts) < len(self._links):
             timeout_s = None
             if len(self._receipts) >= self._majority_count:
                 epochs = [receipt.gc_epoch for receipt in self._receipts.values()]
-                is_relayed = self._streamed_size > MAX_UNRELAYED_SIZE
                 if is_relayed or epochs.count(max(epochs)) >= self._majority_count:
                     return
                 # A fast replica that lags behind the log would make every attempt's receipts stale.
