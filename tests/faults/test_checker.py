@@ -7,6 +7,7 @@ import pytest
 
 from tests.faults.harness.checker import check_history
 from tests.faults.harness.graphs import Graph, Task
+from tests.faults.harness.promises import RunHistory, check_log_order
 from tests.faults.harness.recording_client import RecordingClient
 from tests.faults.harness.records import append_record
 from tests.faults.harness.values import CORRUPT_TOKEN, decode_value, encode_value
@@ -51,6 +52,27 @@ def test_result_of_another_nonce(correct_records, tmp_path):
     ((_, _, provenance),) = next(item["outputs"] for item in records if item["type"] == "result")
     provenance[0][1] += 1
     assert find_violations(tmp_path, records) == {"P2"}
+
+
+def test_join_may_wait_only_for_a_lost_input_of_a_failed_run(start_scenario):
+    scenario = start_scenario(workers=1)
+    cluster = scenario.cluster
+    scenario.release_barrier("lost")
+    run = scenario.submit_graph(
+        Graph([Task([], barrier="lost"), Task([], 0, barrier="last"), Task([0, 1])])
+    )
+    scenario.wait_for_commits(run, 1)
+    (scenario.directory / "lost").unlink()
+    cluster.stop_nodes(cluster.list_workers())
+    cluster.start_nodes(cluster.list_workers())
+    scenario.release_barrier("last")
+    scenario.wait_for_commits(run, 2)
+    scenario.client.cancel_run(*run)
+    scenario.assert_promises()
+    record = scenario.client.read_tasks(*run)
+    for status, changes in ("completed", {}), ("failed", {"large_output_indices": []}):
+        history = RunHistory([record | changes, {"type": "wait", "status": status}], [])
+        assert any("index=2 has ready_index=None" in text for _, text in check_log_order(history))
 
 
 def test_traceback_in_a_node_log(correct_records, tmp_path):

@@ -145,13 +145,22 @@ def check_log_order(run):
     for index, (inputs, _, ready_index, commit_index) in enumerate(run.tasks or []):
         input_indices = [run.tasks[input_index][3] for input_index in inputs]
         expected = None if None in input_indices else max(input_indices, default=ready_index)
-        if ready_index != expected:
+        if ready_index != expected and not _may_await_replacement(run, inputs):
             yield "P3", f"task index={index} has ready_index={ready_index}, expected={expected}"
         if commit_index is None:
             if run.final_statuses == {"completed"}:
                 yield "P3", f"the run completed without a commit of task index={index}"
         elif ready_index is None or commit_index <= ready_index:
             yield "P3", f"task index={index} has {commit_index=} and {ready_index=}"
+
+
+def _may_await_replacement(run, input_indices):
+    """A run can fail while a join waits for a lost input of which no reader has been ready."""
+    unread_indices = set(run.list_answers("tasks")[0]["large_output_indices"])
+    for inputs, _, ready_index, _ in run.tasks:
+        if ready_index is not None:
+            unread_indices.difference_update(inputs)
+    return run.final_statuses == {"failed"} and not unread_indices.isdisjoint(input_indices)
 
 
 def check_status_order(run):

@@ -4,6 +4,7 @@ import time
 from pathlib import Path
 
 import caravel
+from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE
 from tests.faults.harness.records import append_record
 from tests.faults.harness.tasks import compute_value_digest, shorten_digest
 from tests.faults.harness.values import decode_value
@@ -80,6 +81,9 @@ class RecordingClient:
                 "tasks": [
                     [task.inputs, shorten_digest(task.digest), task.ready_index, task.commit_index]
                     for task in tasks
+                ],
+                "large_output_indices": [
+                    task.index for task in tasks if (task.size or 0) > MAX_INLINE_OUTPUT_SIZE
                 ],
                 "loss_count": sum(task.loss_count for task in tasks),
                 "restore_count": sum(task.restore_count for task in tasks),
