@@ -122,6 +122,8 @@ def test_warnings_of_tasks_are_issued_in_the_client(client):
     zeros = da.zeros(8, chunks=1)
     for _ in range(2):  # An executor that has shown a warning shows it again for the next run.
         with warnings.catch_warnings(record=True) as records:
+            # A garbage collection can finalize the sockets of earlier tests.
+            warnings.simplefilter("ignore", ResourceWarning)
             zeros.map_blocks(check_clouds, meta=zeros._meta).compute()
         assert [(item.category, str(item.message), item.filename) for item in records] == [
             (CloudWarning, "cloud cover\nis 90 %", __file__)
