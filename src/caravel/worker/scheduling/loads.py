@@ -81,7 +81,9 @@ class LoadReporter:
     def schedule_corrections(self) -> None:
         if not self._has_timer and self._list_outdated_shards():
             self._has_timer = True
-            self._host.call_later(2 * MIN_REPORT_INTERVAL_S, self._correct_reports)
+            # A correction may go to every shard, so its rate falls with their number.
+            delay_s = 2 * MIN_REPORT_INTERVAL_S * len(self._reported_counts)
+            self._host.call_later(delay_s, self._correct_reports)
 
     def _count_spare_slots(self) -> int:
         return self._state.free_slot_count - self._state.queue.task_count

@@ -159,7 +159,8 @@ class Scheduler:
             self._advance()
             runs = [*state.queue.first_runs[:1], *state.deferred_tasks]
             self._has_poll_timer = False
-            if self.placer.rebalanced_at <= scheduled_at or state.deferred_tasks:
+            lacks_slots = state.queue.task_count > state.free_slot_count
+            if (lacks_slots and self.placer.rebalanced_at <= scheduled_at) or state.deferred_tasks:
                 for shard_index in sorted({run.shard_index for run in runs}):
                     self._heartbeats.send_heartbeat(shard_index)
             if runs:

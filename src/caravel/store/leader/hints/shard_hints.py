@@ -97,13 +97,15 @@ class ShardHints:
         if result.request_id < 0:  # Another worker has just placed these tasks.
             return
         if (
-            peer_ids
+            (peer_ids and session.needs_sample)
             or (len(specs) > 1 and len(specs) > session.load.slot_times_s.count(0.0))
             or hints.has_resource_needs
             or not session.is_available
         ):
             templates = [spec.template for spec in specs if hints.has_resource_needs]
             result.loads = self._sample_loads(session, 0, peer_ids, templates)
+        elif peer_ids:  # If the tasks must wait, a later sample moves them.
+            result.loads = session.list_peer_loads(self._list_holders(session, peer_ids))
 
     def build_offer(self, hints: RunHints, tickets: list[Ticket], session: WorkerSession) -> Offer:
         run, outputs = hints.run, hints.run.record.outputs
@@ -150,14 +152,18 @@ class ShardHints:
     ) -> list[Load]:
         """Return the loads of random workers, of `holder_ids`, and of some that meet each need."""
         peers = session.group.sample_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
-        for holder in map(self._registry.sessions.get, dict.fromkeys(holder_ids)):
-            if holder and holder.group is session.group and holder.is_available:
-                peers.append(holder)
+        peers += self._list_holders(session, holder_ids)
         for need in sorted({(item.cpu_count, item.memory_size) for item in needs}):
             peers += session.group.sample_capable_sessions(
                 limits.LOAD_SAMPLE_SIZE + task_count, *need
             )
         return session.list_peer_loads(peers)
+
+    def _list_holders(
+        self, session: WorkerSession, worker_ids: list[WorkerId]
+    ) -> list[WorkerSession]:
+        holders = filter(None, map(self._registry.sessions.get, dict.fromkeys(worker_ids)))
+        return [item for item in holders if item.group is session.group and item.is_available]
 
     def _get_prior(self, template: TaskTemplate) -> TaskEstimate:
         return self._priors.get(template.function_blob_id, INITIAL_ESTIMATE)
