@@ -69,11 +69,12 @@ class Connection:
 
 
 class Shard:
-    def __init__(self, finish_times):
+    def __init__(self, finish_times, shard_count):
         ledger = BlobLedger(3)
         ledger.are_receipts_current = lambda *_: True
         self.state, self.queued_commands = ShardState(FakeHistory(), ledger), []
-        self.gateway, self.finish_times = WorkerGateway(self.state, self, list), finish_times
+        self.gateway = WorkerGateway(self.state, self, lambda: [[]] * shard_count)
+        self.finish_times = finish_times
         clock.repeat(0.1, self.gateway.handle_tick)
 
     def is_overloaded(self):
@@ -270,7 +271,7 @@ def simulate_mix(options, variant, seed):
         seed, options.rate * options.workers, options.duration, options.scale, None, options.mix
     )
     finish_times, tasks, copies, bounds_s = {}, {}, {}, []
-    shards = [Shard(finish_times) for _ in range(options.shards)]
+    shards = [Shard(finish_times, options.shards) for _ in range(options.shards)]
     for index in range(options.workers):
         Worker(f"worker:{index}/a", options, shards, tasks, copies)
     start_time = clock.now + 1
