@@ -109,3 +109,9 @@ def test_task_avoids_a_worker_that_would_spill_its_output():
 def test_task_goes_only_to_a_worker_that_can_run_it(needs, expected_counts):
     loads = [build_load("a"), build_load("b"), build_load("c", 60.0, slot_count=16)]
     assert count_assignments(TaskProfile(0.4, 0, [], **needs), loads) == expected_counts
+
+
+@pytest.mark.parametrize("output_size", [0, 30_000_000])
+def test_producers_of_widely_read_outputs_use_different_links(output_size):
+    profile = TaskProfile(0.4, output_size, [], is_fan_out=True)
+    assert count_assignments(profile, [build_load(name) for name in "abcd"], 4) == [1, 1, 1, 1]

@@ -35,6 +35,7 @@ class RunSummary(Record):
     deadline_s: float
     tasks_per_slot: float = 0.0  # The run's uncommitted tasks per slot of its pool.
     mean_duration_s: float = 0.0  # Of those tasks.
+    remaining_task_count: int = 0
 
 
 class InputSummary(Record):
@@ -58,6 +59,7 @@ class TaskProfile(Record):
     collector: WorkerId | None = None  # It has copies of the inputs.
     is_restore: bool = False
     has_connected_holder: bool = False  # Of a restore, whose cause may then be a partition.
+    is_fan_out: bool = False  # Its output has so many readers that several workers will fetch it.
 
 
 class Ticket(Record):

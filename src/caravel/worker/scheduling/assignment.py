@@ -78,6 +78,8 @@ def assign_tickets(
 
 def _count_batch(candidate: Candidate, profile: TaskProfile, tasks_per_slot: float) -> int:
     """Return how many equal tasks follow one decision, with `tasks_per_slot` still to assign."""
+    if profile.is_fan_out:
+        return 0
     slot_count = candidate.load.slot_count
     times_s = candidate.slot_times_s
     batch_slot_count = max(

@@ -73,6 +73,7 @@ class Candidate:
         "stored_indices",
         "tickets",
         "transfer_s",
+        "upload_s",
     )
 
     def __init__(
@@ -90,6 +91,7 @@ class Candidate:
         self.backlog = Backlog(deadline_s, 0, 0.0)  # Of `tickets`.
         self.slot_times_s = estimate_slot_times(load, deadline_s, is_owner)
         self.transfer_s = max(load.transfer_s - load.age_s, 0.0)
+        self.upload_s = 0.0  # To send one copy of the output of each fan-out in `tickets`.
 
     def can_hold(self, profile: TaskProfile) -> bool:
         load = self.load
@@ -129,6 +131,8 @@ class Candidate:
         if missing_size:
             cost_s = max(cost_s, self.transfer_s + missing_size / cost_model.link_rate)
             cost_s += cost_model.link_weight * charged_size / cost_model.link_rate
+        if profile.is_fan_out:
+            cost_s += self.upload_s
         new_size = missing_size + profile.output_size
         if (excess_size := load.stored_size + new_size - load.memory_limit) > 0:
             cost_s += min(excess_size, new_size) / SPILL_BYTES_PER_S
@@ -145,6 +149,8 @@ class Candidate:
         self.backlog.slot_count += slot_count
         self.backlog.work_s += slot_count * profile.duration_s
         add_tasks(self.slot_times_s, slot_count, slot_count * profile.duration_s)
+        if profile.is_fan_out:  # An unknown `output_size` is 0, and must still justify a move.
+            self.upload_s += max(profile.output_size / cost_model.link_rate, 3 * MOVE_COST_S)
         for item in profile.inputs:
             if (
                 item.holder != self.load.worker_id

@@ -19,6 +19,8 @@ from caravel.store.runs.table import RunTable
 INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
 
 _get_holder = operator.attrgetter("holder")
+MIN_FAN_OUT_READER_COUNT = 32
+MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
 
 
 class ShardHints:
@@ -112,6 +114,7 @@ class ShardHints:
         profiles: list[TaskProfile] = []
         profile_indices: dict[object, int] = {}
         has_faults = bool(run.record.fault_counts or run.record.declines)
+        can_spread = len(tickets) <= MAX_SPREAD_TASKS_PER_WORKER * len(session.group.sessions)
         for ticket in tickets:
             index = ticket.task_index
             template_index, input_indices = run.get_template_index(index), run.get_inputs(index)
@@ -120,7 +123,10 @@ class ShardHints:
             excluded_ids = run.list_excluded_workers(index) if has_faults else ()
             collector, output = hints.joins.collectors.get(index), outputs[index]
             is_connected = output.holder in self._registry.sessions if output else None
-            key = template_index, excluded_ids, collector, is_connected, *input_indices
+            is_fan_out = (
+                can_spread and len(run.graph.get_successors(index)) >= MIN_FAN_OUT_READER_COUNT
+            )
+            key = template_index, excluded_ids, collector, is_connected, is_fan_out, *input_indices
             ticket.join_index = hints.join_indices[index]
             ticket.profile_index = profile_indices.setdefault(key, len(profiles))
             if ticket.profile_index == len(profiles):
@@ -135,6 +141,7 @@ class ShardHints:
                     collector,
                     is_restore=output is not None,
                     has_connected_holder=bool(is_connected),
+                    is_fan_out=is_fan_out,
                 )
                 profiles.append(profile)
         peer_ids = [item.holder for profile in profiles for item in profile.inputs if item.holder]
