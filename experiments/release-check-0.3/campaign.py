@@ -1,4 +1,4 @@
-"""Usage: campaign.py [--object-storage] [--drains-only] [--wide] HARNESS_CAMPAIGN_OPTIONS
+"""Usage: campaign.py [--object-storage] [--drains-only] [--wide] [--slow-store] HARNESS_OPTIONS
 
 Adds derived_load.py, drains, pauses of blob processes and a check for leaks to a campaign.
 """
@@ -6,6 +6,7 @@ Adds derived_load.py, drains, pauses of blob processes and a check for leaks to 
 import argparse
 import contextlib
 import functools
+import os
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import time
 from pathlib import Path
 
 import psutil
+import store_delays
 
 from caravel.cluster.inspection import probe_metrics
 from caravel.cluster.shard_requests import call_shard
@@ -104,10 +106,14 @@ if __name__ == "__main__":
     faults.STORE_FAULT_WEIGHTS[pause_blob_process] = 4
     harness.run_campaign = run_campaign
     parser = argparse.ArgumentParser(allow_abbrev=False)
-    for flag in ("--object-storage", "--drains-only", "--wide"):
+    for flag in ("--object-storage", "--drains-only", "--wide", "--slow-store"):
         parser.add_argument(flag, action="store_true")
     flags, remaining_arguments = parser.parse_known_args()
     sys.argv[1:] = ["campaign", *remaining_arguments]
+    if flags.slow_store:
+        os.environ["PYTHONPATH"] += f"{os.pathsep}{Path(__file__).absolute().parent}"
+        harness.FREQUENT_MAINTENANCE += (store_delays.delay_entries, store_delays.delay_syncs)
+        sys.argv.append("--frequent-maintenance")
     if flags.wide:
         load.generate_graph = generate_wide_graph
     if flags.drains_only:
