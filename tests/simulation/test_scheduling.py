@@ -11,6 +11,7 @@ from caravel.protocol.worker_messages import Heartbeat, Ownership
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, MAX_LATENESS_S
 from caravel.worker.scheduling.inputs import InputRequests
 from tests.faults.harness.graphs import build_fan_in, build_reduction
+from tests.simulation.data_plane import LINK_RATE
 from tests.simulation.runner import SimulatedRunner
 from tests.simulation.system_scenario import System, patch_global_state
 from tests.simulation.test_fair_sharing import start_fault_free_system, submit_run
@@ -110,7 +111,8 @@ def test_loads_run_in_parallel_if_their_outputs_must_be_spilled_anyway(start_sys
     assert system.clock.run_until(
         lambda: all(get_record().outputs[:320]), 2 * 320 * 0.1 / SLOT_COUNT - 0.3
     )
-    measure_duration_s(system, get_record)
+    transfer_s = 320 * 30 * MIB / LINK_RATE
+    assert measure_duration_s(system, get_record) < 320 * 0.1 / SLOT_COUNT + transfer_s
 
 
 @pytest.mark.parametrize("input_count", [12, 200])
