@@ -73,3 +73,24 @@ Both goals are missed. At the 26 cores that this benchmark keeps busy, 150,000 t
 task, of which the store and the client take 122. The profiles of the worker and the executor are flat: no
 function of the worker has over 9%. The executor's increase is the comparison of options and captured state
 before each task.
+
+## 1,000 workers on one machine
+
+Isolation costs this stand-in most of its capacity; 0.2.1 sustained 15,000 tasks/s on it at 1.45 ms of CPU
+per task. One run per row on an idle 32-core machine, with 20 s of arrivals and worker kills:
+
+| Load | Executors per task | CPU ms per task | Outcome |
+|---|---|---|---|
+| 900 users, 3,200 tasks/s | 0.41 | 8.4 | Slowdown p50 1.9, p99 5.6; 51 GB |
+| 8 users, the uniform mix, 5,000 tasks/s | 0.36 | 9.0 | 3,000 tasks/s sustained; 50 GB |
+| 8 users, 15,000 tasks/s | | | A request for the list of workers timed out after 10 s |
+
+Eight users do not help, because a worker with 64 MB keeps one idle executor beyond its slots. In the last
+row, about 900 processes were runnable. The logs of the first 37 s had no election and no suspicion, and
+neither memory nor process IDs ran out; why that request timed out is not established. With workers at nice
+17 the benchmark did not finish in time either. Workers now poll a busy fork server less and wait longer
+before they repeat a request, which had no measurable effect on a copy of the overload on four cores. There,
+moving queued tasks took a third of the workers' Python time.
+
+With an executor in every slot, which takes 4.4 s to start, a 5,000-way fan-out starts in 228 ms (187 to 237)
+against a goal of 100.
