@@ -28,7 +28,7 @@ def count_assignments(profile, loads, task_count=1, link_rate=LINK_RATE, tasks_p
         [profile],
         candidates,
         candidates[0],
-        build_cost_model(link_rate, tasks_per_slot, 0.4, 0),
+        build_cost_model(link_rate, tasks_per_slot, 0.4),
     )
     return [len(candidate.tickets) for candidate in candidates]
 

@@ -73,9 +73,7 @@ class Placer:
         tickets = [ticket for ticket in offer.tickets if ticket.task_index not in run.tasks]
         owner = self._build_owner(run, run.deadline_s)
         # These tasks have not settled here, so the owner's wait counts in full.
-        cost_model = build_cost_model(
-            self._runner.get_link_rate(), run.tasks_per_slot, 0.0, run.remaining_task_count
-        )
+        cost_model = build_cost_model(self._runner.get_link_rate(), run.tasks_per_slot, 0.0)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
         if owner and is_pinned:
             movable_tickets = []
@@ -214,10 +212,7 @@ class Placer:
         profiles = [_build_profile(run, spec) for spec in specs]
         candidates = [*peers, owner] if owner else peers
         cost_model = build_cost_model(
-            self._runner.get_link_rate(),
-            run.tasks_per_slot,
-            run.mean_duration_s,
-            run.remaining_task_count,
+            self._runner.get_link_rate(), run.tasks_per_slot, run.mean_duration_s
         )
         self._exclude_other_cpu_types(profiles, peers)
         assign_tickets(tickets, profiles, candidates, owner, cost_model)

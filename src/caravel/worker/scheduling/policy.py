@@ -18,7 +18,6 @@ MAX_COUNTED_MOVE_COUNT = 5
 MIN_LINK_WEIGHT = 1.0
 MAX_LINK_WEIGHT = 8.0
 LINK_WEIGHT_SLOPE = 3.0
-MAX_COUNTED_SLOT_COUNT = 1024  # A larger pool has more runs, not more free slots for each.
 # A run with several tasks per slot queues anyway. Up to this share of that time, a wait on the
 # owner counts only `SLACK_WAIT_WEIGHT`.
 SLACK_SHARE = 0.7
@@ -38,12 +37,9 @@ class CostModel(NamedTuple):
     readers_per_slot: float
 
 
-def build_cost_model(
-    link_rate: float, tasks_per_slot: float, mean_duration_s: float, remaining_task_count: int
-) -> CostModel:
-    """The last three parameters are fields of `RunSummary`."""
-    run_width = max(tasks_per_slot, remaining_task_count / MAX_COUNTED_SLOT_COUNT)
-    link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_SLOPE * run_width, MAX_LINK_WEIGHT)
+def build_cost_model(link_rate: float, tasks_per_slot: float, mean_duration_s: float) -> CostModel:
+    """`tasks_per_slot` and `mean_duration_s` are those of `RunSummary`."""
+    link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_SLOPE * tasks_per_slot, MAX_LINK_WEIGHT)
     return CostModel(
         link_rate,
         link_weight,

@@ -64,9 +64,10 @@ class WorkerState:
             self.queue.detach_run(run)
             run.user, run.priority = summary.user, summary.priority
             run.deadline_s = summary.deadline_s
-            run.tasks_per_slot = summary.tasks_per_slot
-            run.mean_duration_s = summary.mean_duration_s
-            run.remaining_task_count = summary.remaining_task_count
+            run.tasks_per_slot, run.mean_duration_s = (
+                summary.tasks_per_slot,
+                summary.mean_duration_s,
+            )
             self.queue.attach_run(run)
         return run
 

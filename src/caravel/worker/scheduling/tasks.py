@@ -73,7 +73,6 @@ class LocalRun:
     deadline_s: float = 0.0
     tasks_per_slot: float = 0.0
     mean_duration_s: float = 0.0
-    remaining_task_count: int = 0
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
     queued_tasks: deque["LocalTask"] = field(default_factory=deque)  # In their order.
     queued_slot_count: int = 0

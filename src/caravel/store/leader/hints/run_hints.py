@@ -154,13 +154,7 @@ class RunHints:
         )
         header, tasks_per_slot = record.header, task_count / slot_count
         return RunSummary(
-            header.run_id,
-            header.user,
-            header.priority,
-            deadline_s,
-            tasks_per_slot,
-            mean_duration_s,
-            task_count,
+            header.run_id, header.user, header.priority, deadline_s, tasks_per_slot, mean_duration_s
         )
 
     def build_memory_need(self, worker_count: int) -> MemoryNeed:
