@@ -169,6 +169,24 @@ def test_total_size_of_inline_blobs_is_bounded():
     assert len(inline_blobs) + len(compiled.stored_blobs) == 300 + 1  # And the environment.
 
 
+@pytest.mark.parametrize("total_position", [0, 1, 2])
+def test_fold_has_each_load_next_to_its_consumer(total_position):
+    def concatenate_parts(*parts):
+        return b"".join(parts)
+
+    total, expected = add.bind(b"", b""), b""
+    for index in range(30):
+        literal = bytes([index]) * 70_000
+        nodes, values = [add.bind(literal, b"")[:2], add.bind(b"-", b"")], [literal[:2], b"-"]
+        nodes.insert(total_position, total)
+        values.insert(total_position, expected)
+        total, expected = caravel.task(concatenate_parts).bind(*nodes), concatenate_parts(*values)
+    plan = compile_outputs(total).plan
+    rows = list_rows(plan.input_offsets, plan.input_indices)
+    assert all(0 < index - item <= 4 for index, row in enumerate(rows) for item in row)
+    assert caravel.run_sequential(total) == expected
+
+
 @pytest.mark.parametrize("item_count", [1, 2, 3, 4, 10, 28])
 def test_reduce_keeps_order_and_arity(item_count):
     def concatenate_parts(parts):

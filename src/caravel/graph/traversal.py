@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
 from caravel.graph.nodes import Node
+from caravel.graph.task_order import MIN_DEPTH_DIFFERENCE, sort_deepest_first
 from caravel.protocol.errors import GraphError, GraphTooLargeError, SerializationError
 from caravel.protocol.limits import MAX_EDGE_COUNT, MAX_TASK_COUNT
 from caravel.serialization.arguments.encoder import ArgumentEncoder, InputBinder
@@ -21,7 +22,7 @@ class OrderedGraph:
 
     def __init__(
         self,
-        output_nodes: Iterable[Node[Any]],
+        output_nodes: Collection[Node[Any]],
         references: ReferenceCollector,
         bind_input: InputBinder | None = None,
     ) -> None:
@@ -34,9 +35,24 @@ class OrderedGraph:
         self.input_indices: list[list[int]] = []
         self.literal_indices: list[tuple[int, ...]] = []
         self.literal_blobs = self._encoder.literal_table.blobs
+        self._is_deep = False  # Shallow graphs skip the cost of computing depths.
         self.add_ancestors(output_nodes)
         check_limit("task_count", len(self.nodes), MAX_TASK_COUNT)
         check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
+        if self._is_deep:
+            output_indices = [self.task_indices[node] for node in output_nodes]
+            if old_indices := sort_deepest_first(self.input_indices, output_indices):
+                self._reorder_tasks(old_indices)
+
+    def _reorder_tasks(self, old_indices: list[int]) -> None:
+        new_indices = {old_index: index for index, old_index in enumerate(old_indices)}
+        self.nodes = [self.nodes[index] for index in old_indices]
+        self.task_indices = {node: index for index, node in enumerate(self.nodes)}
+        self.arguments = [self.arguments[index] for index in old_indices]
+        self.literal_indices = [self.literal_indices[index] for index in old_indices]
+        self.input_indices = [
+            [new_indices[item] for item in self.input_indices[index]] for index in old_indices
+        ]
 
     def prepend_argument(self, task_index: int, value: object) -> None:
         """Give a task another first argument, which must contain no node."""
@@ -68,6 +84,8 @@ class OrderedGraph:
                 if call[1]:
                     task_indices[node] = _IN_PROGRESS
                     stack.append((node, call, pending_nodes))
+                    if len(stack) == MIN_DEPTH_DIFFERENCE:
+                        self._is_deep = True
                     pending_nodes = iter(call[1])
                     continue
             arguments, input_nodes, literal_indices = call
