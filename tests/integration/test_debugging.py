@@ -89,6 +89,14 @@ def test_replay_reads_checkpoints_in_a_returned_graph(client, tmp_path):
     assert take_calls(tmp_path) == {"sum_tiles": 1}
 
 
+def test_replay_of_an_earlier_output_names_its_run(client):
+    (first_run := client.submit(caravel.task(abs).bind(-3))).wait()
+    (second_run := client.submit(caravel.task(str).bind(first_run.get_output()))).wait()
+    assert second_run.replay_task(1) == "3"
+    with pytest.raises(caravel.RunStateError, match=f"output of run {first_run.id}"):
+        second_run.replay_task(0)
+
+
 def test_replay_warns_if_a_recomputed_input_differs(client, tmp_path, recwarn):
     tiles = [caravel.task(np.arange).bind(1000), sample_noise.bind(tmp_path)]
     (run := client.submit([reverse_tile.bind(tmp_path, tile) for tile in tiles])).wait()

@@ -4,12 +4,13 @@ import collections
 import contextlib
 import functools
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from caravel.client.replay_environment import enter_environment
 from caravel.client.stored_tasks import StoredTasks
 from caravel.graph.returned_graphs import bind_result
+from caravel.graph.run_outputs import get_output
 from caravel.graph.sequential import run_sequential
 from caravel.protocol.errors import GraphError, PermissionDeniedError, RunStateError
 from caravel.protocol.identifiers import compute_digest, is_content_blob
@@ -85,6 +86,12 @@ class TaskReplay:
                 if not reader_counts[index]:
                     del self._outputs[index]
         with self._enter_task(self._stored.tasks[self._task_index]) as call:
+            if call.func is get_output:
+                run_id, source_index = call.args
+                raise RunStateError(
+                    f"task_index={self._task_index} is an output of run {run_id}, and has no "
+                    f"function to call; use replay_task({source_index}) of that run"
+                )
             return call()
 
     def _sort_lost_ancestors(self) -> list[int]:
@@ -118,7 +125,7 @@ class TaskReplay:
         return data
 
     @contextlib.contextmanager
-    def _enter_task(self, task: TaskDefinition) -> Iterator[Callable[[], Any]]:
+    def _enter_task(self, task: TaskDefinition) -> Iterator[functools.partial[Any]]:
         blobs = self._stored.blobs
         function, environment = self._load_function(task.template_index)
         with isolate_state(), enter_environment(environment):
