@@ -115,6 +115,10 @@ A run near the median takes about 1.1 s longer than its critical path of 3.2 s. 
 and 0.2 s are fetches, mostly of joins. A running task is never preempted, and a fan-out's durations and sizes are unknown until its
 first task ends. Not built: letting a worker whose slot frees take a more urgent task from a sampled peer.
 
+**On saturated CPUs, rebalancing adds to the overload.** With 125 workers on 4 cores (`benchmarks.mix --rate 1900 --max-run-size 1500
+--one-user-per-client --duration 12`) there are 1.8 delegations per executed task. Pausing for 50 times the duration of each pass gave 1.3,
+and 24 of 56 runs still timed out instead of 28. It was not kept.
+
 ## Sharing, hot inputs and short tasks
 
 `growth.py` and `benchmarks.throughput --workers 5 --shards 2 --clients 2 --runs 200`, on an 8-core VM:
