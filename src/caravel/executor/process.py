@@ -206,6 +206,7 @@ class Executor:
             return TaskFailed(build_failure(kind, error, error_prefix))
         finally:
             running_task.inputs, running_task.input_positions = (), None
+            running_task.defined_classes.clear()
 
     def _serialize_graph(self, result: object) -> bytes:
         # Most executors never need the compiler, whose import takes milliseconds.

@@ -1,7 +1,8 @@
 """Identifies by token the classes that cannot be imported, such as those of a script or notebook.
 
 A function's state carries their definitions, and arguments and outputs carry only tokens. So an
-output's bytes do not depend on the state of a class.
+output's bytes do not depend on the state of a class. The exception is a class that a task defines
+for its returned graph: readers outside that graph lack it, so outputs carry its definition too.
 """
 
 import contextlib
@@ -13,6 +14,7 @@ import pickle
 import sys
 import threading
 import types
+import uuid
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -20,9 +22,11 @@ from typing import Any
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 HEAP_TYPE_FLAG = 1 << 9
+_TASK_TOKEN_SUFFIX = "-task"
 _NATIVE_TYPE_FLAGS = 1 << 7 | 1 << 8  # Py_TPFLAGS_DISALLOW_INSTANTIATION and _IMMUTABLETYPE.
 
 _tokens_by_class: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
@@ -49,6 +53,11 @@ def register_class(cls: type) -> str:
     """Return the token that resolves to `cls` here. Equal programs give equal tokens."""
     if (token := _tokens_by_class.get(cls)) is not None:
         return token
+    if running_task.run_id is not None:
+        # Other executors run the same definition with other closures, so the token must be unique.
+        token = f"{cls.__name__}-{uuid.uuid4().hex}{_TASK_TOKEN_SUFFIX}"
+        _classes_by_token[token] = running_task.defined_classes[token] = cls
+        return _tokens_by_class.setdefault(cls, token)
     methods = [
         (name, item.__code__.co_code, item.__code__.co_names, _list_literals(item.__code__))
         for name, item in vars(cls).items()
@@ -90,6 +99,11 @@ def copy_class(token: str, constructor: Callable[..., type], arguments: tuple[An
     if (cls := _classes_by_token.get(token)) is None:
         add_copied_classes({token: (cls := constructor(*arguments))})
     return cls
+
+
+def get_task_class_token(cls: type) -> str | None:
+    token = _tokens_by_class.get(cls, "")
+    return token if token.endswith(_TASK_TOKEN_SUFFIX) else None
 
 
 def create_empty_class(

@@ -16,6 +16,7 @@ from caravel.serialization.classes import (
     HEAP_TYPE_FLAG,
     create_empty_class,
     get_copied_class_token,
+    get_task_class_token,
     register_class,
     resolve_class,
 )
@@ -29,6 +30,7 @@ from caravel.serialization.reducers import (
     get_global_name,
     reduce_single_dispatch,
 )
+from caravel.serialization.task_classes import fill_task_class, load_task_class
 from caravel.serialization.task_state.sentinels import loaded_sentinels, reduce_loaded_sentinel
 from caravel.serialization.task_state.state_reducers import find_state_reducer
 
@@ -89,6 +91,10 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self._dynamic_function_reduce(evaluate_annotations(value))
 
     def _reduce_class(self, cls: type) -> Any:
+        if (token := get_task_class_token(cls)) is not None:
+            constructor, arguments, content, _, _, set_content = _reduce_by_value(cls)
+            arguments, state = (token, constructor, arguments), (set_content, content)
+            return load_task_class, arguments, state, None, None, fill_task_class
         if (token := get_copied_class_token(cls)) is not None:
             return resolve_class, (token,)
         return _reduce_with_cloudpickle(cls)

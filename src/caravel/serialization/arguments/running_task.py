@@ -15,6 +15,7 @@ class RunningTask:
         self.inputs: Sequence[object] = ()
         self.input_digests: Sequence[bytes] = ()  # Empty for an inline input.
         self.input_positions: dict[int, int] | None = None  # By `id`. Built on first use.
+        self.defined_classes: dict[str, type] = {}  # Those that it has bound, by token.
 
     def find_input_position(self, value: object) -> int | None:
         if self.input_positions is None:

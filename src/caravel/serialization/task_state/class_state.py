@@ -10,7 +10,12 @@ import typing
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.classes import copy_class, describe_class_layout, is_copied_class
+from caravel.serialization.classes import (
+    copy_class,
+    describe_class_layout,
+    get_task_class_token,
+    is_copied_class,
+)
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_registered_name
 from caravel.serialization.task_state.live_state import (
     get_active_state,
@@ -122,6 +127,8 @@ def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
     if definition is not None and is_copied_class(cls):
         definition[0](cls, definition[1])
     live_state = get_active_state()
+    if (token := get_task_class_token(cls)) is not None:
+        live_state.task_classes[token] = cls
     for name, value in attributes.items():
         live_state.assign_value(cls, sys.intern(name), value)
     remove_other_names(cls, names)

@@ -32,6 +32,7 @@ class LiveState:
         self.namespaces: list[dict[str, Any]] = []  # Those that have exactly the client's names.
         self.cached_results: list[object] = []
         self.instances: list[object] = []  # Arguments refer to these by index.
+        self.task_classes: dict[str, type] = {}  # Those that a task has defined, by token.
         self.resources: list[tuple[Any, object]] = []  # Each `Resource` and its value here.
         self.errors: list[Exception] = []  # Of the unavailable resources that a task has used.
         self._object_assignments: list[tuple[Owner, str, object]] = []  # No snapshot has them.
