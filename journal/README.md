@@ -112,4 +112,5 @@ entry's name.
 - [test-reliability](test-reliability.md): Intermittent test failures.
 - [final-check](final-check.md): The promises, up to 0.2.1.
 - [audit](audit.md): Code audits, up to 0.2.1.
+- [new-features-check](new-features-check.md): The features of 0.3.0, alone and combined.
 - [new-user-check](new-user-check.md): Following only the docs, before 0.3.0.

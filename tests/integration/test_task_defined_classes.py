@@ -8,6 +8,7 @@ import operator
 import pytest
 
 import caravel
+from tests.support import run_caravel
 
 ROW_OFFSET = 100
 
@@ -51,11 +52,14 @@ def test_classes_keep_their_identity_and_closures(client, cpus):
         assert rows == scale_rows(results) == list(range(100, 124, 2))
 
 
-def test_task_reads_its_own_class_from_a_nested_run(cluster, client):
+def test_task_reads_its_own_class_from_a_nested_run(cluster, client, tmp_path):
     def check_nested_result(cluster_file):
         cover_class = enum.Enum("Cover", "WATER")
         with caravel.connect(cluster_file) as nested_client:
             run = nested_client.submit(caravel.task(lambda: cover_class.WATER).bind())
             return run.result(60) is cover_class.WATER
 
-    assert client.submit(caravel.task(check_nested_result).bind(cluster.cluster_file)).result(60)
+    user_file = str(tmp_path / "ada.toml")
+    arguments = "user", "issue", "ada", "--output", user_file
+    run_caravel(*arguments, "--cluster", str(cluster.cluster_file))
+    assert client.submit(caravel.task(check_nested_result).bind(user_file)).result(60)
