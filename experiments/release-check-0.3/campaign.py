@@ -1,6 +1,6 @@
 """Usage: campaign.py [--object-storage] [--drains-only] [--wide] [--slow-store] HARNESS_OPTIONS
 
-Adds derived_load.py, drains, pauses of blob processes and a check for leaks to a campaign.
+Adds derived_load.py, drains, faults of child processes and a check for leaks to a campaign.
 """
 
 import argparse
@@ -55,6 +55,28 @@ def terminate_workers(cluster, generator):
     cluster.start_nodes(names)
 
 
+def choose_executors(cluster, generator):
+    """Return some of the cluster's executors, templates and fork servers."""
+    processes = []
+    for launcher in cluster._launchers.values():
+        for process in psutil.Process(launcher.process.pid).children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if "caravel.cluster.launcher_process" not in process.cmdline():
+                    processes.append(process)
+    fraction = generator.choice([0.1, 0.5, 1])
+    return generator.sample(processes, int(fraction * len(processes)))
+
+
+def kill_executors(cluster, generator):
+    signal_processes(processes := choose_executors(cluster, generator), signal.SIGKILL)
+    print("killed executors:", len(processes), flush=True)
+    time.sleep(3)  # Four crashes of one task fail its run.
+
+
+def pause_executors(cluster, generator):
+    pause_processes(choose_executors(cluster, generator), generator)
+
+
 def generate_wide_graph(generator, scale):
     width = generator.choice([16, 40, 120, 450])
     shapes = [graphs.build_fan_in, graphs.build_fork_join, graphs.build_reduction]
@@ -102,7 +124,7 @@ def run_campaign(cluster, settings, load_settings):
 
 
 if __name__ == "__main__":
-    faults.WORKER_FAULT_WEIGHTS[terminate_workers] = 6
+    faults.WORKER_FAULT_WEIGHTS |= {terminate_workers: 6, kill_executors: 8, pause_executors: 6}
     faults.STORE_FAULT_WEIGHTS[pause_blob_process] = 4
     harness.run_campaign = run_campaign
     parser = argparse.ArgumentParser(allow_abbrev=False)
