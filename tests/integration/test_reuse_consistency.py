@@ -7,45 +7,45 @@ import pytest
 
 import caravel
 
-NODE_COUNT = 12
+STEP_COUNT = 12
 
 
 def merge_lineages(lineages):
     merged = {}
     for lineage in lineages:
-        for node_index, value in lineage.items():
-            assert merged.setdefault(node_index, value) == value, "two values of one task"
+        for step_index, value in lineage.items():
+            assert merged.setdefault(step_index, value) == value, "two values of one task"
     return merged
 
 
 @caravel.task(retries=0)
-def compute_step(node_index, version, is_random, inputs):
+def compute_step(step_index, version, is_random, inputs):
     """Return the version and the random value of every ancestor, and padding against inlining."""
-    own_lineage = {node_index: (version, os.urandom(8 * is_random))}
+    own_lineage = {step_index: (version, os.urandom(8 * is_random))}
     return merge_lineages([own_lineage, *(lineage for lineage, _ in inputs)]), bytes(5000)
 
 
 @caravel.task(retries=0)
-def return_steps(node_index, version, is_random, inputs):
-    source = compute_step.bind(node_index + NODE_COUNT, 0, is_random, inputs)
+def return_steps(step_index, version, is_random, inputs):
+    source = compute_step.bind(step_index + STEP_COUNT, 0, is_random, inputs)
     checkpoint = compute_step.options(checkpoint=True).bind(-1, 0, False, [source])
-    return compute_step.bind(node_index, version, False, [checkpoint, source][: 1 + version % 2])
+    return compute_step.bind(step_index, version, False, [checkpoint, source][: 1 + version % 2])
 
 
 @pytest.mark.parametrize("seed", range(6))
 def test_result_has_every_edit_and_one_value_of_each_task(client, seed):
-    generator, run, versions = random.Random(seed), None, [0] * NODE_COUNT
+    generator, run, versions = random.Random(seed), None, [0] * STEP_COUNT
     definitions = [
         (
             generator.choice([compute_step, compute_step, return_steps]),
             generator.random() < 0.2,
             generator.sample(range(index), min(index, generator.randint(0, 3))),
         )
-        for index in range(NODE_COUNT)
+        for index in range(STEP_COUNT)
     ]
     reused_count = 0
     for _ in range(8):
-        versions[generator.randrange(NODE_COUNT)] += 1
+        versions[generator.randrange(STEP_COUNT)] += 1
         nodes = []
         for index, (function, is_random, input_indices) in enumerate(definitions):
             function = function.options(checkpoint=generator.random() < 0.3)
@@ -57,5 +57,5 @@ def test_result_has_every_edit_and_one_value_of_each_task(client, seed):
             assert run.get_info().failure.failure.kind == "digest_mismatch"
             run = run.retry()
         lineage = merge_lineages(lineage for lineage, _ in run.result(timeout=60))
-        assert all(lineage[key][0] == versions[key] for key in lineage.keys() & range(NODE_COUNT))
+        assert all(lineage[key][0] == versions[key] for key in lineage.keys() & range(STEP_COUNT))
     assert reused_count
