@@ -82,15 +82,21 @@ per task. One run per row on an idle 32-core machine, with 20 s of arrivals and 
 | Load | Executors per task | CPU ms per task | Outcome |
 |---|---|---|---|
 | 900 users, 3,200 tasks/s | 0.41 | 8.4 | Slowdown p50 1.9, p99 5.6; 51 GB |
+| 1 user, the uniform mix, 4,700 tasks/s | 0.10 | 3.5 | p50 1.08, p99 1.69; 53 GB |
+| 1 user, the uniform mix, 8,700 tasks/s | 0.05 | 3.2 | p50 1.38, p99 3.71; 56 GB |
+| 8 users, the uniform mix, 2,700 tasks/s | 0.38 | 8.3 | p50 1.25, p99 1.88; 52 GB |
 | 8 users, the uniform mix, 5,000 tasks/s | 0.36 | 9.0 | 3,000 tasks/s sustained; 50 GB |
 | 8 users, 15,000 tasks/s | | | A request for the list of workers timed out after 10 s |
+
+One user starts each executor once, so changes of client cost about 5 of the 8 ms. Workers take 1.5 to 1.8 ms
+of the rest.
 
 Eight users do not help, because a worker with 64 MB keeps one idle executor beyond its slots. In the last
 row, about 900 processes were runnable. The logs of the first 37 s had no election and no suspicion, and
 neither memory nor process IDs ran out; why that request timed out is not established. With workers at nice
 17 the benchmark did not finish in time either. Workers now poll a busy fork server less and wait longer
 before they repeat a request, which had no measurable effect on a copy of the overload on four cores. There,
-moving queued tasks took a third of the workers' Python time.
+moving queued tasks took 34% of the workers' Python time, updating transfers 18%, and starting tasks 9%.
 
 With an executor in every slot, which takes 4.4 s to start, a 5,000-way fan-out starts in 228 ms (187 to 237)
 against a goal of 100.
