@@ -17,6 +17,8 @@ MOVE_HORIZON_S = 2.0
 # Long ranges keep subtrees on one worker, but set workers far apart in the depth-first order.
 MAX_BATCH_TASKS_PER_SLOT = 16
 MAX_CUT_SHIFT = 8
+# With fewer tasks per slot, even queue lengths matter more than whole subtrees.
+MIN_SUBTREE_TASKS_PER_SLOT = 4
 # A fan-out of more tasks than this share of the slots queues anyway, so siblings stay together.
 WHOLE_GROUP_SHARE = 0.5
 MAX_COMPARED_COPY_COUNT = 8
@@ -65,15 +67,51 @@ def assign_tickets(
                     selected, min_cost_s = candidate, cost_s
         stop = position + 1
         if selected is not None:
-            batch_count = _count_batch(selected, profile, (len(tickets) - stop) / total_slot_count)
+            tasks_per_slot = (len(tickets) - stop) / total_slot_count
+            batch_count = _count_batch(selected, profile, tasks_per_slot)
             max_stop = _align_cut(tickets, position, position + batch_count, can_extend)
-            while stop < max_stop and tickets[stop].profile_index == ticket.profile_index:
-                stop += 1
+            stop = _find_profile_end(tickets, stop, max_stop)
+            if stop == max_stop and tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT:
+                max_stop = _find_profile_end(tickets, stop, min(stop + batch_count, len(tickets)))
+                stop = _find_subtree_boundary(tickets, stop, max_stop)
             for item in profile.inputs:
                 if item.reader_count > 1 and item.task_index not in selected.input_indices:
                     readers.setdefault(item.task_index, []).append(selected)
             selected.add_tickets(tickets[position:stop], profile, cost_model)
         previous, previous_join_index, position = selected, tickets[stop - 1].join_index, stop
+
+
+def defragment_tickets(tickets: Sequence[Ticket], candidates: Sequence[Candidate]) -> None:
+    """Reassign the interchangeable `tickets` of `candidates` as one contiguous range each.
+
+    Interleaved ranges split a subtree at every cut, and its outputs stay in memory until both
+    workers have reached it. Each candidate keeps at least half of its ticket count.
+    """
+    recipients = [candidate for candidate in candidates if candidate.tickets]
+    counts = [len(candidate.tickets) for candidate in recipients] + [0]
+    start = min_cut = 0
+    for index, candidate in enumerate(recipients):
+        min_cut += counts[index]
+        stop = _find_subtree_boundary(tickets, min_cut, min_cut + counts[index + 1] // 2)
+        candidate.tickets, start = list(tickets[start:stop]), stop
+
+
+def _find_subtree_boundary(tickets: Sequence[Ticket], min_cut: int, max_cut: int) -> int:
+    """Return the first cut from `min_cut` to `max_cut` that follows the deepest subtree.
+
+    Tasks are indexed depth first, so the index gap at a cut grows with the joins that end there.
+    """
+    return max(
+        range(min_cut, min(max_cut + 1, len(tickets))),
+        key=lambda cut: tickets[cut].task_index - tickets[cut - 1].task_index,
+        default=min_cut,
+    )
+
+
+def _find_profile_end(tickets: Sequence[Ticket], stop: int, max_stop: int) -> int:
+    while stop < max_stop and tickets[stop].profile_index == tickets[stop - 1].profile_index:
+        stop += 1
+    return stop
 
 
 def _count_batch(candidate: Candidate, profile: TaskProfile, tasks_per_slot: float) -> int:

@@ -8,7 +8,12 @@ from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_REPORTED_BACKLOG
 from caravel.protocol.placement import Load, TaskProfile, Ticket, list_task_epochs
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
-from caravel.worker.scheduling.assignment import assign_tickets, count_surplus_tasks
+from caravel.worker.scheduling.assignment import (
+    MIN_SUBTREE_TASKS_PER_SLOT,
+    assign_tickets,
+    count_surplus_tasks,
+    defragment_tickets,
+)
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
@@ -34,6 +39,9 @@ from caravel.worker.scheduling.tasks import (
 # The tasks that move are chosen from the surplus at the end of a queue, and this many more.
 EXTRA_MOVABLE_TASK_COUNT = 32
 PAST_WAIT_SHARE = 1.0
+# Workers' first duration estimates differ widely, and a moved range interrupts the recipient's
+# subtree. So a wide run's queued tasks move only to peers with at most this many tasks per slot.
+MAX_RECIPIENT_TASKS_PER_SLOT = 32
 
 
 class Placer:
@@ -142,6 +150,8 @@ class Placer:
         if owner.estimate_wait_s() < 2 * MOVE_COST_S:
             return
         peers, task_count = self._list_candidates(run, loads, run.deadline_s), len(run.queued_tasks)
+        if run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT:
+            peers = [peer for peer in peers if not _has_long_queue(peer.load, run.deadline_s)]
         task_work_s = run.estimate_queued_work_s() / task_count
         surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s)
         if not (surplus_count := min(surplus_count, MAX_CLAIM_TICKET_COUNT)):
@@ -216,6 +226,9 @@ class Placer:
         )
         self._exclude_other_cpu_types(profiles, peers)
         assign_tickets(tickets, profiles, candidates, owner, cost_model)
+        is_wide_run = run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT
+        if owner and is_wide_run and all(profile == profiles[0] for profile in profiles):
+            defragment_tickets(tickets, [owner, *peers])
         self._send_delegations(run, peers)
         return {ticket.task_index for peer in peers for ticket in peer.tickets}
 
@@ -243,6 +256,12 @@ class Placer:
         if delegations:
             self.delegation_count += 1
             self._host.send_to_store(run.shard_index, Delegate(run.run_id, delegations, is_pinned))
+
+
+def _has_long_queue(load: Load, deadline_s: float) -> bool:
+    max_deadline_s = deadline_s * DEADLINE_TOLERANCE
+    slot_count = sum(item.slot_count for item in load.backlogs if item.deadline_s <= max_deadline_s)
+    return slot_count > MAX_RECIPIENT_TASKS_PER_SLOT * load.slot_count
 
 
 def _build_profile(run: LocalRun, spec: TaskSpec) -> TaskProfile:
