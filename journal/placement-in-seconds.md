@@ -140,3 +140,9 @@ The no-op rate includes all changes of this release: worker, leader and executor
 worker had no function above 7%, and one pass over them gained 1 to 2 µs.
 
 In `flood.py`, six small runs beside a flood of tasks of up to 10 s had slowdowns of 1.1 to 1.63.
+
+## Peak memory of a reduction
+
+- **Problem:** 2,000 outputs, arity 4, 2 workers x 2 slots, 6 clusters at once on 8 cores. A run's peak was 41 outputs at the median and 77 at most in 24 runs (0.2.1: 22 and 24). Batches and rebalancing split subtrees between workers, and moved ranges interrupted the recipient's subtree.
+- **Changes, cumulative (median, maximum):** batches end at subtree boundaries: 35, 54 in 12 runs; moved tasks form contiguous subtrees: 27, 45 in 24; no move to a peer with over 32 queued tasks per slot: 26, 39 in 48. The model's p50 stayed 1.22 on seeds 1, 2 and 8, with generated shapes only.
+- **Not kept:** batches of 256 tasks per slot gave 37, 71 alone (12 runs), and 28, 40 with all three changes (24 runs).
