@@ -1,3 +1,4 @@
+import re
 import sys
 import tarfile
 
@@ -5,10 +6,15 @@ import pytest
 
 import caravel
 from caravel.cluster.provisioning import create_cluster, remove_cluster_directory
+from caravel.configuration.cluster_file import save_cluster_config
 from caravel.transport.addresses import bind_socket, join_address
 from tests.fixtures import store_directory as fixture
 
 ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("store-*.tar.xz"))
+
+
+def parse_release(name):
+    return tuple(map(int, re.search(r"store-(\d+)\.(\d+)", name).groups()))
 
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
@@ -16,7 +22,11 @@ def cluster(request, tmp_path):
     directory = tmp_path / "cluster"
     reservation = bind_socket("127.0.0.1:0")
     request.addfinalizer(reservation.close)
-    create_cluster(directory, [[join_address(*reservation.getsockname())]], use_tls=False)
+    config = create_cluster(directory, [[join_address(*reservation.getsockname())]], use_tls=False)
+    if parse_release(request.param.name) >= (0, 3):
+        # Since 0.3.0 the log has the replica's address, which only a higher version replaces.
+        config.address_version += 1
+        save_cluster_config(config, directory / "cluster.toml")
     with tarfile.open(request.param) as archive:
         # `extractall` has no `filter` parameter before Python 3.11.4.
         archive.extraction_filter = lambda member, _: member
@@ -31,8 +41,11 @@ def test_an_archive_exists():
 
 
 def test_store_of_a_release_serves_its_results_and_finishes_its_run(client, request):
+    # A key without a graph fingerprint matches any graph.
+    has_fingerprints = parse_release(request.node.name) >= (0, 3)
+    outputs = fixture.build_outputs() if has_fingerprints else fixture.bind_call(int)
     for name in ("before-snapshot", "after-snapshot"):
-        run = client.submit(fixture.bind_call(int), idempotency_key=name)
+        run = client.submit(outputs, idempotency_key=name)
         assert run.result(timeout=60) == fixture.EXPECTED_OUTPUTS
         assert [task.name for task in run.list_tasks()] == ["len", "mul", "mul"]
 

@@ -25,7 +25,7 @@ def replay_log(entries, is_leader=False):
         yield state, checksum
 
 
-@pytest.fixture(scope="module", params=["0.2.1"])
+@pytest.fixture(scope="module", params=["0.2.1", "0.3.0"])
 def release_logs(request):
     path = LOG_DIRECTORY / f"logs-{request.param}.msgpack.xz"
     return msgpack.decode(lzma.decompress(path.read_bytes()))
@@ -61,7 +61,6 @@ def test_retuned_constants_change_no_replicated_state(release_logs, monkeypatch,
     expected_states = encode_states(is_leader=False)
     packages = pkgutil.walk_packages(caravel.store.__path__, "caravel.store.")
     for module in [
-        limits,
         limits,
         *(importlib.import_module(item.name) for item in packages),
     ]:
