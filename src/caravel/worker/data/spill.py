@@ -101,7 +101,10 @@ class SpillDirectory:
             return cancelled
         buffer.retain()
         future = asyncio.get_running_loop().run_in_executor(self._threads, function)
-        future.add_done_callback(lambda _: buffer.release())
+        if future.done():  # Possible in Python 3.14; the caller would resume before a callback.
+            buffer.release()
+        else:
+            future.add_done_callback(lambda _: buffer.release())
         return asyncio.shield(future)
 
     def close(self) -> None:
