@@ -8,6 +8,7 @@ import operator
 import pytest
 
 import caravel
+from caravel.serialization.values import serialize_value
 from tests.support import run_caravel
 
 ROW_OFFSET = 100
@@ -63,3 +64,64 @@ def test_task_reads_its_own_class_from_a_nested_run(cluster, client, tmp_path):
     arguments = "user", "issue", "ada", "--output", user_file
     run_caravel(*arguments, "--cluster", str(cluster.cluster_file))
     assert client.submit(caravel.task(check_nested_result).bind(user_file)).result(60)
+
+
+@caravel.task
+def create_pairs(factor, returns_graph):
+    class Cover(enum.Enum):
+        WATER = 1
+
+    @dataclasses.dataclass
+    class Tile:
+        row: int
+
+        def scale_row(self):
+            return self.row * factor
+
+    def create_pair():
+        return Cover.WATER, Tile(2)
+
+    return [caravel.task(create_pair).bind() if returns_graph else create_pair() for _ in range(2)]
+
+
+@caravel.task
+def forward_through_graph(pair):
+    return caravel.task(tuple).bind(pair)
+
+
+@pytest.mark.parametrize("returns_graph", [False, True])
+def test_inputs_and_outputs_share_a_class(client, returns_graph):
+    pairs = create_pairs.bind(3, returns_graph)
+    first, second = (caravel.task(operator.getitem).bind(pairs, index) for index in range(2))
+    third = forward_through_graph.bind(second)
+    checks = [caravel.task(operator.eq).bind(first, other) for other in (second, third)]
+    *outputs, results = client.submit([first, second, third, checks]).result(60)
+    assert results == [True, True]
+    assert outputs[0] == outputs[1] == outputs[2]
+
+
+@pytest.mark.parametrize("returns_graph", [False, True])
+def test_classes_with_different_closures_are_not_merged(client, returns_graph):
+    scale = caravel.task(lambda outputs: [pairs[0][1].scale_row() for pairs in outputs])
+    node = scale.bind([create_pairs.bind(factor, returns_graph) for factor in range(3)])
+    assert client.submit(node).result(60) == [0, 2, 4]
+
+
+def test_equal_executions_give_equal_bytes():
+    def serialize_member():
+        return b"".join(serialize_value(enum.Enum("Cover", "WATER").WATER))
+
+    assert serialize_member() == serialize_member()
+
+
+def test_defining_executor_gives_the_bytes_of_other_executors(client):
+    def build_graph():
+        window_class = collections.namedtuple("Window", "row")
+        tile_class = dataclasses.make_dataclass("Tile", ["window"])
+
+        def serialize_tile():
+            return b"".join(serialize_value(tile_class(window_class(1))))
+
+        return [caravel.task(serialize_tile, cpus=cpus).bind() for cpus in (1, 1, 1, 2)]
+
+    assert len(set(client.submit(caravel.task(build_graph).bind()).result(60))) == 1

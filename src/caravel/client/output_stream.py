@@ -9,6 +9,7 @@ from caravel.graph.metadata import import_run_classes, iterate_leaves, load_resu
 from caravel.protocol.client_messages import RunResult
 from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference
+from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.values import deserialize_value
 
 if TYPE_CHECKING:
@@ -27,6 +28,7 @@ class OutputStream:
         self._result: RunResult | None = None
         self._metadata = b""
         self._position = 0
+        self._class_scope = ClassScope()
         self._seen_indices: set[int] = set()
         self._pending_outputs = collections.deque[OutputReference]()
         self._paths = collections.defaultdict[int, list[OutputPath]](list)
@@ -48,7 +50,7 @@ class OutputStream:
         return await self._run.download_outputs(self._result, outputs, self._deadline)
 
     def load_batch(self, batch: DownloadedResult) -> list[tuple[OutputPath, Any]]:
-        with explain_deserialization_error(self._run.id):
+        with explain_deserialization_error(self._run.id), self._class_scope:
             if batch.serialized_outputs and not self._paths:
                 import_run_classes(self._metadata)
                 for path, task_index in iterate_leaves(load_result_shape(self._metadata)):

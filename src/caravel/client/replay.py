@@ -18,6 +18,7 @@ from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.arguments.decoder import load_arguments
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
+from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -131,7 +132,8 @@ class TaskReplay:
         with isolate_state(), enter_environment(environment):
             function.import_modules()
             call = function.prepare_call()
-            inputs = [deserialize_value(self._outputs[index]) for index in task.input_indices]
+            with ClassScope():
+                inputs = [deserialize_value(self._outputs[index]) for index in task.input_indices]
             literals = [memoryview(blobs[blob_id]) for blob_id in task.literal_blob_ids]
             positional, keywords = load_arguments(task.arguments, inputs, literals)
             yield functools.partial(call, *positional, **keywords)

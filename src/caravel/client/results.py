@@ -23,6 +23,7 @@ from caravel.protocol.run_data_limits import MAX_REPORTED_CALL_COUNT
 from caravel.protocol.task_warnings import get_warning_class_name, parse_warnings
 from caravel.serialization.arguments.previews import preview_arguments
 from caravel.serialization.reducers import get_global_name
+from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.values import deserialize_value
 
 _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?!    )', re.MULTILINE)
@@ -54,7 +55,7 @@ class DownloadedResult:
             raise build_run_failed_error(self.result, self.failures)
 
     def _deserialize_outputs(self) -> dict[int, Any]:
-        with explain_deserialization_error(self.result.info.id):
+        with explain_deserialization_error(self.result.info.id), ClassScope():
             import_run_classes(self.result.metadata)
             return {
                 output.task_index: deserialize_value(self.serialized_outputs[output.task_index])

@@ -38,6 +38,8 @@ from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.classes import release_defined_classes
+from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.values import deserialize_value, serialize_output
 
 
@@ -153,17 +155,10 @@ class Executor:
                     payload_size += literal.size
             if payload_size:
                 self.heap.prepare_heap(payload_size)
-            values: list[object] = []
-            for source in task.inputs:
-                if isinstance(source, int):
-                    value = deserialize_value(self._channel.read_bytes(source))
-                else:
-                    value = self._reader.load_value(source)
-                # Each source is freed at once, so that a wide join needs memory for one copy only.
-                task.inputs[len(values)] = b""
-                values.append(value)
-            literals = self._read_literals(task) if task.literals else []
-            args, kwargs = load_arguments(task.arguments, values, literals)
+            with ClassScope():
+                values = self._load_inputs(task)
+                literals = self._read_literals(task) if task.literals else []
+                args, kwargs = load_arguments(task.arguments, values, literals)
             if seed_tracker.needs_reseed():  # By an earlier task, or by an import above.
                 seed_tracker.reseed_generators()
             error_prefix = ""
@@ -206,7 +201,19 @@ class Executor:
             return TaskFailed(build_failure(kind, error, error_prefix))
         finally:
             running_task.inputs, running_task.input_positions = (), None
-            running_task.defined_classes.clear()
+            release_defined_classes()
+
+    def _load_inputs(self, task: ExecuteTask) -> list[object]:
+        values: list[object] = []
+        for source in task.inputs:
+            if isinstance(source, int):
+                value = deserialize_value(self._channel.read_bytes(source))
+            else:
+                value = self._reader.load_value(source)
+            # Each source is freed at once, so that a wide join needs memory for one copy only.
+            task.inputs[len(values)] = b""
+            values.append(value)
+        return values
 
     def _serialize_graph(self, result: object) -> bytes:
         # Most executors never need the compiler, whose import takes milliseconds.

@@ -6,14 +6,19 @@ one representative of its value. A persistent ID is therefore the object itself.
 """
 
 import datetime
+import enum
 import functools
 import importlib
+import itertools
 import marshal
 import pickle
 import sys
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 from typing import Any
 
+import xxhash
+
+from caravel.serialization.classes import TASK_TOKEN_SUFFIX, loaded_class_tokens
 from caravel.serialization.columns import (
     MARSHAL_VERSION,
     MIN_COLUMN_LENGTH,
@@ -163,6 +168,8 @@ class ValuePickler(CanonicalPickler):
         super().__init__(references)
         self._encoder = ColumnEncoder(flattens_mutable_items)
         self._first_collections: dict[Hashable, _LargeCollection | None] = {}
+        self._class_tokens: dict[type, str] = {}
+        self._unused_tokens: dict[str, Iterator[str]] = {}
 
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
@@ -189,6 +196,18 @@ class ValuePickler(CanonicalPickler):
             return reduction
         return super().reducer_override(value)
 
+    def _assign_class_token(self, cls: type) -> str | None:
+        if token := loaded_class_tokens.get(cls) or self._class_tokens.get(cls):
+            return token
+        if _has_identity_constants(cls):
+            return None
+        # The digest covers closures, and is equal in equal executions. The index separates the
+        # equal classes of one value.
+        prefix = f"{cls.__name__}-{_ClassDigestPickler(None, False).compute_digest(cls)}"
+        tokens = (f"{prefix}-{index}{TASK_TOKEN_SUFFIX}" for index in itertools.count())
+        self._class_tokens[cls] = next(self._unused_tokens.setdefault(prefix, tokens))
+        return self._class_tokens[cls]
+
     def _replace_collection(self, value: Any) -> object:
         if len(value) < MIN_COLUMN_LENGTH:
             return super()._replace_collection(value)
@@ -206,6 +225,31 @@ class ValuePickler(CanonicalPickler):
             self._first_collections[summary] = None
             self._representatives[cls, self._build_key(first_collection.items)] = first_collection
         return self._representatives.setdefault((cls, self._build_key(items)), collection)
+
+
+class _ClassDigestPickler(ValuePickler):
+    def _assign_class_token(self, cls: type) -> str | None:
+        return loaded_class_tokens.get(cls)
+
+    def compute_digest(self, cls: type) -> str:
+        self.dump(cls)
+        hasher = xxhash.xxh3_128(b"".join(self.chunks))
+        for buffer in self.buffers:
+            hasher.update(xxhash.xxh3_128_digest(buffer))
+        return hasher.hexdigest()
+
+
+def _has_identity_constants(cls: type) -> bool:
+    """Return whether a copy of an instance could not equal the constant of a shared `cls`."""
+    if issubclass(cls, enum.Enum):
+        constants = [member._value_ for member in cls.__members__.values()]
+    else:
+        constants = [item for item in vars(cls).values() if type(item) is cls]
+    identity_hash: object = object.__hash__
+    return any(
+        item is not None and not isinstance(item, type) and type(item).__hash__ is identity_hash
+        for item in constants
+    )
 
 
 def _wrap_buffer(data: memoryview) -> object:

@@ -26,13 +26,15 @@ from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 HEAP_TYPE_FLAG = 1 << 9
-_TASK_TOKEN_SUFFIX = "-task"
+TASK_TOKEN_SUFFIX = "-task"
 _NATIVE_TYPE_FLAGS = 1 << 7 | 1 << 8  # Py_TPFLAGS_DISALLOW_INSTANTIATION and _IMMUTABLETYPE.
 
 _tokens_by_class: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
 _classes_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 _copied_classes = weakref.WeakSet[type]()  # Those that an executor has created from definitions.
 _registration_lock = threading.Lock()
+# The classes that were created from outputs. Each keeps its token in later outputs and graphs.
+loaded_class_tokens = weakref.WeakKeyDictionary[type, str]()
 
 
 def describe_class_layout(cls: type) -> str:
@@ -51,13 +53,15 @@ def describe_class_layout(cls: type) -> str:
 
 def register_class(cls: type) -> str:
     """Return the token that resolves to `cls` here. Equal programs give equal tokens."""
-    if (token := _tokens_by_class.get(cls)) is not None:
-        return token
-    if running_task.run_id is not None:
+    if running_task.run_id is not None and cls not in _tokens_by_class:
         # Other executors run the same definition with other closures, so the token must be unique.
-        token = f"{cls.__name__}-{uuid.uuid4().hex}{_TASK_TOKEN_SUFFIX}"
-        _classes_by_token[token] = running_task.defined_classes[token] = cls
-        return _tokens_by_class.setdefault(cls, token)
+        unique_token = f"{cls.__name__}-{uuid.uuid4().hex}{TASK_TOKEN_SUFFIX}"
+        task_token = _tokens_by_class.setdefault(cls, loaded_class_tokens.get(cls, unique_token))
+        running_task.defined_classes[task_token] = cls
+    if (token := _tokens_by_class.get(cls)) is not None:
+        if token not in _classes_by_token:
+            _classes_by_token[token] = running_task.defined_classes[token] = cls
+        return token
     methods = [
         (name, item.__code__.co_code, item.__code__.co_names, _list_literals(item.__code__))
         for name, item in vars(cls).items()
@@ -70,6 +74,14 @@ def register_class(cls: type) -> str:
         token = next(item for item in tokens if item not in _classes_by_token)
         _classes_by_token[token] = cls
         return _tokens_by_class.setdefault(cls, token)
+
+
+def release_defined_classes() -> None:
+    """Make later tasks use copies, as in other executors: an original pickles to other bytes."""
+    while running_task.defined_classes:
+        token, cls = running_task.defined_classes.popitem()
+        if _classes_by_token.get(token) is cls:
+            del _classes_by_token[token]
 
 
 def _list_literals(code: types.CodeType) -> list[object]:
@@ -103,7 +115,7 @@ def copy_class(token: str, constructor: Callable[..., type], arguments: tuple[An
 
 def get_task_class_token(cls: type) -> str | None:
     token = _tokens_by_class.get(cls, "")
-    return token if token.endswith(_TASK_TOKEN_SUFFIX) else None
+    return token if token.endswith(TASK_TOKEN_SUFFIX) else None
 
 
 def create_empty_class(

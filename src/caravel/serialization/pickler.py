@@ -91,13 +91,20 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self._dynamic_function_reduce(evaluate_annotations(value))
 
     def _reduce_class(self, cls: type) -> Any:
-        if (token := get_task_class_token(cls)) is not None:
-            constructor, arguments, content, _, _, set_content = _reduce_by_value(cls)
-            arguments, state = (token, constructor, arguments), (set_content, content)
-            return load_task_class, arguments, state, None, None, fill_task_class
-        if (token := get_copied_class_token(cls)) is not None:
-            return resolve_class, (token,)
-        return _reduce_with_cloudpickle(cls)
+        if (token := get_task_class_token(cls)) is None:
+            if (token := get_copied_class_token(cls)) is not None:
+                return resolve_class, (token,)
+            if not is_class_pickled_by_value(cls):
+                return cloudpickle.Pickler.reducer_override(None, cls)
+            if (token := self._assign_class_token(cls)) is None:
+                return _reduce_by_value(cls)
+        constructor, arguments, content, _, _, set_content = _reduce_by_value(cls)
+        arguments, state = (token, constructor, arguments), (set_content, content)
+        return load_task_class, arguments, state, None, None, fill_task_class
+
+    def _assign_class_token(self, cls: type) -> str | None:
+        """Return the identity of an unregistered `cls`, or None if each load creates a copy."""
+        return None
 
 
 def is_class_pickled_by_value(cls: type) -> bool:
