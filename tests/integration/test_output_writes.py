@@ -17,10 +17,10 @@ MEMORY_LIMIT = 16 * MIB
 
 @pytest.fixture(scope="module")
 def client():
-    with (
-        caravel.LocalCluster(workers=2, slots=2, memory_limit=MEMORY_LIMIT) as cluster,
-        cluster.connect() as client,
-    ):
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)  # It would hide a missing flush.
+        cluster = caravel.LocalCluster(workers=2, slots=2, memory_limit=MEMORY_LIMIT)
+    with cluster, cluster.connect() as client:
         yield client
 
 

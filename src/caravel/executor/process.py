@@ -189,6 +189,7 @@ class Executor:
             if destination is None or destination.size < size:
                 destination = self._allocate_output(size)
             destination.size = size
+            self._flush_streams()  # A kill during the write would lose an unterminated log line.
             digest = self._writer.write_output(segments, destination)
             return TaskSucceeded(digest, size, None, started_at, duration_s, False, is_graph)
         except BaseException as error:
