@@ -14,7 +14,7 @@ import caravel
 from tests.support import wait_until
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
-LANDSAT_PATH = PROJECT_DIRECTORY.parent / "shared" / "data" / "L7_ETMs.tif"
+LANDSAT_PATH = os.environ.get("CARAVEL_LANDSAT_SCENE")
 
 
 @pytest.fixture(params=["generated", "landsat"])
@@ -22,9 +22,9 @@ def scene_path(request, tmp_path):
     if request.param == "generated":
         generate_scene(tmp_path / "scene.tif", 350)
         return str(tmp_path / "scene.tif")
-    if not LANDSAT_PATH.exists():
-        pytest.skip(f"{LANDSAT_PATH.name} is absent")
-    return str(LANDSAT_PATH)
+    if not LANDSAT_PATH:
+        pytest.skip("set CARAVEL_LANDSAT_SCENE to inst/tif/L7_ETMs.tif of r-spatial/stars")
+    return os.path.abspath(LANDSAT_PATH)
 
 
 def test_tile_edges_leave_no_trace(scene_path):
