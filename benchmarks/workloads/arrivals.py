@@ -7,6 +7,7 @@ import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from benchmarks.workloads import functions, shapes
 from benchmarks.workloads.mixes import MIXES, interpolate_logarithmically
@@ -39,11 +40,12 @@ def generate_arrivals(
     generator = random.Random(seed)
     shape_weights, build_workflow = MIXES[mix_name]
     user_weights = list(itertools.accumulate(1 / rank for rank in range(1, user_count + 1)))
-    trace_paths = sorted(shapes.TRACE_DIRECTORY.glob("*.json"))
+    trace_directory = shapes.TRACE_DIRECTORY
+    trace_paths = sorted(Path(trace_directory).glob("*.json")) if trace_directory else []
     if not trace_paths:
         logging.warning(
-            "trace_directory=%s has no traces; the mix has generated shapes only and a lower p99",
-            shapes.TRACE_DIRECTORY,
+            "CARAVEL_TRACES=%r has no traces; the mix has generated shapes only and a lower p99",
+            trace_directory,
         )
     mean_run_size = (max_run_size - MIN_RUN_SIZE) / math.log(max_run_size / MIN_RUN_SIZE)
     arrivals, time_s = [], 0.0

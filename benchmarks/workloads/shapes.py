@@ -9,10 +9,7 @@ from pathlib import Path
 
 Shape = list[list[int]]
 
-TRACE_DIRECTORY = Path(
-    os.environ.get("CARAVEL_TRACES")
-    or Path(__file__).parents[3] / "shared" / "data" / "wfinstances"
-)
+TRACE_DIRECTORY = os.environ.get("CARAVEL_TRACES", "")
 MOSAIC_ARITY = 8
 WIDE_JOIN_ARITY = 500
 SHUFFLE_GROUP_SIZE = 8
