@@ -1,7 +1,22 @@
 # Independent check of 0.3.0
 
-By a model that wrote none of the system. No history lost data, gave a wrong result or logged a traceback.
-There were [four findings](#findings), none of them a broken promise.
+By a model that wrote none of the system. No history under faults lost data or gave a wrong result. Of the
+[eight findings](#findings), three concern classes that are defined inside a task, and two of those were wrong results.
+
+## Repeated check, on 865f314
+
+| | Faults | Runs | Executions | Derived | Taken over / restored | Longest run |
+|---|---|---|---|---|---|---|
+| Partitions, frequent snapshots | 60 | 683 | 13,676 | 146 | 247 / 210 | 20 s |
+| Object storage | 30 | 326 | 6,151 | 101 | 59 / 92 | 23 s |
+| Payloads to 60 MB, 64 MiB limit | 30 | 230 | 4,306 | 115 | 106 / 28 | 34 s |
+| Wide joins, partitions | 30 | 49 | 7,998 | 107 | 48 / 337 | 16 s |
+| 5 busy replicas, 25 ms syncs, partitions | 30 | 295 | 5,392 | 80 | 31 / 16 | 17 s |
+| Drains only | | 333 | 7,099 | 120 | 0 / 0 | 28 s |
+
+The checker's only report is one traceback (finding 8). These histories shared 12 cores with the rest of the check.
+Also passed: 15 permanent faults (1,936 runs), the operator's steps (793 runs), the upgrade (64 unfinished runs),
+0.2.1's programs, and 1,000 seeds of each simulator scenario from 3,200,000 on. The VMs were not repeated.
 
 ## Promises
 
@@ -66,6 +81,16 @@ the derived load that also happens without a fault, after `reuse` or `retry`. `r
 Two more histories are incomplete. Their retained outputs filled a 24 GB disk that all nodes shared, 69 runs
 failed with the documented `StorageFullError`, and both were stopped. None of their 1,798 completed runs was wrong.
 
+`harness peak` ran on 78d94e0 with 150 workers, once each and without the workflow traces:
+
+| | Offered tasks/s | Faults | Recorded runs | Longest run | Slowdown of the mix, p50 / p99 |
+|---|---|---|---|---|---|
+| An idle 32-core machine | 1,975 | 14 | 1,772 | 10 s | 3.3 / 9.5 |
+| The same with stalls | 1,475 | 7 | 787 | 12 s | 3.2 / 14.4 |
+| Beside test suites, at a load average of 480 | | 9 | 338 | 78 s | **Failed:** no leader for 10 s |
+
+No recorded run had a violation. In the last row, a replica waited 119 s for 18 s of CPU, and each shard had 11 terms.
+
 Under the 15 permanent faults all 1,950 runs ended, the longest after 21 s with workers cut off from each other.
 `experiments/replacement-check/operate.py` replaced every machine under 0.2.1, upgraded, and then ran nine steps
 with returning machines, deleted files, power failures and growth to 5 replicas: 799 runs, all correct.
@@ -86,6 +111,10 @@ runs unchanged, as does its `satellite_maps.py`.
 | 2 | `raft` seed 3,100,646 converges after 36 s, and the limit is 30 s. With one entry in flight and 40 ms syncs it replicates 13 entries/s, and a learner needs 263. | **Open.** It is slow, not stuck. The limit is unchanged. |
 | 3 | Twice, a healthy replica counted a missing blob file in `caravel_store_blob_failures_total`, on which operators alert. By the code, a relay read a blob that had been removed. | Fixed in b47392d. |
 | 4 | Two simulated scheduling tests had become weaker. | Restored; see below. |
+| 5 | **A wrong result, also in 0.2.1.** Each input loaded its own copy of a class that a task had defined, so equal enum members compared unequal at a join. | Fixed in 865f314, except for constants that compare by identity. |
+| 6 | A deterministic task of a returned graph failed with `DigestMismatch` after a worker's loss, if its output had a class that the parent defined. | Fixed in 865f314. |
+| 7 | **A wrong result from that fix.** A loaded class keeps its token after a task changes it. Two branches set `type(value).scale` to 2 and 3, and their join reads `[2, 2]`. 0.2.1 gives `[2, 3]`. | **Open on 865f314.** |
+| 8 | If the root template is killed during a request, Python 3.11 logs the registry's cancelled handler with a traceback. No run failed. | **Open on 865f314.** |
 
 ## Changed tests
 
@@ -110,5 +139,7 @@ defect. 966b126 uses a pipeline that large batches already used. A busy notice (
 check-quorum and reconnection timers, and counts toward no vote, commit or read. One busy follower can keep a
 leader without a quorum from stepping down, for as long as it is busy.
 
-Not covered: object storage and replaced machines on separate VMs, Dask collections under random faults, clock
+Reading 4c72d13, 5931dee, e4c1b8a and 11e4d91 found no defect, and 100 random deep graphs gave their direct results.
+
+Not covered: recorded histories at 1,000 workers or 15,000 tasks/s, object storage and replaced machines on separate VMs, Dask collections under random faults, clock
 skew, and a soak.
