@@ -107,6 +107,27 @@ def test_classes_with_different_closures_are_not_merged(client, returns_graph):
     assert client.submit(node).result(60) == [0, 2, 4]
 
 
+def test_classes_that_successors_change_differently_are_not_merged(client):
+    @caravel.task
+    def create_settings():
+        class Settings:
+            scale = 1
+            offsets = []
+
+        return Settings()
+
+    @caravel.task
+    def change_settings(settings, scale, offset):
+        type(settings).scale = scale
+        settings.offsets.append(offset)
+        return settings
+
+    read_settings = caravel.task(lambda items: [(item.scale, *item.offsets) for item in items])
+    expected = [(2, 0), (3, 0), (1, 4), (1, 5)]
+    nodes = [change_settings.bind(create_settings.bind(), *values) for values in expected]
+    assert client.submit(read_settings.bind(nodes)).result(60) == expected
+
+
 def test_equal_executions_give_equal_bytes():
     def serialize_member():
         return b"".join(serialize_value(enum.Enum("Cover", "WATER").WATER))

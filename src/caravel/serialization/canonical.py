@@ -18,7 +18,11 @@ from typing import Any
 
 import xxhash
 
-from caravel.serialization.classes import TASK_TOKEN_SUFFIX, loaded_class_tokens
+from caravel.serialization.classes import (
+    TASK_TOKEN_SUFFIX,
+    loaded_class_digests,
+    loaded_class_tokens,
+)
 from caravel.serialization.columns import (
     MARSHAL_VERSION,
     MIN_COLUMN_LENGTH,
@@ -197,13 +201,16 @@ class ValuePickler(CanonicalPickler):
         return super().reducer_override(value)
 
     def _assign_class_token(self, cls: type) -> str | None:
-        if token := loaded_class_tokens.get(cls) or self._class_tokens.get(cls):
+        if token := self._class_tokens.get(cls):
             return token
-        if _has_identity_constants(cls):
+        if cls not in loaded_class_tokens and _has_identity_constants(cls):
             return None
+        digest = compute_class_digest(cls)
+        if cls in loaded_class_tokens and loaded_class_digests.get(cls, digest) == digest:
+            return loaded_class_tokens[cls]
         # The digest covers closures, and is equal in equal executions. The index separates the
         # equal classes of one value.
-        prefix = f"{cls.__name__}-{_ClassDigestPickler(None, False).compute_digest(cls)}"
+        prefix = f"{cls.__name__}-{digest}"
         tokens = (f"{prefix}-{index}{TASK_TOKEN_SUFFIX}" for index in itertools.count())
         self._class_tokens[cls] = next(self._unused_tokens.setdefault(prefix, tokens))
         return self._class_tokens[cls]
@@ -231,12 +238,14 @@ class _ClassDigestPickler(ValuePickler):
     def _assign_class_token(self, cls: type) -> str | None:
         return loaded_class_tokens.get(cls)
 
-    def compute_digest(self, cls: type) -> str:
-        self.dump(cls)
-        hasher = xxhash.xxh3_128(b"".join(self.chunks))
-        for buffer in self.buffers:
-            hasher.update(xxhash.xxh3_128_digest(buffer))
-        return hasher.hexdigest()
+
+def compute_class_digest(cls: type) -> str:
+    pickler = _ClassDigestPickler(None, False)
+    pickler.dump(cls)
+    hasher = xxhash.xxh3_128(b"".join(pickler.chunks))
+    for buffer in pickler.buffers:
+        hasher.update(xxhash.xxh3_128_digest(buffer))
+    return hasher.hexdigest()
 
 
 def _has_identity_constants(cls: type) -> bool:

@@ -35,6 +35,8 @@ _copied_classes = weakref.WeakSet[type]()  # Those that an executor has created 
 _registration_lock = threading.Lock()
 # The classes that were created from outputs. Each keeps its token in later outputs and graphs.
 loaded_class_tokens = weakref.WeakKeyDictionary[type, str]()
+# Their digests before user code ran. A changed class gets a new token in an output.
+loaded_class_digests = weakref.WeakKeyDictionary[type, str]()
 
 
 def describe_class_layout(cls: type) -> str:

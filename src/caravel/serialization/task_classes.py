@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.classes import loaded_class_tokens
+from caravel.serialization.classes import loaded_class_digests, loaded_class_tokens
 from caravel.serialization.task_state.live_state import active
 
 _scope_classes = contextvars.ContextVar[dict[str, type]]("scope_classes")
@@ -25,8 +25,15 @@ class ClassScope:
     def __enter__(self) -> None:
         self._reset_token = _scope_classes.set(self._classes)
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: object, *_: object) -> None:
         _scope_classes.reset(self._reset_token)
+        if self._classes and error_type is None:
+            # The picklers import this module.
+            from caravel.serialization.canonical import compute_class_digest
+
+            for cls in self._classes.values():
+                if cls not in loaded_class_digests:
+                    loaded_class_digests[cls] = compute_class_digest(cls)
 
 
 def load_task_class(
