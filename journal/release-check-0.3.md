@@ -18,6 +18,9 @@ The checker's only report is one traceback (finding 8). These histories shared 1
 Also passed: 15 permanent faults (1,936 runs), the operator's steps (793 runs), the upgrade (64 unfinished runs),
 0.2.1's programs, and 1,000 seeds of each simulator scenario from 3,200,000 on. The VMs were not repeated.
 
+After the last fix, 02c88b3, the reproducers of findings 5 to 7 give the sequential result, and one more history
+with partitions had no violation: 40 faults, 407 runs, 7,408 executions and 105 derived results.
+
 ## Promises
 
 | Promise | Stated in | Evidence |
@@ -111,10 +114,10 @@ runs unchanged, as does its `satellite_maps.py`.
 | 2 | `raft` seed 3,100,646 converges after 36 s, and the limit is 30 s. With one entry in flight and 40 ms syncs it replicates 13 entries/s, and a learner needs 263. | **Open.** It is slow, not stuck. The limit is unchanged. |
 | 3 | Twice, a healthy replica counted a missing blob file in `caravel_store_blob_failures_total`, on which operators alert. By the code, a relay read a blob that had been removed. | Fixed in b47392d. |
 | 4 | Two simulated scheduling tests had become weaker. | Restored; see below. |
-| 5 | **A wrong result, also in 0.2.1.** Each input loaded its own copy of a class that a task had defined, so equal enum members compared unequal at a join. | Fixed in 865f314, except for constants that compare by identity. |
+| 5 | **A wrong result, also in 0.2.1.** Each input loaded its own copy of a class that a task had defined, so equal enum members compared unequal at a join. | Fixed in 865f314. **Open** for constants that compare by identity, which dynamic-graphs.md states. |
 | 6 | A deterministic task of a returned graph failed with `DigestMismatch` after a worker's loss, if its output had a class that the parent defined. | Fixed in 865f314. |
-| 7 | **A wrong result from that fix.** A loaded class keeps its token after a task changes it. Two branches set `type(value).scale` to 2 and 3, and their join reads `[2, 2]`. 0.2.1 gives `[2, 3]`. | **Open on 865f314.** |
-| 8 | If the root template is killed during a request, Python 3.11 logs the registry's cancelled handler with a traceback. No run failed. | **Open on 865f314.** |
+| 7 | **A wrong result from that fix.** A loaded class keeps its token after a task changes it. Two branches set `type(value).scale` to 2 and 3, and their join reads `[2, 2]`. 0.2.1 gives `[2, 3]`. | Fixed in 02c88b3. |
+| 8 | If the root template is killed during a request, Python 3.11 logs the registry's cancelled handler with a traceback. No run failed. | **Open.** |
 
 ## Changed tests
 
