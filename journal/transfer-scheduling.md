@@ -14,7 +14,7 @@ and a tunnel that costs about 7 ms of CPU per MB. The scripts under `experiments
   plus two round trips. While the link stays below 80% of that rate, it adds a window per interval.
 - **The source sends in deadline order**, and holds a frame back while more urgent bytes in the kernel's queues fill such a budget.
 - **The holder keeps the whole relay tree**, so a reader needs one redirect instead of one per level. Only leaves move, so
-  there is no cycle, and a transfer resumes at its offset.
+  one tree has no cycle, and a transfer resumes at its offset.
 - A prefetch is a fetch without a waiter. The fetcher, the sender and the memory manager do no I/O, and the simulator runs them.
 
 ## Each part's gain
@@ -100,3 +100,11 @@ needed 77 GB of memory instead of 64, and p99 was 7.0 against 5.0 (one run each)
 `benchmarks.hot_inputs --workers 16` has a bound of 0.4 s without transfers. It did not improve. With 2.5 MB inputs at 500 Mbit/s, warm runs took
 1.07-1.28 s before these changes and 1.02-1.18 s after. With 30 MB inputs at 2 Gbit/s, on a VM with a busy host, 0.2.1 took 4.0-6.0 s and moved 6.8
 inputs per worker. The new scheduler and transfers took 4.3-5.7 s and moved 2.3, which is 0.3 s of link time, so placement is the next suspect.
+
+## Relay cycles
+
+At 1,000 workers, two runs stalled after the shards had suspected four live workers. A restore then gives an output two live holders, each
+with its own tree, and two readers with references of different generations can be each other's parent. Keepalives hid the deadlock until four
+reader timeouts had passed: 121.5 s with five nodes on loopback. A relay now fails a transfer after 8 s without a byte to forward, and the
+same case takes 8.3 s (one run each). Comparing generations would avoid that wait, but only for this cause of a cycle. Whether this cycle
+caused the two stalls is not proved.

@@ -327,6 +327,28 @@ async def test_holder_replaces_relays_that_lost_their_copy(tmp_path):
 
 
 @run_in_event_loop
+async def test_relay_cycle_across_the_trees_of_two_holders_ends(tmp_path, monkeypatch, caplog):
+    caplog.set_level("INFO", sender.__name__)
+    monkeypatch.setattr(sender, "RELAY_STALL_TIMEOUT_S", 0.5)
+    async with start_nodes(tmp_path, 5) as (old_holder, new_holder, *readers):
+        original = await old_holder.add_output(0, MIB)
+        key = build_key(original)
+        await new_holder.store.add_data(key, read_object(old_holder.store, key))
+        restored = msgspec.structs.replace(original, holder=new_holder.worker_id, generation=1)
+        # In each tree, the first reader becomes the parent of the last.
+        for reference, ordered_readers in ((original, readers), (restored, readers[::-1])):
+            for reader in ordered_readers:
+                await reader.fetch_and_verify([reference])
+            for reader in readers:
+                reader.store.discard_object(key)
+        await asyncio.gather(
+            readers[-1].fetch_and_verify([original]), readers[0].fetch_and_verify([restored])
+        )
+        assert "is idle" not in caplog.text
+        assert "is stalled" in caplog.text
+
+
+@run_in_event_loop
 async def test_extent_is_not_reused_while_it_is_being_sent(tmp_path):
     async with start_nodes(tmp_path, 2) as (holder, reader):
         reference = await holder.add_output(0, 8 * MIB)

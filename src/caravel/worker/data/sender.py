@@ -26,6 +26,10 @@ logger = logging.getLogger(__name__)
 
 # A reader that neither reads nor sends for this long stops retaining buffers. It may resume later.
 READER_TIMEOUT_S = 30.0
+# A relay with no byte to forward for this long fails the transfer, and its reader asks the holder.
+# The trees of two holders of one object can form a cycle, in which keepalives hide the deadlock.
+# It exceeds the timeout for a silent source, so that a relay first replaces its own source.
+RELAY_STALL_TIMEOUT_S = 8.0
 # A frame lasts about this long on the link, which bounds the wait of a more urgent transfer.
 _FRAME_DURATION_S = 0.002
 _MIN_FRAME_SIZE = 256 * KIB
@@ -71,6 +75,7 @@ class _Transfer:
     file_data: bytes = b""  # The bytes at `offset` of a spill file.
     is_scheduled: bool = False  # It is ready, or an awaited event will make it so.
     is_closed: bool = False
+    stalled_tick_count: int = 0  # Ticks spent waiting for `download` since the last frame.
 
 
 class Sender:
@@ -253,6 +258,7 @@ class Sender:
             reader.link.send_data(transfer.transfer_id, transfer.content, transfer.offset, size)
         reader.has_sent, reader.idle_tick_count = True, 0
         transfer.offset += size
+        transfer.stalled_tick_count = 0
         self._counters.sent_bytes += size
         if wire.is_bulk_size(transfer.size):
             self._window.add_frame(reader.link, transfer.due_at, size)
@@ -274,11 +280,21 @@ class Sender:
         if isinstance(transfer.content, Buffer):
             transfer.content.release()
 
+    def _fail_stalled_transfers(self, reader: Reader) -> None:
+        for transfer in list(reader.transfers.values()):
+            download = transfer.download
+            if download and download.readable_size <= transfer.offset < transfer.granted_size:
+                transfer.stalled_tick_count += 1
+                if transfer.stalled_tick_count * wire.KEEPALIVE_INTERVAL_S > RELAY_STALL_TIMEOUT_S:
+                    logger.info("the relay transfer to reader=%s is stalled", reader.worker_id)
+                    self._fail_transfer(transfer)
+
     def _handle_tick(self) -> None:
         self._is_ticking = bool(self._busy_readers)
         if self._is_ticking:
             self._clock.call_later(wire.KEEPALIVE_INTERVAL_S, self._handle_tick)
         for reader in list(self._busy_readers):
+            self._fail_stalled_transfers(reader)
             reader.idle_tick_count += 1
             if reader.idle_tick_count * wire.KEEPALIVE_INTERVAL_S > READER_TIMEOUT_S:
                 logger.info("reader=%s is idle for %s s", reader.worker_id, READER_TIMEOUT_S)
