@@ -21,6 +21,30 @@ Also passed: 15 permanent faults (1,936 runs), the operator's steps (793 runs), 
 After the last fix, 02c88b3, the reproducers of findings 5 to 7 give the sequential result, and one more history
 with partitions had no violation: 40 faults, 407 runs, 7,408 executions and 105 derived results.
 
+## Check of the relay timeout, on 64b4522
+
+By another model, which wrote neither the system nor its checker.
+
+| `campaign.py --duration 120 --fault-count 30` | Runs | Executions | Derived | Taken over / restored | Longest run |
+|---|---|---|---|---|---|
+| `--partitions --scale 10 --rate 4 --seed 3300001` | 459 | 8,949 | 298 | 6 / 19 | 10 s |
+| `--scale 40 --rate 3 --workers 10 --seed 3300002` (payloads to 60 MB) | 359 | 6,422 | 261 | 139 / 45 | 14 s |
+
+Both had pauses, and neither had a violation. From seed 3,300,000 on, 200 `system` and 200 `dynamic` seeds pass. No node
+of these campaigns logged the new timeout, so the evidence for that path is the following:
+
+- **Its test fails with the fix reverted** (the constant kept), after 122 s, on the assertion that no reader timed out.
+- **It cannot make a live holder's output count as lost.** Only a redirected transfer can time out, so its reader
+  records the relay as failed, never the holder.
+- **It cannot livelock a fetch.** The fetch keeps its offset, and after 4 failed relays the holder serves it.
+- **It adds load to a congested holder.** In `stalled_holder.py`, a holder sends half of an output and then only
+  keepalives. All 30 readers got the right bytes. After stalls of 2, 10 and 45 s the holder had sent 2, 8.5 and 16
+  copies, against 2 each before the change (one run each). **Open.**
+
+The change to the P3 checker, 80416f3, was reviewed in this check by a model that did not write it, and is **accepted**.
+It exempts only a task that was never ready, in a failed run, with an unread input above the inline limit. An early or
+late `ready_index` is still reported. It does not verify that the input was lost.
+
 ## Promises
 
 | Promise | Stated in | Evidence |
