@@ -44,6 +44,20 @@ afterwards and fixed. That it caused these stalls is not proved.
 **On seed 403 a burst raised the cost per task.** Bytes doubled, commits took four times as long as on the other seeds, and the last
 100 s were worse than the first 50. No worker was suspected.
 
+## Two attempts to move fewer bytes
+
+Seed 401 for 50 s, on the same VMs 20 minutes later, one run each in this order. One worker VM was lost during or after these runs.
+
+| | p50 | p99 | kB per task | Commit p50, ms | CPU ms per task |
+|---|---|---|---|---|---|
+| `policy.LINK_WEIGHT_SLOPE = 20` | 2.18 | 7.29 | 998 | 36 | 28.4 |
+| `Placer.rebalance_tasks` does nothing | 1.73 | 3.90 | 610 | 19 | 23.0 |
+| As released | 1.94 | 4.21 | 1,234 | 33 | 30.4 |
+
+**Moving queued tasks causes half of all bytes at this size, and showed no gain.** It was kept, because this is one run, the released policy
+itself varied from p50 1.57 to 1.94 on these arrivals, and in the model at 128 workers rebalancing does help. Making it rarer on large or
+saturated clusters is the next thing to try. The steeper weight lost again.
+
 ## Rooflines
 
 | Resource | Limit | Use on seed 401 |
