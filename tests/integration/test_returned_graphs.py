@@ -1,5 +1,7 @@
+# ruff: noqa: C417
 import dataclasses
 import decimal
+import functools
 import os
 import subprocess
 import sys
@@ -92,6 +94,50 @@ def test_item_of_a_node_is_a_node(compute):
     assert compute(outputs) == (81, "ext", [0, 1, 0])
     with pytest.raises(TypeError, match="not iterable"):
         list(node)
+
+
+@pytest.mark.parametrize(
+    "test_node", [bool, lambda node: node == 0, lambda node: node != "wet", [1, 2].__contains__]
+)
+def test_branch_on_a_node_is_refused(test_node):
+    with pytest.raises(TypeError, match="inside a task"):
+        test_node(square.bind(0))
+
+
+class Scene:
+    def __init__(self, index):
+        self.index = index
+
+    def build_graph(self):
+        return square.bind(self.index)
+
+
+def build_square(index):
+    return square.bind(index)
+
+
+def test_iterator_that_binds_yields_outputs(compute):
+    builders = [
+        lambda: map(square.bind, range(3)),
+        lambda: map(lambda index: index and build_square(index), range(3)),
+        lambda: map(lambda scene: scene.build_graph(), map(Scene, range(3))),
+        lambda: map(functools.partial(call.bind, lambda index: index * index), range(3)),
+        lambda: map(abs, [0, -1, -4]),
+    ]
+    outputs = [caravel.task(list).bind(call.bind(build)) for build in builders]
+    outputs += [caravel.task(list).bind(build()) for build in builders]
+    assert compute(outputs) == [[0, 1, 4]] * 10
+    nested = call.bind(lambda: {"tiles": enumerate(map(square.bind, [2, 3]))})
+    assert list(compute(nested)["tiles"]) == [(0, 4), (1, 9)]
+
+
+def test_iterator_that_binds_nothing_stays_lazy(compute):
+    assert next(compute(call.bind(lambda: map(lambda index: index + 1, range(10**12))))) == 1
+
+
+def test_returned_generator_is_refused(compute):
+    with pytest.raises(caravel.CaravelError, match="use a list"):
+        compute(call.bind(lambda: (square.bind(index) for index in range(2))))
 
 
 @caravel.task

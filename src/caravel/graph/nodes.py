@@ -1,12 +1,14 @@
 """The `task` decorator and the nodes that form a graph."""
 
 import datetime
+import enum
 import functools
 import inspect
+import numbers
 import operator
 import pathlib
 import types
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
 from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
@@ -31,6 +33,9 @@ from caravel.serialization.task_state.snapshot import UntrackedState
 P = ParamSpec("P")
 R = TypeVar("R")
 R_co = TypeVar("R_co", covariant=True)
+
+_DATA_TYPES = (numbers.Number, Collection, enum.Enum, datetime.date, pathlib.PurePath)
+_BRANCH_REMEDY = "its output is not computed yet, so test it inside a task that takes the node"
 
 
 class Binding:
@@ -76,6 +81,17 @@ class Node(Dependency, Generic[R_co]):
         return _get_item.bind(self, key)
 
     __iter__ = None  # Iteration through `__getitem__` would never end.
+
+    def __bool__(self) -> NoReturn:
+        raise TypeError(f"{self!r} has no truth value; {_BRANCH_REMEDY}")
+
+    def __eq__(self, other: object) -> bool:
+        """Nodes compare by identity. A comparison with data would always be false."""
+        if isinstance(other, _DATA_TYPES):
+            raise TypeError(f"{self!r} cannot be compared with {other!r:.80}; {_BRANCH_REMEDY}")
+        return self is other
+
+    __hash__ = object.__hash__
 
     def __deepcopy__(self, memo: object) -> Self:
         return self

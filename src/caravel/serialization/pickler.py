@@ -10,7 +10,7 @@ from typing import Any, Protocol
 
 import cloudpickle
 
-from caravel.protocol.errors import GraphError
+from caravel.protocol.errors import GraphError, SerializationError
 from caravel.serialization.annotations import evaluate_annotations, get_annotations
 from caravel.serialization.classes import (
     HEAP_TYPE_FLAG,
@@ -20,6 +20,7 @@ from caravel.serialization.classes import (
     register_class,
     resolve_class,
 )
+from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
 from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.reducers import (
     OUTPUT_REDUCERS_BY_TYPE_NAME,
@@ -76,6 +77,10 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 f"{value!r} is inside a closure, a global variable, an array or a task's output, "
                 "where it cannot be replaced by its value; pass it as an argument of bind()"
             )
+        if type(value) in LAZY_CALL_TYPES:
+            return reduce_lazy_calls(value)
+        if type(value) is types.GeneratorType:
+            raise SerializationError("cannot pickle 'generator' object; use a list of its items")
         # cloudpickle would silently replace a readable file with a copy of its text.
         if type(value) is io.TextIOWrapper and value not in (sys.stdout, sys.stderr):
             raise TypeError(f"cannot pickle the file object {value!r}")
