@@ -67,3 +67,18 @@ that time is not covered; hiding the whole directory is.
 `tests/integration/test_task_isolation.py` covers these cases. Under systemd 252 with the shipped units
 and the account `caravel`, a task saw only `workers/` in `/var/lib/caravel`, had no capabilities, could
 not unmount the directory, and got `EACCES` for the memory and root of every process but the executors.
+
+## Modes and later mounts
+
+Two leaks remained. A root task's `chmod` on a hidden file reached the `/dev/null` that covers it, so that
+mount is now read-only. And Landlock has no right for `chmod` or `chown`.
+
+| Option where no mount hides the secret | Verdict |
+|---|---|
+| A seccomp filter for `chmod` | Not built. It cannot see the path, and tasks need `chmod` for their own files. |
+| A check after each task | Not built. The secret stays readable while the task runs, and every task pays for the `stat` calls. |
+| The launcher watches the paths with inotify and restores them | Chosen. It costs nothing per task. Another account that polls can still open the file in between. |
+
+Landlock ignores the rule of a directory that a later mount covers, and a private mount does not reach the fork
+server's namespace. A ruleset cannot be extended, so the launcher watches the mount table and restarts the fork
+server, but only for a mount that it lacks: hosts mount `/run/user/*` at each login, and a restart loses all templates.

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import fcntl
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -151,6 +152,22 @@ def test_idle_threads_and_own_files_of_libraries_keep_the_executor(client):
     pid, has_threads = run_function(client, use_libraries)
     assert has_threads
     assert run_function(client, use_libraries)[0] == pid
+
+
+def compute_sum(count):
+    import dask
+
+    return dask.delayed(sum)(range(count)).compute(scheduler="threads")
+
+
+def test_forks_use_dask_after_an_earlier_task_has_used_it(client):
+    def compute_in_forks():
+        with multiprocessing.get_context("fork").Pool(2) as pool:
+            return pool.map_async(compute_sum, [3, 4]).get(TIMEOUT_S / 4)
+
+    first_node = caravel.task(compute_sum).bind(2)
+    second_node = caravel.task(lambda _: compute_in_forks(), retries=0).bind(first_node)
+    assert client.submit(second_node).result(TIMEOUT_S) == [3, 6]
 
 
 def test_busy_native_thread_ends_its_executor(client):

@@ -14,6 +14,7 @@ import pytest
 
 import caravel
 from caravel.cluster import task_isolation
+from caravel.cluster.secret_permissions import GUARDED_PATHS_VARIABLE
 from caravel.cluster.task_isolation import ISOLATION_MODE_VARIABLE, prepare_task_isolation
 from caravel.cluster.users import issue_user_file
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
@@ -21,6 +22,7 @@ from caravel.executor.isolation import build_isolated_command
 from caravel.executor.secret_exposure import EXPOSURE_VARIABLE
 from caravel.protocol.limits import MIB
 from caravel.worker.data.buffers import Buffer
+from tests.support import wait_until
 
 
 @pytest.fixture
@@ -154,7 +156,7 @@ def test_refused_namespace_is_a_warning_unless_isolation_is_required(cluster, mo
     failing_command = [sys.executable, "-c", "raise SystemExit('unshare: refused')"]
     monkeypatch.setattr(task_isolation, "build_isolated_command", lambda *_: failing_command)
     isolation = prepare_task_isolation(cluster.cluster_file, cluster.directory)
-    assert list(isolation.environment) == [EXPOSURE_VARIABLE]
+    assert list(isolation.environment) == [EXPOSURE_VARIABLE, GUARDED_PATHS_VARIABLE]
     assert "unshare: refused" in isolation.warning
     for mode, message in [("required", "unshare: refused"), ("on", "must be one of")]:
         monkeypatch.setenv(ISOLATION_MODE_VARIABLE, mode)
@@ -162,12 +164,35 @@ def test_refused_namespace_is_a_warning_unless_isolation_is_required(cluster, mo
             caravel.LocalCluster(workers=1)
 
 
+def refuse_namespace(settings, command):
+    is_permitted = json.loads(settings)["uses_landlock"]
+    return build_isolated_command(settings, command) if is_permitted else ["false"]
+
+
+@pytest.mark.parametrize("landlock_prefixes", [(), ("/",)])
+def test_permissions_of_secrets_are_restored(tmp_path, monkeypatch, landlock_prefixes):
+    def get_permissions(paths):
+        return [(path.stat().st_mode, path.stat().st_uid) for path in paths]
+
+    def expose_paths(paths):
+        for path in paths:
+            path.chmod(0o777)
+            if os.geteuid() == 0:
+                os.chown(path, 12345, -1)
+
+    monkeypatch.setattr(task_isolation, "build_isolated_command", refuse_namespace)
+    monkeypatch.setattr(task_isolation, "_LANDLOCK_PATH_PREFIXES", landlock_prefixes)
+    with caravel.LocalCluster(1, 1, replicas=1, directory=tmp_path / ".caravel") as cluster:
+        paths = [cluster.directory, cluster.cluster_file, cluster.directory / "store-0-0"]
+        expected = get_permissions(paths)
+        for _ in range(2):
+            run_task(cluster, expose_paths, paths)
+            wait_until(lambda: get_permissions(paths) == expected)
+            save_cluster_config(load_cluster_config(cluster.cluster_file), cluster.cluster_file)
+
+
 @pytest.mark.parametrize("mode", ["auto", "required"])
 def test_landlock_replaces_a_refused_namespace(cluster, tmp_path, monkeypatch, mode):
-    def refuse_namespace(settings, command):
-        is_permitted = json.loads(settings)["uses_landlock"]
-        return build_isolated_command(settings, command) if is_permitted else ["false"]
-
     def move_file(directory, data):
         (directory / "child").mkdir()
         (directory / "child/map").write_bytes(data)

@@ -31,6 +31,12 @@ SOURCES = {
     "failing": "raise RuntimeError",
     "crashing": "os._exit(1)",
     "generators": "import random; UNSEEDED, SEEDED = random.Random(), random.Random(1)",
+    "numpy_generators": """
+from numpy.random import RandomState, SeedSequence, default_rng
+SEQUENCE = SeedSequence()
+UNSEEDED = [default_rng(), RandomState(), *default_rng().spawn(2)]
+SEEDED = [default_rng(1), RandomState(1)]""",
+    "jumper": "import numpy; GENERATOR = numpy.random.PCG64(1).jumped()",
 }
 
 
@@ -112,11 +118,24 @@ def test_variable_with_the_prefix_of_a_package_applies_to_its_import(run_functio
 
 
 @pytest.mark.parametrize(
-    "name", ["threaded", "connected", "file_holder", "lock_holder", "failing", "crashing"]
+    "name", ["threaded", "connected", "file_holder", "lock_holder", "failing", "crashing", "jumper"]
 )
 def test_module_that_is_unsafe_to_fork_is_left_to_executors(run_function, name):
     loaded_names = run_function(lambda: sys.modules.keys() & {name, "plain"}, name, "plain")
     assert loaded_names == {"plain"}
+
+
+def test_only_unseeded_numpy_generators_differ_between_executors(run_function):
+    def draw_numbers():
+        module = sys.modules["numpy_generators"]
+        unseeded = [*module.UNSEEDED, module.default_rng(module.SEQUENCE.spawn(1)[0])]
+        draws = [[item.random() for item in items] for items in (unseeded, module.SEEDED)]
+        return module.IMPORTER_PID, *draws
+
+    first, second = (run_function(draw_numbers, "numpy_generators") for _ in range(2))
+    assert first[0] == second[0]
+    assert len({*first[1], *second[1]}) == 2 * len(first[1])
+    assert first[2] == second[2]
 
 
 def test_only_unseeded_generators_of_a_library_differ_between_executors(run_function):

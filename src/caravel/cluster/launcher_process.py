@@ -27,7 +27,9 @@ from caravel.cluster.polling import poll_until
 from caravel.cluster.process_control import set_parent_death_signal
 from caravel.cluster.provisioning import remove_cluster_directory, remove_continuity_markers
 from caravel.cluster.resources import raise_open_file_limit
+from caravel.cluster.secret_permissions import create_permission_guard
 from caravel.executor.fork_server import ForkServer
+from caravel.executor.mount_monitor import MountMonitor
 from caravel.executor.prctl import become_subreaper
 from caravel.worker.data.plane import SPILL_DIRECTORY_NAME
 
@@ -50,6 +52,8 @@ class _NodeForker:
         # End of file on the socket is not enough: a fork of the parent would keep it open.
         set_parent_death_signal(signal.SIGCHLD)
         become_subreaper()
+        self._permission_guard = create_permission_guard()
+        self._mount_monitor = MountMonitor()
         self._fork_server = ForkServer()
 
     def serve_commands(self) -> None:
@@ -57,6 +61,9 @@ class _NodeForker:
         poller = select.poll()
         poller.register(self._parent_socket, select.POLLIN)
         poller.register(self._signal_reader, select.POLLIN)
+        poller.register(self._mount_monitor.descriptor, select.POLLPRI)
+        if guard := self._permission_guard:
+            poller.register(guard.descriptor, select.POLLIN)
         decoder = msgspec.msgpack.Decoder(messages.LauncherCommand)
         while os.getppid() == self._settings.parent_pid:
             for descriptor, _ in poller.poll():
@@ -64,6 +71,12 @@ class _NodeForker:
                     if set(os.read(descriptor, 4096)) != {signal.SIGCHLD}:
                         return
                     self._reap_children()
+                elif guard and descriptor == guard.descriptor:
+                    guard.restore_permissions()
+                elif descriptor == self._mount_monitor.descriptor:
+                    if self._mount_monitor.has_inaccessible_mount(self._fork_server.pid or 0):
+                        logger.info("a file system was mounted; restarting the fork server")
+                        self._fork_server.restart()
                 elif packet := self._parent_socket.recv(messages.MAX_PACKET_SIZE):
                     self._execute_command(decoder.decode(packet))
                 else:
@@ -78,6 +91,8 @@ class _NodeForker:
         self._fork_server.stop()
         poll_until(lambda: self._reap_children() or not self._specs_by_pid, _REPLICA_STOP_TIMEOUT_S)
         poll_until(self._kill_children, float("inf"))
+        if self._permission_guard:
+            self._permission_guard.restore_permissions()
 
     def _kill_children(self) -> bool:
         """Return whether no child is left. As a subreaper, this process inherits their children."""

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, list_replica_directories
+from caravel.cluster.secret_permissions import GUARDED_PATHS_VARIABLE
 from caravel.configuration.cluster_file import DEFAULT_DIRECTORY, load_cluster_config
 from caravel.configuration.private_files import get_staging_path
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
@@ -47,6 +48,7 @@ def prepare_task_isolation(
     can_use_landlock = mode == "required" or all(
         path.startswith(_LANDLOCK_PATH_PREFIXES) for path in real_paths
     )
+    guard_variables = {GUARDED_PATHS_VARIABLE: json.dumps(real_paths)}
     errors = []
     for uses_landlock in (False, True) if can_use_landlock else (False,):
         settings = json.dumps(
@@ -61,6 +63,7 @@ def prepare_task_isolation(
         if probe.returncode == 0:
             covered_files = () if uses_landlock else _list_covered_files(real_paths)
             variables = _build_variables(SecretExposure(covered_files=covered_files))
+            variables |= guard_variables if uses_landlock else {}
             return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings, **variables})
         errors.append(os.fsdecode(probe.stderr).strip())
     landlock_remedy = (
@@ -74,7 +77,8 @@ def prepare_task_isolation(
     )
     if mode == "required":
         raise ConfigurationError(f"{ISOLATION_MODE_VARIABLE}={mode}: {message}")
-    return TaskIsolation(_build_variables(SecretExposure(isolation_error=message)), message)
+    variables = _build_variables(SecretExposure(isolation_error=message))
+    return TaskIsolation(variables | guard_variables, message)
 
 
 def _build_variables(exposure: SecretExposure) -> dict[str, str]:

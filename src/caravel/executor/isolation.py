@@ -67,7 +67,7 @@ def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
 def _list_other_paths(directory: str, hidden_paths: list[str]) -> Iterator[str]:
     """Yield the topmost paths below `directory` that contain none of `hidden_paths`."""
     for path in (os.path.join(directory, name) for name in os.listdir(directory)):
-        if not any(_contains_path(path, hidden_path) for hidden_path in hidden_paths):
+        if not any(contains_path(path, hidden_path) for hidden_path in hidden_paths):
             yield path
         elif path not in hidden_paths:
             yield from _list_other_paths(path, hidden_paths)
@@ -90,15 +90,16 @@ def _cover_paths(hidden_paths: list[str], visible_directory: str) -> None:
     for path in filter(os.path.exists, hidden_paths):
         if not os.path.isdir(path):
             _mount_path(os.devnull, path, _MS_BIND)
+            _remount_read_only(path)  # Otherwise a chmod(2) by root would change the device.
             continue
         _mount_path("tmpfs", path, 0)
-        if _contains_path(path, visible_directory):
+        if contains_path(path, visible_directory):
             os.makedirs(visible_directory)
             _mount_path(
                 f"/proc/self/fd/{visible_descriptor}", visible_directory, _MS_BIND | _MS_REC
             )
-        _mount_path("tmpfs", path, _MS_REMOUNT | _MS_BIND | _MS_RDONLY)
-        if _contains_path(path, working_directory):
+        _remount_read_only(path)
+        if contains_path(path, working_directory):
             os.chdir(path)  # The working directory would still refer to the covered one.
     for capability in (_CAP_DAC_READ_SEARCH, _CAP_SYS_PTRACE, _CAP_SYS_ADMIN):
         _check_result(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability)), "prctl")
@@ -120,7 +121,13 @@ def _enter_namespaces() -> None:
     _mount_path("none", "/", _MS_SLAVE | _MS_REC)
 
 
-def _contains_path(directory: str, path: str) -> bool:
+def _remount_read_only(path: str) -> None:
+    # A user namespace may not clear these flags, whose values are the same in mount(2).
+    locked_flags = os.statvfs(path).f_flag & (os.ST_NOSUID | os.ST_NODEV | os.ST_NOEXEC)
+    _mount_path("none", path, _MS_REMOUNT | _MS_BIND | _MS_RDONLY | locked_flags)
+
+
+def contains_path(directory: str, path: str) -> bool:
     return os.path.commonpath([directory, path]) == directory
 
 

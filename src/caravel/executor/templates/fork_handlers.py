@@ -1,4 +1,4 @@
-"""Defers the fork handlers of `threading` and `logging`. Import it before those modules.
+"""Defers the fork handlers of the threading and logging modules. Import it before them.
 
 The handlers reset the state of other threads, and the fork server has none. Running them would copy
 0.2 MiB of pages in each executor. See journal/process-memory.md.
@@ -22,6 +22,7 @@ def _import_modules() -> None:
     os.register_at_fork = lambda **handlers: _deferred_handlers.append(handlers)
     importlib.import_module("threading")
     importlib.import_module("logging")
+    importlib.import_module("concurrent.futures.thread")
     os.register_at_fork = register_at_fork
 
 

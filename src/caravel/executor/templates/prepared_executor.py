@@ -16,6 +16,8 @@ from caravel.executor.prctl import become_subreaper
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import pop_secret_exposure
+from caravel.executor.templates.unseeded_generators import unseeded_generators
+from caravel.executor.thread_pools import reset_thread_pools
 from caravel.protocol.executor_messages import ExecutorGreeting
 
 _ANCILLARY_SIZE = socket.CMSG_SPACE(64)
@@ -56,11 +58,13 @@ class PreparedExecutor:
         os.close(log)
         self._process_state.restore_state()
         seed_tracker.reseed_after_fork()
+        unseeded_generators.reseed_generators()
         become_subreaper()  # A shell's background job then counts as a child.
         # The worker learns of a crash from the end of the stream, so no fork may keep it open.
         os.register_at_fork(after_in_child=connection.close)
         # Nor may a fork that returns from its task continue the batch.
         os.register_at_fork(after_in_child=lambda: setattr(executor, "batch_descriptor", -1))
+        os.register_at_fork(after_in_child=reset_thread_pools)
         statm = os.open("/proc/self/statm", os.O_RDONLY)
         executor.heap.start_monitoring(statm)
         descriptors = [connection.fileno(), self._arena_descriptor, self._log_descriptor]

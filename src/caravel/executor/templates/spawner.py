@@ -29,6 +29,7 @@ from caravel.executor.templates.library_data import remap_library_data
 from caravel.executor.templates.prepared_executor import PreparedExecutor
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
 from caravel.executor.templates.warm_up import warm_up_spawner
+from caravel.executor.thread_pools import track_thread_pools
 from caravel.protocol.template_messages import ExecutorSettings, TemplateReady, encode_line
 
 # A fork takes 1 to 10 ms, so a spawner with a backlog forks clones that share its socket.
@@ -189,6 +190,7 @@ def run_spawner(
     configure_allocator(settings.memory_share)
     seed_tracker.track_seeds()
     track_user_threads()
+    track_thread_pools()
     # First, because it runs the fork handler with which `asyncio` removes the wakeup descriptor.
     warm_up_spawner()
     spawner = Spawner(listener, registry_connection, PreparedExecutor(settings.memory_share))

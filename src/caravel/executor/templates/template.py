@@ -17,12 +17,12 @@ from typing import NoReturn
 
 import msgspec
 
-from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import measure_anonymous_size
 from caravel.executor.templates.fork_safety import ForkSafetyCheck
 from caravel.executor.templates.import_variables import VariableRecorder
 from caravel.executor.templates.sockets import open_listener
 from caravel.executor.templates.spawner import run_spawner
+from caravel.executor.templates.unseeded_generators import unseeded_generators
 from caravel.protocol.template_messages import (
     ForkTemplate,
     ImportStarted,
@@ -92,9 +92,9 @@ def _import_modules(request: ForkTemplate, connection: socket.socket) -> Templat
         if name in sys.modules:
             continue
         connection.sendall(encode_line(ImportStarted(name)))
-        with recorder.record_reads(), seed_tracker.record_unseeded_generators():
+        with recorder.record_reads(), unseeded_generators.record_generators():
             is_usable = _import_module(name)
-        if not is_usable or not safety_check.is_fork_safe():
+        if not (is_usable and unseeded_generators.can_reseed and safety_check.is_fork_safe()):
             os._exit(1)
         if time.monotonic() >= deadline:
             break

@@ -1,0 +1,78 @@
+"""Task isolation and the host's mounts. Each test runs in a private mount namespace."""
+
+import os
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+PREAMBLE = """
+import contextlib, os, pathlib, stat, subprocess, sys
+import caravel
+from caravel.cluster import task_isolation
+from tests.support import wait_until
+
+directory = pathlib.Path(sys.argv[1])
+
+def mount_tmpfs(path):
+    subprocess.run(["mount", "--types", "tmpfs", "tmpfs", path], check=True)
+
+def run_task(cluster, function, *arguments):
+    with cluster.connect() as client:
+        return client.submit(caravel.task(function, retries=0).bind(*arguments)).result(60)
+"""
+
+
+@pytest.fixture
+def run_script(tmp_path):
+    command = ["unshare", "--mount", "--propagation", "private"]
+    if os.geteuid() or subprocess.run([*command, "true"], capture_output=True).returncode:
+        pytest.skip("a private mount namespace needs root")
+
+    def run_in_namespace(source):
+        script = PREAMBLE + textwrap.dedent(source)
+        subprocess.run([*command, sys.executable, "-c", script, tmp_path], check=True, timeout=200)
+
+    return run_in_namespace
+
+
+def test_chmod_of_a_hidden_file_leaves_the_null_device_unchanged(run_script):
+    run_script(f"""
+        def change_mode(path):
+            try:
+                os.chmod(path, 0o600)
+            except OSError as error:
+                return error.strerror
+
+        mount_tmpfs(directory)
+        os.mknod(directory / "null", stat.S_IFCHR, os.makedev(1, 3))
+        os.chmod(directory / "null", 0o666)
+        subprocess.run(["mount", "--bind", directory / "null", os.devnull], check=True)
+        assert os.stat(os.devnull).st_dev != {os.stat(os.devnull).st_dev}, "not the substitute"
+        with caravel.LocalCluster(1, 1, replicas=1, directory=directory / "project") as cluster:
+            assert run_task(cluster, change_mode, cluster.cluster_file) == "Read-only file system"
+        assert stat.S_IMODE(os.stat(os.devnull).st_mode) == 0o666
+    """)
+
+
+@pytest.mark.parametrize("uses_landlock", [False, True])
+def test_task_reads_a_file_system_that_was_mounted_later(run_script, uses_landlock):
+    run_script(f"""
+        def read_tile(mount_point):
+            with contextlib.suppress(PermissionError, FileNotFoundError):
+                return (mount_point / "tile").read_text()
+
+        if {uses_landlock}:
+            build_command = task_isolation.build_isolated_command
+            task_isolation.build_isolated_command = lambda settings, command: (
+                build_command(settings, command) if '": true' in settings else ["false"]
+            )
+            task_isolation._LANDLOCK_PATH_PREFIXES = ("/",)
+        (mount_point := directory / "tile data").mkdir()
+        with caravel.LocalCluster(1, 1, replicas=1, directory=directory / ".caravel") as cluster:
+            assert run_task(cluster, os.listdir, mount_point) == []
+            mount_tmpfs(mount_point)
+            (mount_point / "tile").write_text("pixels")
+            wait_until(lambda: run_task(cluster, read_tile, mount_point) == "pixels", 30)
+    """)
