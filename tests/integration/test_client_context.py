@@ -80,6 +80,28 @@ def test_unused_variable_does_not_travel(run_script):
     assert SECRET not in lines[0]
 
 
+def test_dotenv_variable_is_sent_only_if_named_or_read_by_a_used_package(
+    run_script, single_slot_cluster, tmp_path
+):
+    secrets = {name: os.urandom(16).hex() for name in ("DB_PASSWORD", "AWS_SECRET_ACCESS_KEY")}
+    variables = secrets | {"BAND": "4", "NUMPY_MODE": "strict", "COLUMNS": "7"}
+    (tmp_path / ".env").write_text("\n".join(map("=".join, variables.items())))
+    *values, library_error = run_script("""
+        import dotenv, numpy, shutil, subprocess
+        dotenv.load_dotenv(".env")
+        os.environ.update(dotenv.dotenv_values(".env"), SEASON="wet")
+        print(run_task(lambda: os.environ["BAND"]))
+        print(run_task(lambda: subprocess.getoutput("printenv SEASON")))
+        print(run_task(lambda: numpy and subprocess.getoutput("printenv NUMPY_MODE")))
+        print(run_task(lambda: shutil.get_terminal_size()))
+    """)
+    assert values == ["4", "wet", "strict"]
+    assert "'COLUMNS' is private" in library_error
+    paths = filter(Path.is_file, Path(single_slot_cluster.cluster_file).parent.rglob("*"))
+    for content in map(Path.read_bytes, paths):
+        assert not any(secret.encode() in content for secret in secrets.values())
+
+
 def test_copy_of_the_environment_equals_the_clients_or_names_the_remedy(run_script):
     *comparisons, message = run_script("""
         NAME = "api_token"

@@ -68,16 +68,17 @@ class _ContextTracker:
             return capture.context
         self._capture = None
         variables, options = _process_variables.copy(), OptionSnapshot(excluded_name="logging")
-        exported, machine_variables, private_names = self._variables.classify_variables()
+        selection = self._variables.classify_variables()
         context = ClientContext(
             imported_modules=self._modules.list_installed_modules(),
-            variables=tuple(exported.items()),
-            machine_variables=tuple(machine_variables.items()),
-            private_variable_names=tuple(private_names),
+            variables=tuple(selection.exported.items()),
+            machine_variables=tuple(selection.machine_variables.items()),
+            private_variable_names=tuple(selection.private_names),
+            withheld_variable_names=tuple(selection.withheld_names),
             working_directory=directory,
             umask=umask,
             time_zone=capture_time_zone(),
-            library_options=tuple(options.serialize_options(private_names)),
+            library_options=tuple(options.serialize_options(selection.private_names)),
         )
         if context == (previous_context := self._context):
             context = previous_context
@@ -106,7 +107,8 @@ class _ContextTracker:
 
     def register_shipped_code(self, data: bytes, module_names: Iterable[str]) -> None:
         """Add the variables and modules that newly serialized code refers to."""
-        self._variables.register_code(data)
+        module_names = list(module_names)
+        self._variables.register_code(data, module_names)
         if self._modules.add_modules(module_names):
             self._capture = None
 

@@ -1,12 +1,18 @@
-"""Selects the client's environment variables that travel: those that its own code sets or reads."""
+"""Selects the client's environment variables that are sent: those that its code reads or names."""
 
-import functools
 import os
 import re
 import sys
+from collections.abc import Iterable
+from typing import NamedTuple
 
-from caravel.serialization.context.observed_environ import get_process_variables
+from caravel.serialization.context.observed_environ import (
+    get_process_variables,
+    read_initial_variables,
+)
+from caravel.serialization.context.package_variables import list_variable_prefixes
 from caravel.serialization.context.user_code import is_requested_by_user
+from caravel.serialization.context.user_sources import is_named_in_sources
 
 # An inherited value of these describes the client's machine, and could break a worker's libraries.
 _MACHINE_NAME = re.compile(
@@ -30,10 +36,21 @@ _PRIVATE_OPTION_NAME = re.compile(
 _WORD = re.compile(rb"(\$\{(?:oc\.env:)?|[^A-Za-z_])([A-Za-z_]\w+)")
 
 
+class VariableSelection(NamedTuple):
+    """The fields of `ClientContext` that describe variables."""
+
+    exported: dict[bytes, bytes | None]
+    machine_variables: dict[bytes, bytes]
+    private_names: list[bytes]
+    withheld_names: list[bytes]
+
+
 class ClientVariables:
     def __init__(self) -> None:
         self.is_stale = True
         self._read_names = set(_ACCOUNT_NAMES)
+        self._named_prefixes: set[bytes] = set()
+        self._module_names: set[str] = set()  # Those that serialized code refers to.
         self._library_values: dict[bytes, bytes | None] = {}
 
     def read_variable(self, name: str, value: str | None, has_default: bool) -> str | None:
@@ -41,6 +58,9 @@ class ClientVariables:
             self._read_names.add(encoded_name)
             self.is_stale = True
         return value
+
+    def check_library_read(self, name: str) -> None:
+        pass
 
     def list_variables(self) -> list[str]:
         return list(get_process_variables())
@@ -55,8 +75,8 @@ class ClientVariables:
         if not is_requested_by_user():
             self._library_values[os.fsencode(name)] = None if value is None else os.fsencode(value)
 
-    def register_code(self, data: bytes) -> None:
-        """Count the inherited variables that serialized code names as read: it may not have run.
+    def register_code(self, data: bytes, module_names: Iterable[str]) -> None:
+        """Count the variables that serialized code names as read: it may not have run.
 
         A name is a whole string or a `$NAME`. A string such as "APP_" names all that start with it.
         """
@@ -67,41 +87,56 @@ class ClientVariables:
             # In a pickle or in bytecode, a string follows its length and may precede a letter.
             if 1 < delimiter[0] <= len(word):
                 words.add(word[: delimiter[0]])
-        inherited_names = _read_initial_variables().keys()
-        names = inherited_names & words
-        for word in words:
-            if word.endswith(b"_") and word.isupper():
-                names.update(name for name in inherited_names if name.startswith(word))
-        if not names <= self._read_names or b"pydantic_settings" in data:
-            self._read_names |= names
-            self.is_stale = True
+        current_names = set(map(os.fsencode, get_process_variables()))
+        # The client may set an uppercase name before a later bind of the same code.
+        names = {word for word in words if word.isupper() or word in current_names}
+        prefixes = {name for name in names if name.endswith(b"_")}
+        self.is_stale |= (
+            not names & current_names <= self._read_names
+            or not prefixes <= self._named_prefixes
+            or not self._module_names.issuperset(module_names)
+            or b"pydantic_settings" in data
+        )
+        self._read_names |= names
+        self._named_prefixes |= prefixes
+        self._module_names.update(module_names)
 
-    def classify_variables(
-        self,
-    ) -> tuple[dict[bytes, bytes | None], dict[bytes, bytes], list[bytes]]:
-        """Return the exported variables, the machine variables and the other variables' names."""
+    def classify_variables(self) -> VariableSelection:
         self.is_stale = False
-        variables = _encode_variables(os.environ.copy())
-        initial_variables = _read_initial_variables()
-        settings_names = _list_settings_names()
-        exported: dict[bytes, bytes | None] = {}
-        machine_variables = {}
-        private_names = []
+        variables = _encode_variables(get_process_variables())
+        initial_variables = _encode_variables(read_initial_variables())
+        settings_names, prefixes = _list_settings_names(), tuple(self._named_prefixes)
+        selection = VariableSelection({}, {}, [], [])
         for name in sorted(variables.keys() | initial_variables.keys()):
             value = variables.get(name)
             is_changed = value != initial_variables.get(name)
-            is_read = name in self._read_names or name.upper().partition(b"__")[0] in settings_names
-            if is_changed and not self._is_set_by_library(name, value):
-                exported[name] = value
-            elif value is None:
-                continue
-            elif not is_read and not _is_library_option(name, value):
-                private_names.append(name)
-            elif is_changed or _MACHINE_NAME.fullmatch(name):
-                machine_variables[name] = value
+            is_assigned = is_changed and not self._is_set_by_library(name, value)
+            if value is None:
+                if is_assigned:
+                    selection.exported[name] = None
+            elif not (
+                name in self._read_names
+                or name.startswith(prefixes)
+                or name.upper().partition(b"__")[0] in settings_names
+                or _is_library_option(name, value)
+                or (is_assigned and self._is_assigned_for_tasks(name))
+            ):
+                selection.private_names.append(name)
+                if is_assigned:
+                    selection.withheld_names.append(name)
+            elif not is_assigned and (is_changed or _MACHINE_NAME.fullmatch(name)):
+                selection.machine_variables[name] = value
             else:
-                exported[name] = value
-        return exported, machine_variables, private_names
+                selection.exported[name] = value
+        return selection
+
+    def _is_assigned_for_tasks(self, name: bytes) -> bool:
+        """An assignment alone is no reason to send a variable: a dotenv file has passwords too."""
+        return (
+            name == b"TZ"
+            or is_named_in_sources(os.fsdecode(name))
+            or name.upper().startswith(list_variable_prefixes(self._module_names))
+        )
 
     def _is_set_by_library(self, name: bytes, value: bytes | None) -> bool:
         return bool(
@@ -119,15 +154,6 @@ def _is_library_option(name: bytes, value: bytes) -> bool:
 
 def _encode_variables(variables: dict[str, str]) -> dict[bytes, bytes]:
     return {os.fsencode(name): os.fsencode(value) for name, value in variables.items()}
-
-
-@functools.cache
-def _read_initial_variables() -> dict[bytes, bytes]:
-    """Return the environment at the start of this process, which `os.environ` does not keep."""
-    import psutil
-
-    # `setproctitle` erases it, and then every variable would count as set by the user.
-    return _encode_variables(psutil.Process().environ() or os.environ.copy())
 
 
 def _list_settings_names() -> set[bytes]:

@@ -9,11 +9,12 @@ import importlib.util
 import os
 import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.protocol.package_versions import format_package_versions
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 _METADATA_DIRECTORY_NAME = re.compile(r"([\w.]+)-(\d[\w.!+]*)(?:-py[\d.]+)?\.(?:dist|egg)-info")
 _REQUIREMENT = re.compile(r"^Requires-Dist: ([\w.-]++)(?!.*\bextra\b)", re.M)
@@ -41,16 +42,41 @@ def describe_used_versions(module_names: frozenset[str]) -> str:
     package_names = {name.partition(".")[0] for name in module_names} - sys.stdlib_module_names
     if _ARRAY_MODULE_NAME in module_names:
         package_names.add("numpy")
-    pending_names = [name for item in package_names - {"caravel"} for name in _find_providers(item)]
-    distributions = _find_distributions(sys.path) if pending_names else {}
-    versions = {}
+    distributions = _resolve_requirements(
+        package_names - {"caravel"}, lambda name, _: name in _COMPUTATION_NAMES
+    )
+    return format_package_versions({name: item.version for name, item in distributions.items()})
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def list_required_packages(module_names: frozenset[str]) -> frozenset[str]:
+    """Return the installed packages of `module_names` and their requirements, as in `dask_ml`."""
+    package_names = {name.partition(".")[0] for name in module_names} - {"caravel"}
+    installed_names = {
+        name
+        for name in package_names
+        if name == "urllib"
+        or (name not in sys.stdlib_module_names and get_module_kind(name) not in USER_KINDS)
+    }
+    names = installed_names | _resolve_requirements(installed_names, lambda *_: True).keys()
+    return frozenset(name.replace("-", "_").lower() for name in names if name)
+
+
+def _resolve_requirements(
+    package_names: Iterable[str], is_included: Callable[[str, _Distribution], bool]
+) -> dict[str, _Distribution]:
+    """Return the distributions of `package_names`, and their requirements that `is_included`."""
+    pending_names = [name for item in package_names for name in _find_providers(item)]
+    installed = _find_distributions(sys.path) if pending_names else {}
+    distributions = {}
     while pending_names:
         name = pending_names.pop()
-        if name in distributions and name not in versions:
-            versions[name], path = distributions[name]
-            required_names = _REQUIREMENT.findall(_read_metadata(path, "METADATA"))
-            pending_names += _COMPUTATION_NAMES.intersection(map(_normalize_name, required_names))
-    return format_package_versions(versions)
+        if name in installed and name not in distributions:
+            distributions[name] = installed[name]
+            metadata = _read_metadata(installed[name].metadata_path, "METADATA")
+            required_names = installed.keys() & map(_normalize_name, _REQUIREMENT.findall(metadata))
+            pending_names += [key for key in required_names if is_included(key, installed[key])]
+    return distributions
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

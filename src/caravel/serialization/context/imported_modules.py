@@ -11,6 +11,8 @@ from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
 from caravel.serialization.context.user_code import is_requested_by_user, is_user_file
+from caravel.serialization.context.user_sources import read_source
+from caravel.serialization.modules.locations import get_namespace
 
 _IMPORT_STATEMENT = re.compile(
     r"(?:^|[;:])[ \t]*(?:from[ \t]+([\w.]+)[ \t]+)?import[ \t]+(\([^)]*\)|[\w.,* \t]+)", re.M
@@ -57,7 +59,7 @@ class ImportedModules:
                 continue
             visited_names.add(name)
             pending_names.append(name.rpartition(".")[0])
-            namespace = _get_namespace(sys.modules.get(name))
+            namespace = get_namespace(sys.modules.get(name))
             path = namespace.get("__file__")
             if is_user_file(path) if path else name == "__main__":
                 pending_names += self._list_imported_names(namespace)
@@ -68,30 +70,17 @@ class ImportedModules:
     def _list_imported_names(self, namespace: dict[str, Any]) -> Iterator[str]:
         for value in list(namespace.values()):
             if issubclass(type(value), ModuleType):
-                yield _get_namespace(value).get("__name__", "")
+                yield get_namespace(value).get("__name__", "")
             elif issubclass(type(value), type | FunctionType):
                 yield str(value.__module__).partition(".")[0]
         for cell in namespace.get("_ih", ()):  # IPython's input history.
             yield from _parse_imported_names(cell, "")
         if path := namespace.get("__file__"):
             if path not in self._names_by_file:
-                source, package_name = _read_source(path), namespace.get("__package__") or ""
+                source = read_source(path, id(namespace.get("__spec__")))
+                package_name = namespace.get("__package__") or ""
                 self._names_by_file[path] = list(_parse_imported_names(source, package_name))
             yield from self._names_by_file[path]
-
-
-def _get_namespace(module: object) -> dict[str, Any]:
-    """Ordinary attribute access would run a lazy module's code."""
-    is_module = issubclass(type(module), ModuleType)
-    return object.__getattribute__(module, "__dict__") if is_module else {}
-
-
-def _read_source(path: str) -> str:
-    try:
-        with open(path, encoding="utf-8-sig", errors="replace") as file:
-            return file.read()
-    except OSError:  # The module's globals still name most of its imports.
-        return ""
 
 
 def _parse_imported_names(source: str, package_name: str) -> Iterator[str]:

@@ -1,5 +1,6 @@
 """Reports the reads and assignments of `os.environ`. This is free while it is unused."""
 
+import functools
 import os
 from collections.abc import Iterator
 from typing import Any, Protocol
@@ -18,6 +19,9 @@ class EnvironObserver(Protocol):
 
     def read_variable(self, name: str, value: str | None, has_default: bool) -> str | None:
         """Return what user code reads from `name`, which this process has as `value`."""
+
+    def check_library_read(self, name: str) -> None:
+        """Called when a library looks up `name`, other than to copy the whole environment."""
 
     def list_variables(self) -> list[str]:
         """Return the names that user code finds in the environment."""
@@ -105,6 +109,8 @@ class _ObservedEnviron(os._Environ[str]):
                 return _observers[-1].copy_variable(name, value)  # type: ignore[no-any-return]
             for observer in _observers:
                 value = observer.read_variable(name, value, has_default)
+        elif self._listed_names.get(name) is not name:
+            _observers[-1].check_library_read(name)
         return value
 
 
@@ -126,6 +132,15 @@ def observe_bytes_environ() -> None:
 def get_process_variables() -> dict[str, str]:
     names = os._Environ.__iter__(os.environ)
     return {name: os._Environ.__getitem__(os.environ, name) for name in names}
+
+
+@functools.cache
+def read_initial_variables() -> dict[str, str]:
+    """Return the environment at the start of this process, which `os.environ` does not keep."""
+    import psutil
+
+    # `setproctitle` erases it, and then every variable would count as set by the user.
+    return psutil.Process().environ() or get_process_variables()
 
 
 def _list_visible_names() -> list[str]:

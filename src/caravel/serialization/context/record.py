@@ -29,3 +29,5 @@ class ClientContext(FrozenRecord, frozen=True):
     time_zone: TimeZone | None = None
     # By module name, the pickled options of that library.
     library_options: tuple[tuple[str, bytes], ...] = ()
+    # The private variables that the client's process has set. A library's read of one is refused.
+    withheld_variable_names: tuple[bytes, ...] = ()

@@ -13,6 +13,7 @@ from caravel.serialization.context.observed_environ import (
     get_process_variables,
     observe_bytes_environ,
     observe_environ,
+    read_initial_variables,
 )
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.context.user_code import is_importing_library
@@ -56,6 +57,7 @@ class TaskVariables:
             _redirect_home_paths(home_directory)
         assign_variables({k: v for k, v in exported.items() if get_process_variable(k) != v})
         self._private_names = context.private_variable_names
+        self._withheld_names = set(map(os.fsdecode, context.withheld_variable_names))
         self._assigned_names = set(exported)
         self._values_before_task: dict[str, str | None] = {}
         observe_environ(self, is_task_context=True)
@@ -75,6 +77,16 @@ class TaskVariables:
             PrivateVariable(name).raise_error()
         # The client lacks it. Without a default, the direct call has no result to differ from.
         return None if has_default and not _SLOT_NAME.fullmatch(name) else value
+
+    def check_library_read(self, name: str) -> None:
+        """The direct call would have found a value. A library's import may set it here as well."""
+        if name in self._withheld_names and not (
+            name in self._assigned_names
+            or name in self._values_before_task
+            or is_importing_library()
+            or get_process_variable(name) != read_initial_variables().get(name)
+        ):
+            PrivateVariable(name).raise_error()
 
     def list_variables(self) -> list[str]:
         names = get_process_variables().keys()

@@ -20,7 +20,7 @@ class PrivateVariable:
         name = self.variable_name
         raise SerializationError(
             f"the client's environment variable {name!r} is private, because the client's "
-            "code did not set, read or name it; pass "
+            "code did not read or name it; pass "
             f"environment_variables={{{name!r}: os.environ[{name!r}]}} to submit"
         )
 

@@ -131,6 +131,7 @@ def normalize_context(context: ClientContext) -> ClientContext:
         imported_modules=tuple(sorted(package_names - sys.stdlib_module_names - {"caravel"})),
         # They differ between shells, so they count only for code that reads variables.
         private_variable_names=None,
+        withheld_variable_names=(),
         library_options=tuple(
             (name, PickleHasher().hash_pickle(data))
             for name, data in sorted(context.library_options)

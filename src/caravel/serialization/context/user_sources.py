@@ -1,0 +1,62 @@
+"""The source text of the user's script, notebook cells and imported local modules."""
+
+import ast
+import contextlib
+import functools
+import sys
+import warnings
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.context.user_code import is_user_file
+from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace, list_local_modules
+
+
+class UserSource(NamedTuple):
+    module_name: str
+    file_name: str
+    text: str
+
+
+def iterate_user_sources() -> Iterator[UserSource]:
+    for name in (*sorted(SCRIPT_NAMES), *list_local_modules()):
+        namespace = get_namespace(sys.modules.get(name))
+        for index, cell in enumerate(namespace.get("_ih", ())):  # IPython's input history.
+            yield UserSource(name, f"In[{index}]", cell)
+        if (path := namespace.get("__file__")) and is_user_file(path):
+            yield UserSource(name, path, read_source(path, id(namespace.get("__spec__"))))
+        elif name == "__main__" and sys.argv[:1] == ["-c"]:
+            yield UserSource(name, "<string>", sys.orig_argv[-len(sys.argv)])
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def read_source(path: str, spec_id: int) -> str:
+    """`spec_id` is part of the cache key, since a reload replaces the module's spec."""
+    with contextlib.suppress(OSError), open(path, encoding="utf-8-sig", errors="replace") as file:
+        return file.read()
+    return ""
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def parse_source(text: str) -> ast.Module:
+    with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+        return ast.parse(text)
+    return ast.Module([], [])
+
+
+def is_named_in_sources(name: str) -> bool:
+    """Return whether the user's code has `name` as a whole string or as a keyword argument."""
+    return any(
+        name in source.text and name in _collect_names(source.text)
+        for source in iterate_user_sources()
+    )
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _collect_names(text: str) -> frozenset[object]:
+    return frozenset(
+        node.value if isinstance(node, ast.Constant) else node.arg
+        for node in ast.walk(parse_source(text))
+        if isinstance(node, ast.Constant | ast.keyword)
+    )
