@@ -24,6 +24,8 @@ from benchmarks.harness.links import LinkMeter, summarize_links
 from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
 from benchmarks.harness.mix_report import (
     compute_sustained_rate,
+    print_figures,
+    summarize_counters,
     summarize_faults,
     summarize_outcomes,
 )
@@ -100,6 +102,7 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
     if options.outcomes:
         options.outcomes.write_text(json.dumps([vars(outcome) for outcome in outcomes]))
     task_count = sum(outcome.task_count for outcome in outcomes)
+    report |= summarize_counters(report["counters"], task_count)
     report["offered_tasks_per_s"] = round(task_count / options.duration)
     if rate := compute_sustained_rate(outcomes, start_time, start_time + options.duration):
         report["sustained_tasks_per_s"] = rate
@@ -123,8 +126,7 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
 
 def main() -> None:
     report = run_mix(parse_options())
-    for name, value in report.items():
-        print(f"{name}: {json.dumps(value)}")
+    print_figures(report)
     sys.exit("wrong result" in report["errors"])
 
 

@@ -17,12 +17,18 @@ from typing import Any
 import psutil
 
 from benchmarks.engines import add_engine_arguments
-from benchmarks.engines.caravel_clusters import list_node_processes
+from benchmarks.engines.caravel_clusters import RunningCluster, list_node_processes
 from benchmarks.harness.ideal import simulate_ideal_latencies
 from benchmarks.harness.links import LinkMeter, summarize_links
 from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, RunOutcome, submit_arrivals
-from benchmarks.harness.mix_report import summarize_faults, summarize_outcomes
+from benchmarks.harness.mix_report import (
+    print_figures,
+    summarize_counters,
+    summarize_faults,
+    summarize_outcomes,
+)
 from benchmarks.harness.resources import CpuMeter
+from benchmarks.harness.statistics import summarize_samples
 from benchmarks.workloads.options import add_mix_arguments, prepare_arrivals, split_arrivals
 
 # A machine is measured until this long after the last arrival. Results are checked after that.
@@ -46,7 +52,13 @@ def measure_resources(
         yield result
         sleep_until(options.start_time + options.duration + COMPLETION_PERIOD_S)
     cpu_meter.stop(list_roles())
-    result.update(cpu_s=cpu_meter.totals_s, link=link_meter.links[options.interface])
+    result.update(
+        cpu_s=cpu_meter.totals_s,
+        link=link_meter.links[options.interface],
+        # Over the arrivals' duration, although the work ends later: an upper bound.
+        machine_utilization=cpu_meter.totals_s["machine"] / psutil.cpu_count() / options.duration,
+        busiest_process_utilization=max(cpu_meter.process_totals_s.values()) / options.duration,
+    )
 
 
 def measure_machine(options: argparse.Namespace) -> None:
@@ -66,6 +78,8 @@ def submit_load(options: argparse.Namespace) -> None:
         shares = split_arrivals(arrivals, options.clients * options.machine_count)
         shares = shares[options.machine_index :: options.machine_count]
         clients = ClientPool(submit_arrivals, options, options.cluster, shares)
+        cluster = RunningCluster(options.cluster)
+        initial_counters = cluster.read_counters() if options.machine_index == 0 else {}
         clients.receive_from_all()
         if time.time() > options.start_time - BUILD_LEAD_S:
             raise TimeoutError(f"the clients were not ready at start_time={options.start_time}")
@@ -73,6 +87,8 @@ def submit_load(options: argparse.Namespace) -> None:
         roles = dict.fromkeys(clients.process_ids, "client")
         with measure_resources(options, lambda: roles) as result:
             clients.receive_from_all()
+    if options.machine_index == 0:
+        result["counters"] = Counter(cluster.read_counters()) - Counter(initial_counters)
     clients.send_to_all("check")
     if options.machine_index == 0:
         slot_count = options.workers * options.slots
@@ -104,8 +120,12 @@ def print_report(options: argparse.Namespace) -> None:
         )
     cpu_s = sum((Counter(result["cpu_s"]) for result in results), Counter())
     report["cpu_us_per_task"] = {role: round(1e6 * cpu_s[role] / task_count) for role in cpu_s}
-    for name, value in report.items():
-        print(f"{name}: {json.dumps(value)}")
+    for role in "worker", "store", "client":
+        machines = [result for result in results if result["role"] == role]
+        for name in "machine_utilization", "busiest_process_utilization":
+            report[f"{role}_{name}"] = summarize_samples(result[name] for result in machines)
+    report |= summarize_counters(reference["counters"], task_count)
+    print_figures(report)
 
 
 def main() -> None:

@@ -63,7 +63,7 @@ class RunningCluster(EngineCluster):
         for metrics in probe_metrics(addresses, config.credentials).values():
             totals.update(metrics.values)
         return {
-            name.removesuffix("_total").partition("_")[2]: round(total)
+            name.removesuffix("_total").partition("_")[2]: round(total, 1)
             for name, total in totals.items()
             if total and name.endswith(("_total", "_term"))
         }

@@ -10,13 +10,28 @@ from benchmarks.engines import EngineClient, Submission
 from benchmarks.engines.caravel_clusters import CappedCluster, LoopbackCluster, RunningCluster
 from benchmarks.harness.slot_usage import count_overlaps
 from benchmarks.workloads.workflow import Graph
-from caravel.client.critical_path import find_critical_path
+from caravel.client.critical_path import PathSegment, find_critical_path
+from caravel.protocol.client_messages import TaskInfo
+from caravel.protocol.identifiers import get_shard_index, get_worker_host
 
 
 def start_cluster(options: argparse.Namespace) -> RunningCluster:
     if options.cluster:
         return RunningCluster(options.cluster)
     return CappedCluster(options) if options.link_mbit else LoopbackCluster(options)
+
+
+def find_last_input(task: TaskInfo, tasks: list[TaskInfo]) -> TaskInfo:
+    return max((tasks[index] for index in task.inputs), key=lambda source: source.commit_index)
+
+
+def describe_delay(segment: PathSegment, tasks: list[TaskInfo]) -> str:
+    task = tasks[segment.task_index]
+    input_mb = sum(tasks[index].size for index in task.inputs) / 1e6
+    return (
+        f"{segment.phase} {segment.duration_s:.2f} s: {task.name} on {get_worker_host(task.worker)}"
+        f", reading {input_mb:.1f} MB in {len(task.inputs)} inputs"
+    )
 
 
 class Client(EngineClient):
@@ -46,7 +61,19 @@ class Client(EngineClient):
             )
 
         read_indices = {source.index for source, _ in edges}
+        path = find_critical_path(run.get_info(), tasks)
+        delays = [segment for segment in path.segments if segment.phase != "execute"]
+        delays.sort(key=lambda segment: -segment.duration_s)
+        remote_reads = {(a.index, b.worker) for a, b in edges if a.worker != b.worker}
+        successors = [task for task in tasks if task.inputs]
         return {
+            "shard_index": get_shard_index(run.id),
+            "longest_delays": [describe_delay(segment, tasks) for segment in delays[:3]],
+            "remote_read_size": sum(tasks[index].size for index, _ in remote_reads),
+            "successor_count": len(successors),
+            "kept_successor_count": sum(
+                task.worker == find_last_input(task, tasks).worker for task in successors
+            ),
             "waiting_tasks": count_overlaps([(task.ready_at, task.started_at) for task in tasks]),
             "running_tasks": count_overlaps(
                 [(task.started_at, task.finished_at) for task in tasks]
@@ -59,7 +86,7 @@ class Client(EngineClient):
             "repeated_task_count": sum(
                 bool(task.loss_count or task.restore_count or task.attempts > 1) for task in tasks
             ),
-            "phases_s": find_critical_path(run.get_info(), tasks).phase_durations_s,
+            "phases_s": path.phase_durations_s,
             "edge_size": sum(source.size for source, _ in edges),
             "local_edge_size": sum(a.size for a, b in edges if a.worker == b.worker),
             "commits_per_second": Counter(int(task.committed_at) for task in tasks),

@@ -1,6 +1,7 @@
 """The figures of one run of the Caldera mix."""
 
 import bisect
+import json
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -13,6 +14,7 @@ SMALL_RUN_SIZE = 100
 # A run that is active in this period after a fault counts as exposed to it.
 EXPOSURE_S = 1.0
 RAMP_UP_S = 10
+SLOWEST_RUN_COUNT = 5
 
 
 def summarize_outcomes(
@@ -34,19 +36,30 @@ def summarize_outcomes(
         },
     }
     if edge_size := sum(outcome.details.get("edge_size", 0) for outcome in completed):
-        local_size = sum(outcome.details["local_edge_size"] for outcome in completed)
+        local_size = sum_details(completed, "local_edge_size")
         report["local_edge_fraction"] = round(local_size / edge_size, 3)
         report |= summarize_slot_usage([outcome.details for outcome in completed], slot_count)
-        report["repeated_task_count"] = sum(
-            outcome.details["repeated_task_count"] for outcome in completed
+        report["repeated_task_count"] = sum_details(completed, "repeated_task_count")
+        report["remote_read_kb_per_task"] = round(
+            sum_details(completed, "remote_read_size")
+            / sum(outcome.task_count for outcome in completed)
+            / 1e3
         )
-        commit_counts: Counter[str] = Counter()
-        for outcome in completed:
-            commit_counts.update(outcome.details["commit_counts_by_ms"])
-        report["commit_ms"] = summarize_samples(map(int, commit_counts.elements()))
+        report["kept_successor_fraction"] = round(
+            sum_details(completed, "kept_successor_count")
+            / sum_details(completed, "successor_count"),
+            3,
+        )
+        report["commit_ms"] = summarize_commits(completed)
+        report["commit_ms_by_shard"] = {
+            index: summarize_commits([o for o in completed if o.details["shard_index"] == index])
+            for index in sorted({outcome.details["shard_index"] for outcome in completed})
+        }
         completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
         report["mean_critical_path_ms"] = average_phases(completed)
         report["slowest_critical_path_ms"] = average_phases(completed[: len(completed) // 50 + 1])
+        for rank, outcome in enumerate(completed[:SLOWEST_RUN_COUNT], start=1):
+            report[f"slowest_run_{rank}"] = explain_run(outcome, slot_count)
     if any(outcome.user == FLOOD_USER for outcome in outcomes):
         report["other_users_small_run_slowdown"] = summarize_slowdowns(
             [o for o in outcomes if o.user != FLOOD_USER and o.task_count <= SMALL_RUN_SIZE]
@@ -54,12 +67,54 @@ def summarize_outcomes(
     report["small_run_slowdown"] = summarize_slowdowns(
         [outcome for outcome in outcomes if outcome.task_count <= SMALL_RUN_SIZE]
     )
+    report["offered_slot_fraction"] = round(
+        sum(outcome.work_s for outcome in outcomes) / (slot_count * outcomes[-1].arrival_s), 3
+    )
     report["ideal_slowdown"] = summarize_samples(
         latency_s / outcome.compute_lower_bound_s(slot_count)
         for outcome, latency_s in zip(outcomes, ideal_latencies_s, strict=True)
     )
     report["slowdown"] = summarize_slowdowns(outcomes)
     return report
+
+
+def sum_details(outcomes: list[RunOutcome], name: str) -> int:
+    return sum(outcome.details[name] for outcome in outcomes)
+
+
+def summarize_commits(outcomes: list[RunOutcome]) -> dict[str, float]:
+    counts: Counter[str] = Counter()
+    for outcome in outcomes:
+        counts.update(outcome.details["commit_counts_by_ms"])
+    return summarize_samples(map(int, counts.elements()))
+
+
+def explain_run(outcome: RunOutcome, slot_count: int) -> dict[str, Any]:
+    return {
+        "slowdown": round(outcome.latency_s / outcome.compute_lower_bound_s(slot_count), 2),
+        "shape": outcome.shape_name,
+        "task_count": outcome.task_count,
+        "user": outcome.user,
+        "arrival_s": round(outcome.arrival_s, 1),
+        "lost_work": outcome.details["is_touched"],
+        "critical_path_ms": average_phases([outcome]),
+        "longest_delays": outcome.details["longest_delays"],
+    }
+
+
+def summarize_counters(counters: dict[str, float], task_count: int) -> dict[str, Any]:
+    """Return the nodes' counters, and each of them per task."""
+    return {
+        "counters": counters,
+        "counters_per_task": {
+            name: round(value / task_count, 3) for name, value in counters.items()
+        },
+    }
+
+
+def print_figures(report: dict[str, Any]) -> None:
+    for name, value in report.items():
+        print(f"{name}: {json.dumps(value)}")
 
 
 def average_phases(outcomes: list[RunOutcome]) -> dict[str, int]:

@@ -28,13 +28,15 @@ class CpuMeter:
         self._process_cpu_s = read_process_cpu_s(roles)
         self._machine_cpu_s = read_machine_cpu_s()
         self.totals_s: Counter[str] = Counter()
+        self.process_totals_s: Counter[int] = Counter()
 
     def compute_microseconds_per_task(self, task_count: int) -> dict[str, int]:
         return {role: round(1e6 * cpu_s / task_count) for role, cpu_s in self.totals_s.items()}
 
     def stop(self, roles: dict[int, str]) -> None:
         machine_cpu_s = read_machine_cpu_s() - self._machine_cpu_s
-        for process_id, cpu_s in (read_process_cpu_s(roles) - self._process_cpu_s).items():
+        self.process_totals_s = read_process_cpu_s(roles) - self._process_cpu_s
+        for process_id, cpu_s in self.process_totals_s.items():
             self.totals_s[roles[process_id]] += cpu_s
         self.totals_s.update(other=machine_cpu_s - self.totals_s.total(), machine=machine_cpu_s)
 

@@ -16,6 +16,7 @@ from benchmarks.workloads.workflow import Workflow
 USER_COUNT = 900
 MIN_RUN_SIZE = 30
 MAX_RUN_SIZE = 6000
+SCHEDULE_PERIOD_S = 20.0
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,7 @@ def generate_arrivals(
     max_run_size: int = MAX_RUN_SIZE,
 ) -> list[Arrival]:
     generator = random.Random(seed)
-    shape_weights, build_workflow = MIXES[mix_name]
+    mix = MIXES[mix_name]
     user_weights = list(itertools.accumulate(1 / rank for rank in range(1, user_count + 1)))
     trace_directory = shapes.TRACE_DIRECTORY
     trace_paths = sorted(Path(trace_directory).glob("*.json")) if trace_directory else []
@@ -53,7 +54,7 @@ def generate_arrivals(
         task_count = round(
             interpolate_logarithmically((MIN_RUN_SIZE, max_run_size), generator.random())
         )
-        [source] = generator.choices(*zip(*shape_weights.items(), strict=True))
+        [source] = generator.choices(*zip(*mix.shape_weights.items(), strict=True))
         name = source.__name__.removeprefix("build_")
         # A trace replaces half of the runs of about its size.
         for path in trace_paths if generator.random() < 0.5 else ():
@@ -61,6 +62,16 @@ def generate_arrivals(
                 source, name = path, path.name.partition("-")[0]
         [user_index] = generator.choices(range(user_count), cum_weights=user_weights)
         run_seed = generator.getrandbits(48)
-        builder = functools.partial(build_workflow, source, task_count, payload_scale, run_seed)
-        arrivals.append(Arrival(time_s, user or f"analyst-{user_index}", name, builder))
-    return arrivals
+        builder = functools.partial(mix.build_workflow, source, task_count, payload_scale, run_seed)
+        is_scheduled = random.Random(f"scheduled-{run_seed}").random() < mix.scheduled_fraction
+        arrival_s = compute_scheduled_time(time_s, duration_s) if is_scheduled else time_s
+        arrivals.append(Arrival(arrival_s, user or f"analyst-{user_index}", name, builder))
+    return sorted(arrivals, key=lambda arrival: arrival.time_s)
+
+
+def compute_scheduled_time(time_s: float, duration_s: float) -> float:
+    """Return the middle of the schedule's period that contains `time_s`."""
+    period_start_s = time_s - time_s % SCHEDULE_PERIOD_S
+    middle_s = (period_start_s + min(period_start_s + SCHEDULE_PERIOD_S, duration_s)) / 2
+    # Reports match outcomes to arrivals by their order, so the times stay distinct.
+    return middle_s + (time_s - period_start_s) * 1e-6

@@ -1,8 +1,11 @@
 """The durations and output sizes of a run's tasks, in each mix."""
 
+import functools
 import random
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from benchmarks.workloads import shapes
 from benchmarks.workloads.shapes import Shape
@@ -16,6 +19,8 @@ PAYLOAD_SIZE_RANGE = 1e6, 60e6
 MAX_JOIN_INPUT_SIZE = 1e9
 # A task's quantiles are within this distance of its function's: 75 ms, and a factor of 1.5 in size.
 QUANTILE_SPREAD = 0.1
+# An empty tile is in this lowest fraction of durations and sizes, and a dense one in the highest.
+UNEVEN_QUANTILE_WIDTH = 0.2
 
 
 def interpolate_logarithmically(bounds: tuple[float, float], quantile: float) -> float:
@@ -35,7 +40,11 @@ def build_uniform_workflow(
 
 
 def build_pipeline_workflow(
-    source: ShapeSource, task_count: int, payload_scale: float, seed: int
+    source: ShapeSource,
+    task_count: int,
+    payload_scale: float,
+    seed: int,
+    has_uneven_tiles: bool = False,
 ) -> Workflow:
     """Give each depth its own function, with a typical duration and output size."""
     generator = random.Random(seed)
@@ -44,15 +53,32 @@ def build_pipeline_workflow(
         depths = shapes.compute_depths(shape)
         centers = [generator.random() for _ in range(max(depths) + 1)]
         # Reflection at 0 and 1 keeps the distribution over all tasks uniform.
-        return [
+        quantiles = [
             1 - abs(1 - abs(centers[depth] + generator.uniform(-QUANTILE_SPREAD, QUANTILE_SPREAD)))
             for depth in depths
         ]
+        if has_uneven_tiles:
+            for index, quantile in draw_uneven_quantiles(depths, seed).items():
+                quantiles[index] = quantile
+        return quantiles
 
     shape, durations_s, sizes = draw_tasks(source, task_count, payload_scale, draw_quantiles)
     groups = [*shape, shapes.list_sinks(shape)]
     limit_total_sizes(sizes, groups, payload_scale * MAX_JOIN_INPUT_SIZE)
     return Workflow(shape, durations_s, sizes, seed, has_steps=True)
+
+
+def draw_uneven_quantiles(depths: list[int], seed: int) -> dict[int, float]:
+    """Make each tile of one wide step empty or dense. Durations and sizes get equal quantiles."""
+    generator = random.Random(f"uneven-{seed}")
+    widths = Counter(depths)
+    max_width = max(widths.values())
+    uneven_depth = generator.choice([depth for depth in widths if 2 * widths[depth] > max_width])
+    return {
+        index: generator.uniform(-UNEVEN_QUANTILE_WIDTH, UNEVEN_QUANTILE_WIDTH) % 1
+        for index, depth in enumerate(depths)
+        if depth == uneven_depth
+    }
 
 
 def draw_tasks(
@@ -86,7 +112,20 @@ def limit_total_sizes(sizes: list[int], groups: list[list[int]], max_total_size:
                 sizes[index] = round(sizes[index] / excess)
 
 
+class Mix(NamedTuple):
+    shape_weights: dict[Callable[[int], Shape], int]
+    build_workflow: Callable[[ShapeSource, int, float, int], Workflow]
+    code_version_count: int
+    scheduled_fraction: float = 0.0  # Of the runs: scheduled jobs, which arrive together.
+
+
 MIXES = {
-    "pipelines": (shapes.PIPELINE_SHAPE_WEIGHTS, build_pipeline_workflow),
-    "uniform": (shapes.SHAPE_WEIGHTS, build_uniform_workflow),
+    "caldera": Mix(
+        shapes.PIPELINE_SHAPE_WEIGHTS,
+        functools.partial(build_pipeline_workflow, has_uneven_tiles=True),
+        code_version_count=8,
+        scheduled_fraction=0.1,
+    ),
+    "pipelines": Mix(shapes.PIPELINE_SHAPE_WEIGHTS, build_pipeline_workflow, code_version_count=8),
+    "uniform": Mix(shapes.SHAPE_WEIGHTS, build_uniform_workflow, code_version_count=1),
 }

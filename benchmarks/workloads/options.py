@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import dataclasses
+import functools
 from collections import Counter
 
 from benchmarks.workloads.arrivals import MAX_RUN_SIZE, USER_COUNT, Arrival, generate_arrivals
@@ -10,13 +11,19 @@ from benchmarks.workloads.code_versions import assign_code_versions
 from benchmarks.workloads.mixes import MIXES
 
 FLOOD_USER = "flooder"
-DEFAULT_CODE_VERSION_COUNTS = {"pipelines": 8, "uniform": 1}
 
 
 def add_mix_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--mix", choices=MIXES, default="pipelines")
+    parser.add_argument("--mix", choices=MIXES, default="caldera")
     parser.add_argument("--rate", type=float, default=15_000, help="offered tasks per second")
     parser.add_argument("--flood-rate", type=float, help="further tasks per second from one user")
+    parser.add_argument(
+        "--overload",
+        type=float,
+        nargs=2,
+        metavar=("FACTOR", "SECONDS"),
+        help="offer FACTOR times the rate for the first SECONDS",
+    )
     parser.add_argument("--duration", type=float, default=60, help="seconds of arrivals")
     parser.add_argument("--scale", type=float, default=0.001, help="of the 1 to 60 MB payloads")
     parser.add_argument("--seed", type=int, default=1)
@@ -40,16 +47,17 @@ def add_mix_arguments(parser: argparse.ArgumentParser) -> None:
 def prepare_arrivals(
     options: argparse.Namespace, machine_count: int = 1
 ) -> contextlib.AbstractContextManager[list[Arrival]]:
-    arrivals = generate_arrivals(
-        options.seed,
-        options.rate,
-        options.duration,
-        options.scale,
-        None,
-        options.mix,
-        options.users,
-        options.max_run_size,
+    generate = functools.partial(
+        generate_arrivals,
+        payload_scale=options.scale,
+        mix_name=options.mix,
+        user_count=options.users,
+        max_run_size=options.max_run_size,
     )
+    arrivals = generate(options.seed, options.rate, options.duration)
+    if options.overload:
+        factor, overload_s = options.overload
+        arrivals += generate(options.seed + 2 * 10**6, (factor - 1) * options.rate, overload_s)
     if options.one_user_per_client:
         client_count = options.clients * machine_count
         arrivals = [
@@ -61,8 +69,8 @@ def prepare_arrivals(
         arrivals += generate_arrivals(
             flood_seed, options.flood_rate, options.duration, options.scale, FLOOD_USER, options.mix
         )
-        arrivals.sort(key=lambda arrival: arrival.time_s)
-    version_count = options.code_versions or DEFAULT_CODE_VERSION_COUNTS[options.mix]
+    arrivals.sort(key=lambda arrival: arrival.time_s)
+    version_count = options.code_versions or MIXES[options.mix].code_version_count
     if options.cpu_bound:
         return assign_code_versions(arrivals, version_count, "library_functions")
     if version_count > 1 and options.engine == "caravel":

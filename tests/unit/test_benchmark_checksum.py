@@ -11,7 +11,7 @@ from benchmarks.workloads.workflow import compute_checksum
 
 @pytest.mark.parametrize(
     ("build_workflow", "build_shape"),
-    [(build_workflow, shape) for shapes, build_workflow in MIXES.values() for shape in shapes],
+    [(mix.build_workflow, shape) for mix in MIXES.values() for shape in mix.shape_weights],
 )
 @pytest.mark.parametrize("payload_scale", [1e-6, 1e-3, 0.02])
 def test_expected_checksum_equals_sequential_run(build_workflow, build_shape, payload_scale):

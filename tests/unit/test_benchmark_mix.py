@@ -1,0 +1,28 @@
+"""The Caldera mix adds uneven tiles and scheduled jobs to the same runs."""
+
+from benchmarks.workloads.arrivals import generate_arrivals
+from benchmarks.workloads.mixes import MIXES
+from benchmarks.workloads.shapes import build_flat_fan_out
+
+
+def test_scheduled_jobs_arrive_together_and_add_no_runs():
+    plain, scheduled = (
+        generate_arrivals(3, 15_000, 40, 0.001, mix_name=name) for name in ("pipelines", "caldera")
+    )
+    assert sorted(item.user for item in scheduled) == sorted(item.user for item in plain)
+    times_s = [arrival.time_s for arrival in scheduled]
+    assert times_s == sorted(set(times_s))
+    scheduled_count = sum(round(time_s, 3) in (10, 30) for time_s in times_s)
+    assert 0.05 < scheduled_count / len(times_s) < 0.15
+
+
+def test_uneven_step_is_fast_and_small_or_slow_and_large():
+    workflow = MIXES["caldera"].build_workflow(build_flat_fan_out, 200, 1.0, 5)
+    kinds = {
+        (duration_s <= 0.2 and size < 3e6, duration_s >= 0.65 and size > 26e6)
+        for inputs, duration_s, size in zip(
+            workflow.shape, workflow.durations_s, workflow.sizes, strict=True
+        )
+        if inputs == [0]
+    }
+    assert kinds == {(True, False), (False, True)}
