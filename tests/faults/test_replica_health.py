@@ -168,9 +168,11 @@ def test_failing_repair_appears_in_every_report(cluster, client):
     os.kill(replica.pid, signal.SIGCONT)
     wait_until(lambda: "Is a directory" in get_reports(cluster)[replica.name].describe_problem())
 
-    for command in ("shard", "nodes"):
+    for command, expected_exit_code in (("shard", 1), ("nodes", 0)):
         arguments = [command, "--json", "--cluster", cluster.cluster_file]
-        rows = json.loads(subprocess.check_output([sys.executable, "-m", "caravel", *arguments]))
+        process = subprocess.run([sys.executable, "-m", "caravel", *arguments], capture_output=True)
+        assert process.returncode == expected_exit_code
+        rows = json.loads(process.stdout)
         assert [row["name"] for row in rows if row["state"] == "unverified"] == [replica.name]
     credentials = load_cluster_config(cluster.cluster_file).credentials
     metrics = probe_metrics([replica.address], credentials)[replica.address]

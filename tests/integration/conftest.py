@@ -47,10 +47,14 @@ class Shell:
     def list_nodes(self):
         return {node["name"]: node for node in self.run_json("nodes")}
 
+    def list_replica_states(self):
+        process = self.start("shard --json", stdout=subprocess.PIPE)
+        states = [row["state"] for row in json.loads(process.communicate(timeout=200)[0])]
+        assert process.returncode == (0 if {*states} <= {"leader", "follower"} else 1)
+        return states
+
     def wait_for_verified_replicas(self):
-        wait_until(
-            lambda: {row["state"] for row in self.run_json("shard")} == {"leader", "follower"}
-        )
+        wait_until(lambda: {*self.list_replica_states()} == {"leader", "follower"})
 
     def reserve_addresses(self, count):
         """Return comma-separated addresses, each on another loopback host."""

@@ -13,6 +13,8 @@ import pytest
 
 import caravel
 from caravel.client import async_client
+from caravel.store.blobs.client import BlobClient
+from caravel.transport.addresses import bind_socket
 from tests.integration.client_tasks import (
     add,
     print_line,
@@ -90,6 +92,32 @@ def test_cancel_then_delete(client, tmp_path):
     run.delete()
     with pytest.raises(caravel.RunNotFoundError):
         client.get_run(run.id)
+
+
+def test_deletion_ends_a_download(client, monkeypatch):
+    run = client.submit(caravel.task(bytes).bind(100_000))
+
+    async def delete_run_and_stall(*_, **__):
+        await asyncio.to_thread(run.delete)
+        await asyncio.Future()
+
+    monkeypatch.setattr(BlobClient, "read_blob", delete_run_and_stall)
+    with pytest.raises(caravel.RunNotFoundError, match="was deleted"):
+        run.result(timeout=60)
+
+
+def test_keyed_upload_finds_the_replicas_that_an_old_cluster_file_lacks(cluster, tmp_path):
+    text, old_file = cluster.cluster_file.read_text(), tmp_path / "old.toml"
+    replicas = [node for node in cluster.list_nodes() if node.shard == 0]
+    with bind_socket("127.0.0.1:0") as first, bind_socket("127.0.0.1:0") as second:
+        for replica, retired in zip(replicas[1:], (first, second), strict=True):
+            text = text.replace(f'"{replica.address}"', f'"127.0.0.1:{retired.getsockname()[1]}"')
+        old_file.touch(0o600)
+        old_file.write_text(text)
+        with caravel.connect(old_file) as client:
+            node = caravel.task(len).bind(os.urandom(2_000_000))
+            run = client.submit(node, idempotency_key=uuid.uuid4().hex, timeout=30)
+            assert run.result(timeout=60) == 2_000_000
 
 
 def test_cancel_keeps_a_completed_run(client):

@@ -75,6 +75,11 @@ def test_metrics_and_health_cover_every_node(shell):
     wait_until(lambda: fetch_path(address, "/health")[0] == 200)
     wait_until(lambda: scrape_metric("caravel_worker_slots") == {"worker-0": 3})
     wait_until(lambda: scrape_metric("caravel_process_cpu_seconds_total").keys() == nodes.keys())
+    with caravel.connect(shell.cluster_file) as client:
+        client.submit(caravel.task(abs).bind(-1)).result(timeout=60)
+    wait_until(lambda: scrape_metric("caravel_worker_commit_seconds_count") == {"worker-0": 1})
+    wait_until(lambda: sum(scrape_metric("caravel_store_leader_commits_total").values()) == 1)
+    assert sum(scrape_metric("caravel_store_worker_writes_total").values()) > 1
     os.kill(nodes["worker-0"]["pid"], signal.SIGSTOP)
     status, body = fetch_path(address, "/health")
     assert status == 503
@@ -147,7 +152,7 @@ def test_forced_verification_ends_a_stall(shell):
     for index in range(2):
         shell.run(f"shard force-verify --shard 0 --replica {index} --accept-data-loss")
         shell.start_node(f"store --replica {index}")
-    wait_until(lambda: any(row["state"] == "leader" for row in shell.run_json("shard status")))
+    wait_until(lambda: {"leader", "down"} <= {*shell.list_replica_states()})
 
 
 def test_worker_without_a_store_stops_on_sigterm(shell):

@@ -107,4 +107,4 @@ def test_copy_of_a_replica_starts_only_once_the_original_is_deleted(shell):
     assert "is a copy of" in shell.run(command, 1)
     shutil.rmtree(shell.directory / "store-0-0")
     shell.start_node(command)
-    wait_until(lambda: shell.run_json("shard")[0]["state"] == "leader")
+    wait_until(lambda: shell.list_replica_states() == ["leader"])

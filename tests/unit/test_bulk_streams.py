@@ -146,6 +146,12 @@ async def test_port_survives_malformed_and_unfinished_handshakes(tmp_path, monke
         for size in (0, 1, 31, 32, 48, 100, 65_535):
             for message in (bytes(size), os.urandom(size), os.urandom(size // 2)):
                 assert await exchange_bytes(holder, PREFIX + size.to_bytes(2) + message) == b""
+        context = holder.plane.pool._endpoint.context
+        initiator = noise.HandshakeState(
+            context.preshared_key, PREFIX + context.node_id.encode(), True
+        )
+        message = initiator.write_message(b"\xc1")  # Authentic, but not MessagePack.
+        assert await exchange_bytes(holder, PREFIX + len(message).to_bytes(2) + message) == b""
         with monkeypatch.context() as patch:
             patch.setattr(listener, "HANDSHAKE_TIMEOUT_S", 0.05)
             for data in (b"", PREFIX):

@@ -51,7 +51,15 @@ def register_commands(app: typer.Typer) -> None:
 
 
 def print_status(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
-    """Show each replica's state and log position, and why a shard is stalled."""
+    """Show each replica's state and log position, and why a shard is stalled.
+
+    The exit code is 1 if a replica is down or unverified.
+    """
+    if not all(report.is_verified for report in _print_reports(cluster, as_json)):
+        raise typer.Exit(1)
+
+
+def _print_reports(cluster: Path | None, as_json: bool) -> list[ReplicaReport]:
     _, reports = probe_cluster(load_cluster_config(cluster))
     rows = [_describe_replica(report) for report in reports]
     if as_json:
@@ -59,6 +67,7 @@ def print_status(cluster: ClusterOption = None, as_json: JsonOption = False) -> 
     else:
         cells = [[row.get(key) for key in _STATUS_COLUMNS.values()] for row in rows]
         print_table(list(_STATUS_COLUMNS), cells)
+    return reports
 
 
 def initialize_shard(
@@ -134,7 +143,7 @@ def _describe_start(cluster_file: Path, shard_index: int, replica_index: int, ad
 def balance_leaders(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
     """Spread the shard leaders over the store machines."""
     leader_balance.balance_leaders(load_cluster_config(cluster))
-    print_status(cluster, as_json)
+    _print_reports(cluster, as_json)
 
 
 def force_verification(

@@ -271,7 +271,9 @@ class AsyncRun:
         reader_count = min(len(stored_outputs), max_reader_count)
         readers = [asyncio.create_task(read_remaining_outputs()) for _ in range(reader_count)]
         try:
-            await asyncio.gather(*readers)
+            if readers:
+                async with self._router.interrupt_on_deletion(self.id):
+                    await asyncio.gather(*readers)
         finally:
             for reader in readers:
                 reader.cancel()
@@ -291,7 +293,7 @@ class AsyncRun:
             except ClusterUnavailableError:
                 if deadline.is_expired:
                     raise
-            # Raises if the run was deleted or the client was closed during the read.
+            # Raises if the client was closed during the read.
             await self.get_info(deadline.remaining_s)
             timeout_s *= 2
 

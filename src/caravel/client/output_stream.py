@@ -1,27 +1,35 @@
 """Downloads a run's outputs in the order in which they commit."""
 
 import collections
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from caravel.client.deadline import Deadline
 from caravel.client.results import DownloadedResult, explain_deserialization_error
 from caravel.graph.metadata import import_run_classes, iterate_leaves, load_result_shape
 from caravel.protocol.client_messages import RunResult
+from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.values import deserialize_value
 
-if TYPE_CHECKING:
-    from caravel.client.async_run import AsyncRun
-
 OutputPath = tuple[Any, ...]
+
+
+class OutputSource(Protocol):
+    id: RunId
+
+    async def watch_outputs(self, start: int, deadline: Deadline) -> RunResult: ...
+
+    async def download_outputs(
+        self, result: RunResult, outputs: list[OutputReference], deadline: Deadline
+    ) -> DownloadedResult: ...
 
 
 class OutputStream:
     """`download_batch` runs on the event loop, and `load_batch`, which unpickles, off it."""
 
-    def __init__(self, run: "AsyncRun", deadline: Deadline) -> None:
+    def __init__(self, run: OutputSource, deadline: Deadline) -> None:
         self.is_finished = False
         self._run = run
         self._deadline = deadline

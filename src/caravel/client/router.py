@@ -8,6 +8,7 @@ import math
 import os
 import random
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,8 @@ from caravel.protocol.client_messages import (
     PingLeader,
     ReplicaStatus,
     RequestBody,
+    RunResult,
+    WatchRun,
 )
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunNotFoundError
 from caravel.protocol.identifiers import RunId, get_shard_index
@@ -39,6 +42,7 @@ PING_HEDGE_DELAY_S = 0.2
 LEADER_LOSS_TIMEOUT_S = 3.0
 # A shard that missed a ping is tried last for this long.
 SUSPICION_DURATION_S = 5.0
+DELETION_POLL_INTERVAL_S = 1.0
 
 
 class ShardRouter:
@@ -91,6 +95,34 @@ class ShardRouter:
 
     def has_leader(self, shard_index: int) -> bool:
         return self._connections[shard_index].has_leader
+
+    @contextlib.asynccontextmanager
+    async def interrupt_on_deletion(self, run_id: RunId) -> AsyncIterator[None]:
+        """Raise `RunNotFoundError` in a download, which would wait for a repair of its blobs."""
+
+        async def poll_run() -> RunNotFoundError:
+            request = WatchRun(run_id, timeout_s=0.0, include_outputs=False)
+            while True:
+                await asyncio.sleep(DELETION_POLL_INTERVAL_S)
+                try:
+                    await self.call(get_shard_index(run_id), request, RunResult, REQUEST_TIMEOUT_S)
+                except RunNotFoundError as error:
+                    interruption.reschedule(0)
+                    return error
+                except CaravelError:
+                    continue  # Replicas serve blobs without a leader.
+
+        try:
+            async with asyncio.timeout(None) as interruption:
+                poller = asyncio.create_task(poll_run())
+                try:
+                    yield
+                finally:
+                    poller.cancel()
+        except TimeoutError:
+            if interruption.expired():
+                raise poller.result() from None
+            raise
 
     async def locate_run(self, run_id: RunId, deadline: Deadline) -> None:
         """Make sure that the shard of `run_id` is in the shard map."""
@@ -163,7 +195,7 @@ class ShardRouter:
         with contextlib.suppress(CaravelError):
             while True:
                 await asyncio.sleep(HEALTH_MAX_AGE_S)
-                await self._ping_leader(shard_index, LEADER_LOSS_TIMEOUT_S)
+                await self.ping_leader(shard_index, LEADER_LOSS_TIMEOUT_S)
 
     def close(self) -> None:
         self.is_closed = True
@@ -171,7 +203,7 @@ class ShardRouter:
             connection.close()
         self.blob_client.close()
 
-    async def _ping_leader(self, shard_index: int, timeout_s: float) -> int:
+    async def ping_leader(self, shard_index: int, timeout_s: float) -> int:
         """Record the shard's load, and return `shard_index`."""
         self._task_counts[shard_index] = await self.call(shard_index, PingLeader(), int, timeout_s)
         self._answered_at[shard_index] = time.monotonic()
@@ -184,7 +216,7 @@ class ShardRouter:
             for ping_count in range(min(SHARD_SAMPLE_SIZE, len(candidates)), len(candidates) + 1):
                 sent_at, new_indices = time.monotonic(), candidates[len(pings) : ping_count]
                 pings += [
-                    asyncio.create_task(self._ping_leader(index, deadline.remaining_s))
+                    asyncio.create_task(self.ping_leader(index, deadline.remaining_s))
                     for index in new_indices
                 ]
                 delay_s = None if ping_count == len(candidates) else PING_HEDGE_DELAY_S

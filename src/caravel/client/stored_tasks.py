@@ -49,5 +49,6 @@ class StoredTasks:
             )
 
         missing_ids = (self.read_tokens.keys() & blob_ids) - self.blobs.keys()
-        await asyncio.gather(*map(read_blob, missing_ids))
+        async with self._router.interrupt_on_deletion(self.run_id):
+            await asyncio.gather(*map(read_blob, missing_ids))
         return bool(missing_ids)

@@ -107,6 +107,8 @@ async def _prepare_shard(
     """Upload the graph's blobs to the shard `fixed_index`, or else to any healthy shard."""
     try:
         if fixed_index is not None:
+            if not router.has_leader(fixed_index):  # Its reply updates the addresses.
+                await router.ping_leader(fixed_index, deadline.remaining_s)
             return fixed_index, await _upload_blobs(router, graph, fixed_index, deadline)
         while True:
             shard_index = await router.choose_healthy_shard(graph.plan.task_count, deadline)

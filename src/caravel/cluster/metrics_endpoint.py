@@ -1,6 +1,7 @@
 """One HTTP endpoint with the Prometheus metrics and the health of all nodes of a launcher."""
 
 import contextlib
+import itertools
 import socket
 import threading
 import time
@@ -20,7 +21,7 @@ from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.protocol.limits import MAX_METRICS_CONNECTION_COUNT
 from caravel.transport.addresses import bind_socket, select_listen_address, split_address
 from caravel.transport.credentials import Credentials
-from caravel.transport.metrics import NodeMetrics
+from caravel.transport.metrics import LATENCY_BOUNDS_S, LatencyHistogram, NodeMetrics
 
 _SOCKET_TIMEOUT_S = 2.0
 
@@ -42,6 +43,11 @@ class _NodeCollector(Collector):
                     stem = name.removesuffix("_total")
                     families[name] = Metric(f"caravel_{stem}", stem.replace("_", " "), kind)
                 families[name].add_sample(f"caravel_{name}", {"node": node.spec.name}, value)
+            for histogram in metrics.histograms if metrics else ():
+                name = histogram.name
+                if name not in families:
+                    families[name] = Metric(f"caravel_{name}", name.replace("_", " "), "histogram")
+                _add_histogram(families[name], histogram, node.spec.name)
         return families.values()
 
     def find_problems(self) -> dict[str, str]:
@@ -64,6 +70,18 @@ class _NodeCollector(Collector):
                 self._probe_start_time = start_time
             reports = self._reports
         return [(node, reports.get(node.address) if node.is_alive else None) for node in nodes]
+
+
+def _add_histogram(family: Metric, histogram: LatencyHistogram, node_name: str) -> None:
+    labels = {"node": node_name, **histogram.labels}
+    for bound_s, count in zip(
+        LATENCY_BOUNDS_S, itertools.accumulate(histogram.counts), strict=True
+    ):
+        family.add_sample(
+            f"{family.name}_bucket", labels | {"le": str(bound_s).replace("inf", "+Inf")}, count
+        )
+    family.add_sample(f"{family.name}_count", labels, sum(histogram.counts))
+    family.add_sample(f"{family.name}_sum", labels, histogram.sum_s)
 
 
 def _get_sample_values(metrics: NodeMetrics | None) -> dict[str, float]:

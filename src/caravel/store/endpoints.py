@@ -24,7 +24,7 @@ from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
 from caravel.store.shard_map_publisher import ShardMapPublisher
 from caravel.store.standby import get_standby_channel
-from caravel.transport.connection import Connection
+from caravel.transport.connection import Connection, TrafficCounts
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
 
@@ -41,6 +41,7 @@ class ReplicaEndpoints:
         self._redirector = Redirector(replica.raft)
         self._map_publisher = ShardMapPublisher(replica.get_shards)
         self._served_connections: WeakSet[Connection] = WeakSet()
+        self._worker_traffic = TrafficCounts()
         self._standbys: dict[Connection, _Acceptor] = {}
         replica.on_leadership_gain = self._promote_standbys
         replica.on_leadership_loss = self._redirect_served_connections
@@ -65,6 +66,7 @@ class ReplicaEndpoints:
             self._redirector.redirect_connection(connection)
         else:
             self._served_connections.add(connection)
+            connection.traffic = self._worker_traffic
             leader.workers.accept_connection(connection)
 
     def _accept_client(self, connection: Connection) -> None:
@@ -172,6 +174,12 @@ class ReplicaEndpoints:
             "store_active_runs": status.active_run_count,
             "store_outstanding_tasks": status.outstanding_task_count,
             "store_tasks_committed_total": status.committed_task_count,
+            "store_leader_commits_total": self._replica.leader_commit_count,
+            "store_leader_rounds_total": self._replica.leader_round_count,
+            "store_worker_reads_total": self._worker_traffic.read_count,
+            "store_worker_writes_total": self._worker_traffic.write_count,
+            "store_worker_messages_received_total": self._worker_traffic.received_message_count,
+            "store_worker_messages_sent_total": self._worker_traffic.sent_message_count,
             "store_unwritten_history_bytes": self._replica.state.history.unwritten_size,
             "store_queued_commands": len(leader.batcher.queued_commands) if leader else 0,
             "store_runs_refused_total": leader.admission.refusal_count if leader else 0,

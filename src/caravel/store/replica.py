@@ -42,6 +42,7 @@ class Replica:
         self.leader: LeaderService | None = None
         self.on_leadership_loss: Callable[[], None] = lambda: None
         self.on_leadership_gain: Callable[[], None] = lambda: None
+        self.leader_commit_count = self.leader_round_count = 0  # Over all terms of this process.
         self._config = config
         self._listener = listener
         self._tasks = BackgroundTasks()
@@ -93,7 +94,10 @@ class Replica:
         else:
             # A serving leader applies only its own proposals, so it need not decode them.
             batch = self.leader.batcher.proposed_batches.popleft()
+            previous_count = self.state.table.committed_task_count
             effects = self.state.apply_batch(index, batch, is_leader=True)
+            self.leader_commit_count += self.state.table.committed_task_count - previous_count
+            self.leader_round_count += 1
             self.leader.handle_effects(effects)
         for collection in effects.collections:
             self.blobs.send_event(collection)

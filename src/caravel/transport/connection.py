@@ -1,6 +1,7 @@
 """Authenticated connections, and the client side of the handshake."""
 
 import asyncio
+import dataclasses
 import logging
 import ssl
 from collections import deque
@@ -30,6 +31,16 @@ def _ignore_event(*_: Any) -> None:
     pass
 
 
+@dataclasses.dataclass(slots=True)
+class TrafficCounts:
+    """Shared by the connections of a channel. A read or a write carries one or more messages."""
+
+    read_count: int = 0
+    write_count: int = 0
+    received_message_count: int = 0
+    sent_message_count: int = 0
+
+
 class Connection(asyncio.Protocol):
     """Framed messages on an authenticated transport. `principal` is the peer's identity.
 
@@ -46,6 +57,7 @@ class Connection(asyncio.Protocol):
     ) -> None:
         self.principal = principal
         self.signing_key: bytes  # Set on an accepted connection. The same on every node.
+        self.traffic = TrafficCounts()
         self.is_closed = False
         self.is_writing_paused = False
         self.on_message: Callable[[Any], None] = _ignore_event
@@ -85,7 +97,11 @@ class Connection(asyncio.Protocol):
 
     def flush(self) -> None:
         """Write the queued messages without waiting for the end of the loop iteration."""
-        data: bytes | bytearray = self._encoder.take_frame() if self._encoder.message_count else b""
+        data: bytes | bytearray = b""
+        if message_count := self._encoder.message_count:
+            self.traffic.write_count += 1
+            self.traffic.sent_message_count += message_count
+            data = self._encoder.take_frame()
         if self._unsent_proof:
             data, self._unsent_proof = self._unsent_proof + data, b""
         if not data or self._transport.is_closing():
@@ -143,6 +159,8 @@ class Connection(asyncio.Protocol):
         except FrameError as error:
             self._abort(str(error))
             return
+        self.traffic.read_count += 1
+        self.traffic.received_message_count += len(messages)
         for message in messages:
             if self.is_closed:
                 return

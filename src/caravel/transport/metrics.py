@@ -1,6 +1,8 @@
 """The channel on which a node reports its metrics and health to its launcher."""
 
 import asyncio
+import bisect
+import math
 import os
 from collections.abc import Awaitable, Callable
 
@@ -11,6 +13,23 @@ from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
 
 METRICS_CHANNEL = "metrics"
+LATENCY_BOUNDS_S = (
+    *(ms / 1000 for ms in (1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 70, 100, 150, 200, 500, 1000, 5000)),
+    math.inf,
+)
+
+
+class LatencyHistogram(msgspec.Struct):
+    """`counts[index]` samples are at most `LATENCY_BOUNDS_S[index]`, and above the bound before."""
+
+    name: str
+    labels: dict[str, str]
+    counts: list[int] = msgspec.field(default_factory=lambda: [0] * len(LATENCY_BOUNDS_S))
+    sum_s: float = 0.0
+
+    def add_sample(self, latency_s: float) -> None:
+        self.counts[bisect.bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
+        self.sum_s += latency_s
 
 
 class NodeMetrics(msgspec.Struct):
@@ -18,6 +37,7 @@ class NodeMetrics(msgspec.Struct):
     values: dict[str, float]
     unhealthy_reason: str | None = None
     pid: int = msgspec.field(default_factory=os.getpid)
+    histograms: list[LatencyHistogram] = []
 
 
 def serve_metrics(

@@ -13,6 +13,8 @@ from caravel.protocol.package_versions import format_package_versions
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.protocol.worker_messages import (
     WORKER_CHANNEL,
+    CommandResult,
+    CommitTask,
     Heartbeat,
     Register,
     StoreToWorker,
@@ -21,6 +23,7 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.serialization.context.distributions import read_installed_versions
 from caravel.store.leader_link import LeaderLink
+from caravel.transport.metrics import LatencyHistogram
 
 _ANSWERED_TYPES = TaskCommand, Heartbeat, Register
 
@@ -33,6 +36,8 @@ class WorkerNetwork:
         self.on_store_message: Callable[[int, StoreToWorker], None]
         self.on_fatal_error: Callable[[CaravelError], None]
         self.shards: list[list[str]] = []
+        self.commit_latencies: list[LatencyHistogram] = []  # By shard index.
+        self._commit_send_times: dict[int, float] = {}  # By request ID.
         self._credentials = config.credentials
         self._loop = asyncio.get_running_loop()
         self.get_time = time.monotonic
@@ -57,13 +62,15 @@ class WorkerNetwork:
                     self.shards[shard_index] = self._links[shard_index].addresses = addresses
                 continue
             self.shards.append(addresses)
+            labels = {"shard": str(shard_index)}
+            self.commit_latencies.append(LatencyHistogram("worker_commit_seconds", labels))
             link = LeaderLink(
                 addresses,
                 self._credentials,
                 WORKER_CHANNEL,
                 StoreToWorker,
                 functools.partial(self._register_worker, shard_index),
-                functools.partial(self.on_store_message, shard_index),
+                functools.partial(self._handle_message, shard_index),
                 is_polled=True,
             )
             link.on_fatal_error = self.on_fatal_error
@@ -73,6 +80,13 @@ class WorkerNetwork:
     def _register_worker(self, shard_index: int) -> None:
         self.send_to_store(shard_index, self._registration)
         self.on_store_connect(shard_index)
+
+    def _handle_message(self, shard_index: int, message: StoreToWorker) -> None:
+        if type(message) is CommandResult and (
+            sent_at := self._commit_send_times.pop(message.request_id, None)
+        ):
+            self.commit_latencies[shard_index].add_sample(time.monotonic() - sent_at)
+        self.on_store_message(shard_index, message)
 
     def poll_links(self) -> None:
         for link in self._links:
@@ -89,4 +103,6 @@ class WorkerNetwork:
         self._loop.call_later(delay_s, callback)
 
     def send_to_store(self, shard_index: int, message: WorkerToStore) -> None:
+        if type(message) is CommitTask:
+            self._commit_send_times.setdefault(message.request_id, time.monotonic())
         self._links[shard_index].send(message, isinstance(message, _ANSWERED_TYPES))

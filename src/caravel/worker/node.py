@@ -162,7 +162,7 @@ class WorkerNode:
             **self._runner.data_plane.get_metrics(),
         }
         unhealthy_reason = None if self._network.is_connected() else "no shard is reachable"
-        return NodeMetrics(values=values, unhealthy_reason=unhealthy_reason)
+        return NodeMetrics(values, unhealthy_reason, histograms=self._network.commit_latencies)
 
 
 def _handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
