@@ -14,10 +14,12 @@ from caravel.protocol.blob_messages import SignUpload
 from caravel.protocol.errors import BlobTransferError, ClusterUnavailableError, ConfigurationError
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.limits import MIB
+from caravel.store.blobs import object_storage
 from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.object_storage import ObjectWriter, open_bucket
 from caravel.transport.credentials import issue_credentials
 from tests.blob_shard import generate_blob, open_blob_shard, run_in_event_loop
+from tests.s3_proxy import open_proxy
 from tests.s3_server import S3Server
 from tests.support import wait_until, wait_until_async
 
@@ -190,3 +192,54 @@ async def test_user_gets_no_signed_url(tmp_path, s3_server):
         with pytest.raises(BlobTransferError, match="may not upload to the bucket"):
             await link.send_request(SignUpload(compute_content_blob_id(b"code")), 60)
         link.close()
+
+
+SERVICE_OPTIONS = {
+    "plain": {},
+    "ignores_checksums": {"dropped_headers": ["content-md5"]},
+    "has_opaque_etags": {"dropped_headers": ["content-md5"], "response_headers": {"etag": '"1"'}},
+    "uses_kms": {"response_headers": {"etag": '"1"', "x-amz-server-side-encryption": "aws:kms"}},
+}
+
+
+@pytest.mark.parametrize("service_name", SERVICE_OPTIONS)
+@pytest.mark.parametrize("size", [100, 300_000, 6 * MIB])
+@run_in_event_loop
+async def test_damaged_upload_is_sent_again(tmp_path, s3_server, service_name, size):
+    blob_id, data = generate_blob(size)
+    with open_proxy(s3_server.config, **SERVICE_OPTIONS[service_name]) as proxy:
+        proxy.pending_damage_count = 2  # A worker's own request, then a replica's.
+        async with open_blob_shard(tmp_path, proxy.config) as shard:
+            await shard.save_blobs({blob_id: data})
+            assert len(proxy.damaged_statuses) == 2
+            assert await shard.read_blob(blob_id, timeout_s=10) == data
+
+
+@pytest.mark.parametrize("size", [100, 6 * MIB])
+@run_in_event_loop
+async def test_damaged_repeat_of_an_upload_keeps_the_saved_object(tmp_path, s3_server, size):
+    blob_id, data = generate_blob(size)
+    with open_proxy(s3_server.config) as proxy:
+        async with open_blob_shard(tmp_path, proxy.config) as shard:
+            receipts = await shard.upload_blobs({blob_id: data})
+            proxy.pending_damage_count = 1 << 30
+            repeat = asyncio.create_task(shard.upload_blobs({blob_id: data}))
+            await wait_until_async(lambda: len(proxy.damaged_statuses) >= 4)
+            assert not repeat.done()
+            repeat.cancel()
+            assert shard.commit_blobs([blob_id], receipts)
+            assert await shard.read_blob(blob_id, timeout_s=10) == data
+
+
+@run_in_event_loop
+async def test_repeated_multipart_upload_is_stored_once_and_not_read_back(s3_server, mocker):
+    async def upload_object(key):
+        writer = ObjectWriter(open_bucket(s3_server.config, "etag/0"), key, blob_id, len(data))
+        await writer.write_chunks([memoryview(data)[:700_000], memoryview(data)[700_000:]])
+        await writer.commit_blob()
+
+    blob_id, data = generate_blob(6 * MIB)
+    verify_object = mocker.spy(object_storage, "_verify_object")
+    await asyncio.gather(*map(upload_object, ["blob/1.b", "blob/2.c", "blob/2.a"]))
+    verify_object.assert_not_called()
+    assert s3_server.list_keys("etag") == ["blob/1.b", "blob/2.c"]

@@ -125,7 +125,7 @@ class RelayFailed(Message):
 
 class SignedUpload(Message):
     url: str
-    receipt: BlobReceipt  # It holds once a PUT to `url` has succeeded.
+    receipt: BlobReceipt  # It holds once the bucket has verified a PUT to `url`.
 
 
 class BlobsSaved(Message):

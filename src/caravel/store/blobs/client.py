@@ -40,6 +40,8 @@ ResultT = TypeVar("ResultT")
 _Failures = dict[int, str]
 """The latest error of each replica index."""
 
+_random = random.SystemRandom()  # A draw from the global generator would change a seeded program.
+
 _INITIAL_SILENCE_TIMEOUT_S = 0.5
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
@@ -69,7 +71,7 @@ class BlobClient:
         self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
-        self._replica_offset = random.getrandbits(16)
+        self._replica_offset = _random.getrandbits(16)
 
     async def upload_blobs(
         self, shard_index: int, blobs: Mapping[BlobId, bytes | memoryview], timeout_s: float | None
@@ -144,7 +146,7 @@ class BlobClient:
                     return await self._upload_to_majority(shard_index, parts, failures)
                 self._uses_object_storage = True
             # A replica that lags behind the log issues stale receipts, so a repeat must try others.
-            indices = self._order_replicas(shard_index, random.getrandbits(16))
+            indices = self._order_replicas(shard_index, _random.getrandbits(16))
             upload = functools.partial(self._upload_to_bucket, parts)
             return [await self._retry_transfer(shard_index, indices, upload, failures)]
 
@@ -168,7 +170,8 @@ class BlobClient:
         from caravel.store.blobs.bucket_upload import put_object
 
         try:
-            await put_object(url, source.blob_id, source.data)
+            if not await put_object(url, source.blob_id, source.data):
+                raise BlobTransferError("the bucket's ETag is not the MD5 digest of the upload")
         except BlobTransferError as error:
             if (now := time.monotonic()) >= self._next_bucket_time:
                 delay_s = min(8 * self._bucket_retry_delay_s, _MAX_BUCKET_RETRY_DELAY_S)
@@ -192,7 +195,7 @@ class BlobClient:
         # avoid a replica with stale receipts.
         size = sum(part.blob_size for part in parts if isinstance(part, BufferSource))
         is_relayed = size > 0 and self._streaming_size + size > MAX_UNRELAYED_SIZE
-        rotation = random.getrandbits(16) if is_relayed else 0
+        rotation = _random.getrandbits(16) if is_relayed else 0
         indices = self._order_replicas(shard_index, rotation)
         links = {index: self._get_link(shard_index, index) for index in indices}
         self._streaming_size += size
@@ -226,7 +229,7 @@ class BlobClient:
                 else:
                     failures.pop(index, None)
                     return result
-            await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+            await asyncio.sleep(delay_s * _random.uniform(0.5, 1.5))
             delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
             silence_timeout_s = min(2 * silence_timeout_s, MAX_SILENCE_S)
 

@@ -1,18 +1,22 @@
 """Keeps a shard's blobs in an S3-compatible bucket that all its replicas share.
 
-An object's key ends in the GC epoch at which it was written, and epoch `e` deletes only keys
+An object's name starts with the GC epoch at which it was written, and epoch `e` deletes only keys
 below `e`. A delayed deletion therefore never removes an upload whose receipt is current.
+
+An upload counts once its ETag matches the bytes that were sent, or else once it has been read back.
 """
 
 import asyncio
 import contextlib
 import errno
+import hashlib
 import os
+import secrets
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from datetime import timedelta
-from pathlib import Path
-from typing import NamedTuple
+from pathlib import Path, PurePosixPath
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -26,10 +30,11 @@ from caravel.protocol.limits import (
     MAX_MULTIPART_UPLOAD_COUNT,
     MIB,
 )
+from caravel.store.blobs.bucket_upload import put_object
 from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name
-from caravel.store.blobs.verification import BlobVerifier, check_blob
+from caravel.store.blobs.verification import BlobVerifier
 
 try:
     from obstore import sign_async
@@ -96,19 +101,72 @@ def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> S3Store:
 def _translate_errors() -> Iterator[None]:
     try:
         yield
-    except (BaseError, OSError) as error:
+    except (BaseError, OSError, BlobTransferError) as error:
         summary = str(error).partition("\n\nDebug source")[0]
         raise OSError(errno.EIO, f"object storage failed: {summary:.1000}") from error
 
 
+async def _verify_object(bucket: S3Store, key: str, blob_id: BlobId) -> None:
+    verifier = BlobVerifier(blob_id)
+    async for chunk in (await bucket.get_async(key)).stream(BLOB_CHUNK_SIZE):
+        verifier.add_chunk(memoryview(chunk))
+    if not verifier.is_intact():
+        raise BlobTransferError(f"the upload of {key=} was damaged on its way to the bucket")
+
+
+async def _delete_duplicates(bucket: S3Store, key: str, etag: str) -> None:
+    """Keep the intact object with the greatest key, which no concurrent call deletes."""
+    path = PurePosixPath(key)
+    intact_keys = sorted(
+        metadata["path"]
+        for metadata in await bucket.list(str(path.parent)).collect_async()
+        if PurePosixPath(metadata["path"]).stem == path.stem and _get_etag(metadata) == etag
+    )
+    for duplicate_key in intact_keys[:-1]:
+        await bucket.delete_async(duplicate_key)
+
+
+def _get_etag(metadata: Mapping[str, Any]) -> str:
+    return str(metadata["e_tag"]).strip('"')
+
+
+class _MultipartChecksum:
+    """S3's ETag of a multipart upload: the MD5 digest of its parts' digests, and their count."""
+
+    def __init__(self, part_size: int) -> None:
+        self._part_size = part_size
+        self._parts: list[hashlib._Hash] = []
+        self._free_size = 0  # In the last part.
+
+    def add_chunk(self, data: memoryview) -> None:
+        while data:
+            if self._free_size == 0:
+                self._parts.append(hashlib.md5(usedforsecurity=False))
+                self._free_size = self._part_size
+            size = min(len(data), self._free_size)
+            self._parts[-1].update(data[:size])
+            data, self._free_size = data[size:], self._free_size - size
+
+    def compute_etag(self) -> str:
+        digests = b"".join(part.digest() for part in self._parts)
+        return f"{hashlib.md5(digests, usedforsecurity=False).hexdigest()}-{len(self._parts)}"
+
+
 class ObjectWriter:
-    """Streams one multipart upload. obstore aborts the upload when its input raises."""
+    """Streams one multipart upload. obstore aborts the upload when its input raises.
+
+    Some services store a damaged part despite its signed hash. `key` must therefore be unique, so
+    that such an object replaces no other and can be deleted.
+    """
 
     def __init__(self, bucket: S3Store, key: str, blob_id: BlobId, blob_size: int) -> None:
+        self._blob_id = blob_id
+        self._part_size = max(_MIN_PART_SIZE, blob_size // _MAX_PART_COUNT + 1)
+        self._checksum = _MultipartChecksum(self._part_size)
         self._verifier = BlobVerifier(blob_id)
         self._chunks: asyncio.Queue[memoryview | None] = asyncio.Queue()  # None ends the input.
         self._is_verified = False
-        self.task = asyncio.create_task(self._upload_object(bucket, key, blob_size))
+        self.task = asyncio.create_task(self._upload_object(bucket, key))
 
     def read_range(self, offset: int, size: int) -> bytes:
         raise BlobTransferError("replicas that share object storage relay no blob")
@@ -138,22 +196,31 @@ class ObjectWriter:
         if (error := await asyncio.shield(self.task)) is not None:
             raise error
 
-    async def _upload_object(self, bucket: S3Store, key: str, blob_size: int) -> Exception | None:
+    async def _upload_object(self, bucket: S3Store, key: str) -> Exception | None:
         try:
             with _translate_errors():
-                await bucket.put_async(
+                result = await bucket.put_async(
                     key,
                     self._iterate_chunks(),
                     use_multipart=True,
-                    chunk_size=max(_MIN_PART_SIZE, blob_size // _MAX_PART_COUNT + 1),
+                    chunk_size=self._part_size,
                     max_concurrency=_CONCURRENT_PART_COUNT,
                 )
-        except (OSError, BlobTransferError) as error:
+                if _get_etag(result) == (etag := self._checksum.compute_etag()):
+                    await _delete_duplicates(bucket, key, etag)
+                else:
+                    try:
+                        await _verify_object(bucket, key, self._blob_id)
+                    except BaseException:
+                        await bucket.delete_async(key)
+                        raise
+        except OSError as error:
             return error
         return None
 
     async def _iterate_chunks(self) -> AsyncIterator[memoryview]:
         while (data := await self._chunks.get()) is not None:
+            await asyncio.to_thread(self._checksum.add_chunk, data)
             self._chunks.task_done()
             yield data
         if not self._is_verified:
@@ -176,8 +243,11 @@ class ObjectStorage:
 
     async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
         async def write_blob(blob_id: BlobId) -> None:
-            check_blob(blob_id, blobs[blob_id])
-            await self._bucket.put_async(self._build_key(blob_id), blobs[blob_id])
+            # obstore cannot send `Content-MD5`, the one checksum that every service verifies.
+            key = self._build_key(blob_id)
+            url = await sign_async(self._bucket, "PUT", key, _URL_LIFETIME)
+            if not await put_object(url, blob_id, blobs[blob_id]):
+                await _verify_object(self._bucket, key, blob_id)
 
         with _translate_errors():
             await run_pipelined(write_blob, list(blobs), _CONCURRENT_REQUEST_COUNT)
@@ -188,7 +258,8 @@ class ObjectStorage:
                 f"object storage is busy with max_upload_count={MAX_MULTIPART_UPLOAD_COUNT} "
                 "uploads; try again"
             )
-        writer = ObjectWriter(self._bucket, self._build_key(blob_id), blob_id, blob_size)
+        key = f"{self._build_key(blob_id)}.{secrets.token_hex(8)}"
+        writer = ObjectWriter(self._bucket, key, blob_id, blob_size)
         self._uploads.add(writer.task)
         writer.task.add_done_callback(self._uploads.discard)
         return writer
@@ -244,7 +315,7 @@ class ObjectStorage:
         return [
             _StoredObject(int(epoch_text), metadata["path"], metadata["size"])
             for metadata in await self._bucket.list(_build_key_prefix(blob_id)).collect_async()
-            if (epoch_text := metadata["path"].rpartition("/")[2]).isdecimal()
+            if (epoch_text := PurePosixPath(metadata["path"]).stem).isdecimal()
         ]
 
 
