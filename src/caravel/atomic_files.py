@@ -10,13 +10,27 @@ from pathlib import Path
 from caravel.file_system import sync_path
 from caravel.protocol.errors import InvalidArgumentError
 
+# Files that readers apply to a data file, and that would describe the old contents after a rename.
+_NAME_SUFFIXES = (
+    *(".aux", ".aux.xml", ".msk", ".msk.aux.xml", ".msk.ovr", ".ovr", ".ovr.aux.xml"),  # GDAL
+    *("-journal", "-shm", "-wal"),  # SQLite and GeoPackage
+)
+# These replace the extension, so another format's file of the same stem may own them.
+_TIFF_EXTENSIONS = ".aux", ".tfw", ".tifw", ".tiffw"
+_SIDECAR_EXTENSIONS = {
+    ".shp": (".cpg", ".prj", ".qix", ".qpj", ".sbn", ".sbx"),
+    ".tif": _TIFF_EXTENSIONS,
+    ".tiff": _TIFF_EXTENSIONS,
+}
+
 
 @contextlib.contextmanager
 def write_atomically(path: str | os.PathLike[str]) -> Iterator[Path]:
     """Yield a temporary path, whose file replaces `path` if the block ends without an exception.
 
     Close the file inside the block. Files that a library writes beside it, such as `.aux.xml` or
-    `.prj`, are each moved in the same way, before the file itself.
+    `.prj`, are each moved in the same way, before the file itself. The replaced file's other
+    sidecar files, such as overviews, are removed.
     """
     if "://" in os.fspath(path):
         raise InvalidArgumentError(
@@ -33,10 +47,25 @@ def write_atomically(path: str | os.PathLike[str]) -> Iterator[Path]:
                 f"write_atomically({path=}) requires that its block creates a file at the path "
                 "that it yields, and no directory"
             )
+        new_paths = {target_path.with_name(item.name) for item in paths}
+        # Readers look for sidecar files beside the path that they open, which may be the link.
+        link_path = Path(path).parent.resolve() / Path(path).name
+        for stale_path in _find_sidecar_files({target_path, link_path}):
+            if stale_path.resolve() not in new_paths:
+                stale_path.unlink(missing_ok=True)
         for source_path in paths:
             _replace_file(source_path, target_path.with_name(source_path.name))
     if os.name == "posix":  # Windows cannot open a directory.
         sync_path(target_path.parent)
+
+
+def _find_sidecar_files(data_paths: set[Path]) -> Iterator[Path]:
+    for path in data_paths:
+        extensions = _SIDECAR_EXTENSIONS.get(path.suffix.lower(), ()) if path.exists() else ()
+        for prefix, suffixes in (path.name, _NAME_SUFFIXES), (path.stem, extensions):
+            for suffix in *suffixes, *map(str.upper, suffixes):
+                if os.path.isfile(sidecar_path := path.with_name(prefix + suffix)):
+                    yield sidecar_path
 
 
 def _replace_file(source_path: Path, target_path: Path) -> None:

@@ -1,4 +1,6 @@
+import numpy as np
 import pytest
+import rasterio
 
 import caravel
 
@@ -40,3 +42,44 @@ def test_url_is_refused():
         caravel.write_atomically("s3://bucket/map.tif"),
     ):
         pass
+
+
+@pytest.mark.parametrize("name", ["flood.tif", "latest.tif"])
+def test_replaced_geotiff_has_no_old_overviews_or_statistics(tmp_path, name):
+    def write_raster(value):
+        profile = {"width": 64, "height": 64, "count": 1, "dtype": "uint8"}
+        with (
+            caravel.write_atomically(path) as temporary_path,
+            rasterio.open(temporary_path, "w", transform=transform, **profile) as dataset,
+        ):
+            dataset.write(np.full((1, 64, 64), value, "uint8"))
+
+    path, transform = tmp_path / name, rasterio.Affine.scale(10, -10)
+    (tmp_path / "latest.tif").symlink_to("flood.tif")
+    write_raster(1)
+    with rasterio.Env(TIFF_USE_OVR=True), rasterio.open(path, "r+") as dataset:
+        dataset.build_overviews([2, 4])
+    with rasterio.open(path) as dataset:
+        assert dataset.stats()[0].mean == 1
+    write_raster(2)
+    with rasterio.open(path) as dataset:
+        assert (dataset.read(1, out_shape=(16, 16)).max(), dataset.stats()[0].mean) == (2, 2)
+
+
+@pytest.mark.parametrize(
+    ("name", "stale_names", "other_names"),
+    [
+        ("map.shp", ["map.prj", "map.QIX"], ["map.tif", "map.tfw", "map.tif.ovr", "map.shp.bak"]),
+        ("map.tif", ["map.tfw", "map.tif.msk"], ["map.prj", "map.tif.sha256", "map.png.aux.xml"]),
+        ("map.gpkg", ["map.gpkg-wal", "map.gpkg-shm"], ["map.prj", "map.aux"]),
+    ],
+)
+def test_only_sidecar_files_of_the_old_file_are_removed(tmp_path, name, stale_names, other_names):
+    for item in name, *stale_names, *other_names:
+        (tmp_path / item).touch()
+    with pytest.raises(KeyError), caravel.write_atomically(tmp_path / name):
+        raise KeyError
+    assert all((tmp_path / item).exists() for item in stale_names)
+    with caravel.write_atomically(tmp_path / name) as temporary_path:
+        temporary_path.touch()
+    assert {path.name for path in tmp_path.iterdir()} == {name, *other_names}
