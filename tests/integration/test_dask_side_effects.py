@@ -144,21 +144,63 @@ def test_shuffle_has_the_rows_and_index_of_the_local_scheduler(partition_count, 
     pd.testing.assert_frame_equal(frame.compute().sort_values("area"), expected.sort_values("area"))
 
 
-@pytest.mark.parametrize("method_name", ["to_csv", "to_json", "to_parquet", "to_textfiles"])
-def test_worker_without_the_output_directory_does_not_create_it(client, tmp_path, method_name):
-    def compute_without_directory(dsk, keys, **options):
+FRAME = dd.from_pandas(TABLE, npartitions=2)
+ARRAY = da.arange(12, chunks=6)
+WRITERS = {
+    "csv": FRAME.to_csv,
+    "json": FRAME.to_json,
+    "parquet": FRAME.to_parquet,
+    "orc": FRAME.to_orc,
+    "text": FRAME.to_bag().map(str).to_textfiles,
+    "npy": lambda path: da.to_npy_stack(path, ARRAY),
+    "zarr": ARRAY.to_zarr,
+    "xarray": lambda path: xr.Dataset({"area": ("x", ARRAY)}).to_zarr(path, consolidated=False),
+}
+
+
+def list_files(directory):
+    return {path.relative_to(directory) for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("format_name", WRITERS)
+def test_writer_leaves_the_same_files_as_with_dask(tmp_path, format_name):
+    WRITERS[format_name](str(tmp_path / "actual"))
+    with dask.config.set(scheduler="sync"):
+        WRITERS[format_name](str(tmp_path / "expected"))
+    assert list_files(tmp_path / "actual") == list_files(tmp_path / "expected")
+
+
+@pytest.mark.parametrize("has_directory", [False, True])
+@pytest.mark.parametrize("format_name", WRITERS)
+def test_worker_with_other_storage_writes_nothing(client, tmp_path, format_name, has_directory):
+    output_directory, worker_directory = tmp_path / "table", tmp_path / "worker"
+    worker_directory.mkdir()
+
+    def compute_on_other_storage(dsk, keys, **options):
+        shutil.copytree(output_directory, worker_directory / "table")
         graph = compile_dask_graph(dsk, keys, retries=0)
-        shutil.rmtree(tmp_path / "table")  # As on another machine.
+        shutil.rmtree(output_directory)
+        if has_directory:
+            shutil.copytree(worker_directory / "table", output_directory)
         return client.submit(graph.outputs).result(timeout=60)
 
-    frame = dd.from_pandas(TABLE, npartitions=2)
-    collection = frame.to_bag().map(str) if method_name == "to_textfiles" else frame
-    write_files = getattr(collection, method_name)
-    write_files(str(tmp_path / "table"))
-    assert len(list((tmp_path / "table").iterdir())) == 2
     with (
-        dask.config.set(scheduler=compute_without_directory),
+        dask.config.set(scheduler=compute_on_other_storage),
         pytest.raises(caravel.RunFailedError, match="not on this worker"),
     ):
-        write_files(str(tmp_path / "table"))
-    assert not (tmp_path / "table").exists()
+        WRITERS[format_name](str(output_directory))
+    assert output_directory.exists() == has_directory
+    assert list_files(output_directory) <= list_files(worker_directory / "table")
+
+
+def test_submitted_writes_remove_their_markers(client, tmp_path):
+    writes = [FRAME.to_parquet(tmp_path / name, compute=False) for name in "ab"]
+    assert client.submit([ARRAY.sum(), *writes]).result(timeout=60)[0] == 66
+    assert {path.suffix for path in list_files(tmp_path)} == {".parquet"}
+
+
+def test_failed_write_removes_its_marker(tmp_path):
+    frame = FRAME.map_partitions(lambda partition: 1 / 0, meta=TABLE)
+    with pytest.raises(ZeroDivisionError):
+        frame.to_parquet(tmp_path, compute_kwargs={"retries": 0})
+    assert not list_files(tmp_path)

@@ -18,6 +18,7 @@ from caravel.client.retention import RunRetention
 from caravel.client.run import CoroutineRunner
 from caravel.graph.dask_adapter import compile_dask_graph
 from caravel.graph.dask_client_steps import ClientSteps
+from caravel.graph.dask_directories import remove_markers
 from caravel.graph.dask_partitions import PartitionTask, PersistedPartition
 from caravel.graph.dask_runtime import ProcessLocalTargetError
 from caravel.graph.metadata import load_result_shape
@@ -51,6 +52,7 @@ class DaskComputation:
         self._is_temporary = self._options.name is None and self._options.idempotency_key is None
         self._on_progress: ProgressCallback | None = None
         self._stream_task: asyncio.Task[DownloadedResult] | None = None
+        self._marker_paths: list[str] = []
 
     def compute_keys(self, dsk: Any, keys: Any, progress: bool) -> Any:
         try:
@@ -67,6 +69,9 @@ class DaskComputation:
                 return self._compute_once(dsk, keys, stores_in_client=True)
         except RunFailedError as error:
             raise combine_errors(error, error.__cause__) from error.__cause__
+        finally:
+            if self._is_temporary:  # Any other run can continue, or be retried.
+                remove_markers(self._marker_paths)
 
     def _compute_once(self, dsk: Any, keys: Any, stores_in_client: bool) -> Any:
         self._graph = compile_dask_graph(
@@ -77,6 +82,7 @@ class DaskComputation:
             concatenates_in_client=self._is_temporary and self._persisted_runs is None,
             **self._compile_options,
         )
+        self._marker_paths += self._graph.marker_paths
         self._options.bind_key(lambda: self._graph.outputs)
         size = len(self._graph.plan.arguments) + sum(map(len, self._graph.stored_blobs.values()))
         if any(item.reference.is_stored for item in self._graph.referenced_outputs.values()):

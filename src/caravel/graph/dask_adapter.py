@@ -4,7 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import itertools
-from collections.abc import Callable, Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
 from dask._task_spec import Alias, DataNode, convert_legacy_graph
@@ -13,6 +13,7 @@ from dask.utils import key_split
 from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
 from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
 from caravel.graph.dask_concatenation import extract_concatenations
+from caravel.graph.dask_directories import create_markers, remove_markers
 from caravel.graph.dask_editing import Graph, GraphEditor, flatten_keys, map_keys, select_ancestors
 from caravel.graph.dask_operands import OperandClassifier
 from caravel.graph.dask_partitions import PersistedPartition
@@ -31,6 +32,7 @@ class CompiledDaskGraph(CompiledGraph):
     outputs: Any = None  # The nodes that were compiled.
     # If set, the outputs of the run are the inputs of these steps.
     client_steps: ClientSteps | None = None
+    marker_paths: Sequence[str] = ()  # Files that stay unless the run completes.
 
 
 @pause_garbage_collection()
@@ -52,9 +54,12 @@ def compile_dask_graph(
     graph = convert_legacy_graph(materialize_graph(dsk))
     output_keys = flatten_keys(keys)
 
+    marker_paths: list[str] = []
+
     def convert_graph(source: Graph, steps: ClientSteps | None) -> tuple[Any, ClientSteps | None]:
         run_keys = steps.input_keys if steps else keys
         converter = _GraphConverter(source, flatten_keys(run_keys), task_options)
+        marker_paths[:] = converter.add_marker_removal(flatten_keys(run_keys))
         return map_keys(converter.build_output, run_keys), steps
 
     def split_graph(tests_pickling: bool) -> tuple[Any, ClientSteps | None]:
@@ -82,7 +87,10 @@ def compile_dask_graph(
             outputs = arrange_nodes(outputs)
         compiled = compile_outputs(outputs, environment_variables)
         fields = {item.name: getattr(compiled, item.name) for item in dataclasses.fields(compiled)}
-        return CompiledDaskGraph(**fields, outputs=outputs, client_steps=steps)
+        create_markers(marker_paths)
+        return CompiledDaskGraph(
+            **fields, outputs=outputs, client_steps=steps, marker_paths=marker_paths
+        )
 
     # Most graphs pickle, so only a failure is worth pickling each operand separately.
     try:
@@ -113,6 +121,7 @@ class _GraphConverter:
         self._chains: dict[Hashable, _Chain] = {}
         self._nodes: dict[Hashable, Node[Any]] = {}
         self._source_keys: dict[Hashable, Hashable] = {}  # With aliases resolved.
+        self._writing_keys: set[Hashable] = set()  # Tasks that check a marker, and descendants.
         input_keys: dict[Hashable, list[Hashable]] = {}
         for key, entry in select_ancestors(graph, output_keys).items():
             if isinstance(entry, Alias):
@@ -136,6 +145,19 @@ class _GraphConverter:
             return Node(Task(return_value, self._options), (entry.value,), (), key)
         return self._finish_chain(key)
 
+    def add_marker_removal(self, output_keys: list[Hashable]) -> list[str]:
+        """Pass one output through a task that follows all writes. Return the markers' paths."""
+        marker_paths = self._side_effects.markers.list_paths()
+        if keys := [key for key in self._list_task_keys(output_keys) if key in self._writing_keys]:
+            nodes = list(map(self._finish_chain, keys))
+            # Every input is durable, so no write is repeated once the markers are gone.
+            options = nodes[0].task.task_options.apply_overrides({"checkpoint": True})
+            nodes[0].task = Task(run_steps, options)
+            steps = [(remove_markers, [marker_paths], (), {}), (return_value, [None], (), {0: ~0})]
+            task = Task(run_steps, self._options.apply_overrides({"name": "finish-writes"}))
+            self._nodes[keys[0]] = Node(task, (steps, nodes), (), keys[0])
+        return marker_paths
+
     def _list_task_keys(self, keys: Iterable[Hashable]) -> list[Hashable]:
         source_keys = {self._source_keys[key] for key in keys}
         task_keys = [key for key in source_keys if not isinstance(self._graph[key], DataNode)]
@@ -158,7 +180,11 @@ class _GraphConverter:
             source_key = self._source_keys[dependency]
             source = self._graph[source_key]
             scope[dependency] = source.value if isinstance(source, DataNode) else inputs[source_key]
+        check_count = self._side_effects.markers.check_count
         chain.result = chain.builder.add_expression(self._graph[key], scope)
+        has_check = self._side_effects.markers.check_count > check_count
+        if has_check or not self._writing_keys.isdisjoint(input_keys):
+            self._writing_keys.add(key)
         self._chains[key] = chain
 
     def _finish_chain(self, key: Hashable) -> Node[Any]:

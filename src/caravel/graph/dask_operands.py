@@ -7,6 +7,7 @@ import types
 from typing import Any
 
 from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
+from caravel.graph.dask_zarr import get_array_location
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
@@ -62,16 +63,31 @@ def is_fsspec_file(value: object) -> bool:
     return type(value).__name__ == "OpenFile" and type(value).__module__.startswith("fsspec.")
 
 
-def find_output_directory(operand: Any) -> str | None:
-    """Return the directory of the client's machine into which `operand` writes a partition."""
-    if type(operand).__name__ == "ToParquetFunctionWrapper":
-        directory = operand.path
-    elif is_fsspec_file(operand) and "w" in operand.mode:
-        directory = os.path.dirname(operand.path)
+def is_orc_writer(function: object) -> bool:
+    return get_qualified_name(function).endswith("ORCEngine.write_partition")
+
+
+def find_output_directory(function: Any, values: list[Any]) -> str | None:
+    """Return the directory of the client's machine into which a call writes a partition."""
+    function_name = get_qualified_name(function)
+    directory = file_system = None
+    if function_name == "numpy.save" and values and type(values[0]) is str:
+        directory = os.path.dirname(os.path.abspath(values[0]))
+    elif _FUNCTION_KINDS.get(function_name) is OperandKind.STORE:
+        if type(values[1]).__module__.startswith("zarr"):
+            directory = get_array_location(values[1])
+    elif is_orc_writer(function):
+        directory, file_system = values[1:3]
     else:
+        for operand in function, *values:
+            if type(operand).__name__ == "ToParquetFunctionWrapper":
+                directory, file_system = operand.path, operand.fs
+            elif is_fsspec_file(operand) and "w" in operand.mode:
+                directory, file_system = os.path.dirname(operand.path), operand.fs
+    is_local = file_system is None or type(file_system).__name__ == "LocalFileSystem"
+    if not isinstance(directory, str) or not is_local or not os.path.isdir(directory):
         return None
-    is_local = type(operand.fs).__name__ == "LocalFileSystem" and os.path.isdir(directory)
-    return str(os.path.abspath(directory)) if is_local else None
+    return os.path.abspath(directory)
 
 
 def get_qualified_name(function: Any) -> str:

@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import os
 import sys
 import warnings
 from collections.abc import Callable, Iterator
@@ -81,15 +80,6 @@ def _evaluate_steps(steps: list[Step], inputs: list[Any]) -> Any:
         keywords = dict(zip(keyword_names, arguments[count:], strict=True))
         registers[step_index] = function(*arguments[:count], **keywords)
     return _materialize_iterator(registers[len(steps) - 1])
-
-
-def require_output_directory(output_directory: str) -> None:
-    """A writer would create it, and so scatter the partitions over the workers' machines."""
-    if not os.path.isdir(output_directory):
-        raise FileNotFoundError(
-            f"{output_directory=} exists on the client but not on this worker; write to a "
-            "directory or a bucket that the client and all workers share"
-        )
 
 
 def is_process_local_store(target: object, index: Any, lock: object, region: object) -> bool:

@@ -6,15 +6,17 @@ from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+from dask.utils import apply
 
-from caravel.graph.dask_operands import OperandClassifier, OperandKind, find_output_directory
-from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
-from caravel.graph.dask_runtime import (
-    Step,
-    is_process_local_store,
-    require_output_directory,
-    store_chunk,
+from caravel.graph.dask_directories import DirectoryMarkers, require_marker
+from caravel.graph.dask_operands import (
+    OperandClassifier,
+    OperandKind,
+    find_output_directory,
+    is_orc_writer,
 )
+from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
+from caravel.graph.dask_runtime import Step, is_process_local_store, store_chunk
 from caravel.graph.dask_zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node
@@ -44,6 +46,7 @@ class SideEffects:
 
     zarr_writes: ZarrWrites = dataclasses.field(default_factory=ZarrWrites)
     classifier: OperandClassifier = dataclasses.field(default_factory=OperandClassifier)
+    markers: DirectoryMarkers = dataclasses.field(default_factory=DirectoryMarkers)
 
 
 class StepBuilder:
@@ -68,9 +71,11 @@ class StepBuilder:
             return self._add_subgraph(scope, *expression.args)
         if type(expression.func) is PersistedPartition:
             return expression.func.get_node()
-        arguments = [*expression.args, *expression.kwargs.values()]
+        function, arguments = expression.func, [*expression.args, *expression.kwargs.values()]
+        if function is apply and is_orc_writer(arguments[0]):
+            function, arguments = arguments[0], list(arguments[1].args)  # They have the directory.
         values = [self.add_expression(argument, scope) for argument in arguments]
-        return self._add_call(expression.func, values, tuple(expression.kwargs))
+        return self._add_call(function, values, tuple(expression.kwargs))
 
     def finish_steps(self, result: Any) -> list[Step]:
         if type(result) is not Register or not 0 <= result.index == len(self._steps) - 1:
@@ -107,13 +112,11 @@ class StepBuilder:
             writes.add_write(target, index, region)
         return ()
 
-    def _add_directory_check(self, operand: object) -> None:
-        if directory := find_output_directory(operand):
-            self._add_call(require_output_directory, [directory], ())
-
     def _add_call(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...]
     ) -> Register:
+        if directory := find_output_directory(function, values):
+            self._add_call(require_marker, [self._side_effects.markers.add_check(directory)], ())
         get_kind = self._side_effects.classifier.get_kind
         if (kind := get_kind(function)) is OperandKind.STORE:
             keywords = dict(zip(reversed(keyword_names), reversed(values), strict=False))
@@ -129,9 +132,7 @@ class StepBuilder:
             elif type(value) not in _UNSHARED_TYPES:
                 if get_kind(value) in _CLIENT_KINDS:
                     raise _build_local_step_error(value)
-                self._add_directory_check(value)
                 values[index] = SharedValue(remove_xarray_graphs(value))
-        self._add_directory_check(function)
         function = remove_xarray_graphs(function)
         self._steps.append((SharedValue(function), values, keyword_names, argument_registers))
         return Register(len(self._steps) - 1)

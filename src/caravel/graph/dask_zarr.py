@@ -35,7 +35,7 @@ class ZarrWrites:
         self._regions = collections.defaultdict[Hashable, list[Any]](list)
 
     def add_write(self, target: Any, index: tuple[slice, ...], region: Any) -> None:
-        written_indices = self._chunk_indices[_get_array_location(target)]
+        written_indices = self._chunk_indices[get_array_location(target)]
         chunk_indices = list(itertools.product(*_list_chunk_indices(target, region, index)))
         if not written_indices.isdisjoint(chunk_indices):
             raise _build_shared_chunk_error(target)
@@ -100,7 +100,7 @@ def _get_chunk_shape(target: Any) -> Any:
     return getattr(target, "shards", None) or target.chunks
 
 
-def _get_array_location(target: Any) -> str:
+def get_array_location(target: Any) -> str:
     """Each `to_zarr` call opens its own object for an array, possibly by another path."""
     store = target.store
     root = getattr(store, "root", None) or getattr(store, "path", None) or repr(store)
