@@ -24,6 +24,7 @@ class SimulatedRunner:
         self._worker, self._system, self._clock = worker, system, system.clock
         self._store, self._fetcher = worker.data_plane.store, worker.data_plane.fetcher
         self.prefetch_outputs = self._fetcher.prefetch_outputs
+        self.clear_suspicion = self._fetcher.sources.clear_loss
         self.mark_consumed = self._store.mark_consumed
         self.release_run = worker.data_plane.release_run
         self.is_memory_scarce = self._store.memory.is_memory_scarce
@@ -32,11 +33,12 @@ class SimulatedRunner:
         stored = self._store.get_object(_build_key(run_id, output))
         return output.inline_data is not None or stored is not None
 
+    def retain_outputs(self, run_id, outputs):
+        return [item for item in outputs if self._store.mark_primary(_build_key(run_id, item))]
+
     def copy_outputs(self, run_id, outputs, on_done):
         def report_copies(*_):
-            on_done(
-                [item for item in outputs if self._store.mark_primary(_build_key(run_id, item))]
-            )
+            on_done(self.retain_outputs(run_id, outputs))
 
         if self._fetcher.fetch_inputs(run_id, outputs, 1.0, report_copies):
             report_copies()

@@ -11,6 +11,7 @@ from caravel.store.commands import AddRun, CancelActiveRun
 from tests.simulation.data_plane import enlarge_frames
 from tests.simulation.environment import Network, Process
 from tests.simulation.promises import PromiseChecker
+from tests.simulation.recovery_bounds import RecoveryBounds
 from tests.simulation.replica_faults import ReplicaFaults
 from tests.simulation.shard import Shard
 from tests.simulation.store import StoreApplication, upload_blob
@@ -19,6 +20,7 @@ from tests.simulation.workload import Workload
 
 FAULT_DURATION_S = 10
 COMPLETION_TIMEOUT_S = 200
+SETTLING_S = 15  # The rest of a pause, an election, and a reader's timeout for a silent holder.
 SUBMIT_RETRY_INTERVAL_S = 0.5
 
 
@@ -174,9 +176,7 @@ def _run_scenario(system):
     system.network.stop_faults()
     system.shard.network.stop_faults()
     system.collection_rate = 0
-    assert clock.run_until(
-        lambda: all(map(checker.is_finished, system.workloads)), COMPLETION_TIMEOUT_S
-    ), "liveness: a run does not finish"
+    RecoveryBounds(system, SETTLING_S).wait_for_runs(checker.is_finished)
     assert clock.run_until(
         lambda: all(worker.is_idle() for worker in system.list_live_workers()), COMPLETION_TIMEOUT_S
     ), "liveness: a worker keeps a slot or a finished run, or does not finish draining"

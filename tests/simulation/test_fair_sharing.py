@@ -72,8 +72,9 @@ def measure_small_run(shape, task_duration_s, seed):
     return get_small_record().finished_at - get_small_record().submitted_at
 
 
-def start_fault_free_system(seed):
+def start_fault_free_system(seed, memory_limit=None):
     system = System(seed)
+    system.memory_limit = memory_limit
     shard = system.shard
     shard.create_replicas(3)
     shard.disk_latency_s, shard.slow_sync_rate = 0.005, 0
@@ -90,12 +91,14 @@ def start_fault_free_system(seed):
     return system
 
 
-def submit_run(system, shape, task_duration_s, user, priority=0, output_size=700):
+def submit_run(system, shape, task_duration_s, user, priority=0, output_size=700, durations_s=None):
     """Wait until the run is saved, and return a function that reads its record."""
     tasks = [
         Task(index, sorted(inputs), Behavior.DETERMINISTIC, False, output_size, task_duration_s)
         for index, inputs in enumerate(shape)
     ]
+    for index, duration_s in (durations_s or {}).items():
+        tasks[index].duration_s = duration_s
     workload = Workload(system.clock.random, tasks, user)
     workload.header.priority = priority
     system.workloads[workload.run_id] = workload

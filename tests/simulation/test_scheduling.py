@@ -13,7 +13,7 @@ from caravel.worker.scheduling.inputs import InputRequests
 from tests.faults.harness.graphs import build_fan_in, build_reduction
 from tests.simulation.data_plane import LINK_RATE
 from tests.simulation.runner import SimulatedRunner
-from tests.simulation.system_scenario import System, patch_global_state
+from tests.simulation.system_scenario import patch_global_state
 from tests.simulation.test_fair_sharing import start_fault_free_system, submit_run
 from tests.simulation.worker import Worker
 
@@ -22,10 +22,9 @@ TIMEOUT_S = 600
 
 
 @pytest.fixture
-def start_system(monkeypatch):
+def start_system():
     def start_idle_system(memory_limit=None):
-        monkeypatch.setattr(System, "memory_limit", memory_limit)
-        system = start_fault_free_system(0)
+        system = start_fault_free_system(0, memory_limit)
         stack.enter_context(patch_global_state(system, 0))
         system.clock.run_for(5)
         return system

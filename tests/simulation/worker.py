@@ -63,6 +63,7 @@ class Worker:
         return (
             not (state.runs or state.is_draining)
             and state.free_slot_count == self._slot_count
+            and not (state.outputs.stored_size or state.expiry_times)
             and self.data_plane.is_empty()
         )
 

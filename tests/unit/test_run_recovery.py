@@ -60,15 +60,44 @@ def test_task_commits_although_every_owner_is_suspected_after_3_seconds(duration
 
 
 @pytest.mark.parametrize("is_adopted", [False, True])
-def test_run_completes_only_after_a_restore_that_may_have_started(is_adopted):
+def test_run_completes_only_after_a_restore_that_has_started(is_adopted):
     run = RunDriver([[], [0]])
     run.commit_task("w1", 0)
     run.report_output("w2", 0)
+    assert run.claim_task("w2", 0).must_claim_start
+    run.claim_task("w2", 0, is_starting=True)
     if is_adopted:
         run.apply_command(AdoptOutputs, "w3", [(0, 0)])
     run.commit_task("w1", 1)
     assert not run.record.status.is_final
     run.commit_task("w2", 0, b"other")
+    assert run.record.status == "completed"
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_unneeded_restores_are_cancelled_with_their_lineage(is_adopted):
+    run = RunDriver([[], [0], [1], [2], [3]])
+    for task_index in range(3):
+        run.commit_task("w1", task_index)
+    for task_index in reversed(range(3)):
+        run.report_output("w2", task_index)
+    if is_adopted:
+        run.apply_command(AdoptOutputs, "w3", [(2, 0)])
+    else:
+        run.commit_task("w1", 3)
+    assert list(run.record.assignments) == [3 if is_adopted else 4]
+    assert run.record.pending_reader_counts[:2] == [0, 0]
+    assert run.claim_task("w2", 0, is_starting=True) is None
+
+
+def test_returned_holder_releases_a_join_whose_input_is_being_restored():
+    run = lose_left_input(has_exited=False)
+    run.claim_task("w3", LEFT, is_starting=True)
+    run.commit_task("w1", RIGHT)
+    [ticket] = run.apply_command(AdoptOutputs, "w2", [(LEFT, 0)]).tickets
+    assert ticket.task_index == JOIN
+    assert run.commit_task("w3", LEFT, b"other").is_output_rejected
+    run.commit_task("w2", JOIN)
     assert run.record.status == "completed"
 
 

@@ -80,6 +80,8 @@ class Heartbeat(Message):
     # (run_id, template_index, seconds so far) of the tasks that have run for long.
     running_times: list[tuple[RunId, int, float]] = []
     is_starved: bool = False  # Its event loop has just run a timer late.
+    # The outputs that count against its budget. `OutputsConsumed` answers those that need not.
+    held_outputs: dict[RunId, list[int]] = {}
 
 
 class Delegation(Record):
@@ -114,7 +116,7 @@ class CollectInputs(Message):
 
 
 class HandOver(Message):
-    """Asks `recipient` to copy and adopt the outputs of the draining sender. It is relayed."""
+    """Asks `recipient` to copy and adopt outputs: a draining worker's, or its own."""
 
     run_id: RunId
     recipient: WorkerId
@@ -122,7 +124,7 @@ class HandOver(Message):
 
 
 class AdoptOutputs(TaskCommand):
-    """Make the sender the holder of outputs that it copied from a draining worker."""
+    """Make the sender the holder of outputs that it has copies of. That cancels their restores."""
 
     outputs: list[tuple[int, int]]  # (task_index, generation)
 

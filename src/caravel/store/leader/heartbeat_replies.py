@@ -1,11 +1,31 @@
 """Answers a worker's heartbeat, outside the log, in time proportional to the runs that it lists."""
 
 from caravel.protocol.limits import LOAD_SAMPLE_SIZE
-from caravel.protocol.worker_messages import Ownership, RunOwnership
+from caravel.protocol.worker_messages import HandOver, OutputsConsumed, Ownership, RunOwnership
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.sessions import WorkerSession
-from caravel.store.runs.recovery import list_needed_outputs
+from caravel.store.runs.recovery import list_needed_outputs, list_released_outputs
 from caravel.store.state import ShardState
+
+
+def list_output_corrections(
+    state: ShardState, session: WorkerSession
+) -> list[OutputsConsumed | HandOver]:
+    """Tell the worker which outputs it may free, and after a release ask which it still has."""
+    worker_id, heartbeat, runs = session.registration.worker_id, session.heartbeat, state.table.runs
+    messages: list[OutputsConsumed | HandOver] = []
+    for run_id, indices in heartbeat.held_outputs.items():
+        if (run := runs.get(run_id)) and (
+            indices := list_released_outputs(run, worker_id, indices)
+        ):
+            messages.append(OutputsConsumed(run_id, indices))
+    if heartbeat.is_complete and not heartbeat.is_draining:
+        for run_id, run in runs.items():
+            if worker_id in run.record.released_holders and (
+                outputs := list_needed_outputs(run, worker_id)
+            ):
+                messages.append(HandOver(run_id, worker_id, outputs))
+    return messages
 
 
 def build_ownership(

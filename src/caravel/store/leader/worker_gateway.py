@@ -29,7 +29,7 @@ from caravel.store.commands import ReleaseWorker
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
-from caravel.store.leader.heartbeat_replies import build_ownership
+from caravel.store.leader.heartbeat_replies import build_ownership, list_output_corrections
 from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.shard_hints import ShardHints
@@ -263,6 +263,8 @@ class WorkerGateway:
                 session.connection.close()
 
     def _answer_heartbeat(self, session: WorkerSession) -> None:
+        for message in list_output_corrections(self._state, session):
+            session.connection.send(message)
         ownership = build_ownership(self._state, self.hints, session)
         ownership.has_peers = bool(session.group.sessions or self.registry.previous_worker_count)
         session.connection.send(ownership)

@@ -33,6 +33,8 @@ def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId) -> None:
         absent_ids = {*faults.absent_worker_ids, worker_id} - run.context.live_worker_ids
         faults.absent_worker_ids = tuple(sorted(absent_ids))
     assignment.is_started = assignment.is_isolated = False
+    if run.record.outputs[task_index] is not None:
+        run.unneeded_restore_indices.append(task_index)
     if assignment.suspected_execution is None:
         assignment.suspected_execution = worker_id, run.record.epochs[task_index]
     if faults.takeover_delay_s or faults.worker_errors or run.get_declining_workers(task_index):
@@ -57,6 +59,20 @@ def announce_suspected_holders(
         if suspected_ids := run.ownership.released_ids.intersection(holders) - live_ids:
             message = HoldersSuspected(sorted(suspected_ids), are_unreachable)
             run.context.outbox.append((reader, message))
+
+
+def list_released_outputs(
+    run: ActiveRun, worker_id: WorkerId, task_indices: list[int]
+) -> list[int]:
+    """Return those of `task_indices` whose output is consumed, or has another holder."""
+    record, released_indices = run.record, []
+    for index in task_indices:
+        if 0 <= index < len(record.outputs) and (output := record.outputs[index]):
+            faults = record.fault_counts.get(index)
+            is_holder = worker_id in (output.holder, faults and faults.lost_holder)
+            if not (is_holder and record.pending_reader_counts[index]):
+                released_indices.append(index)
+    return released_indices
 
 
 def list_needed_outputs(run: ActiveRun, holder: WorkerId) -> list[OutputReference]:

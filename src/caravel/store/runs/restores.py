@@ -46,6 +46,9 @@ def _redirect_to_copy(
     if not run.context.rules.max_tried_copy_count:
         return None
     faults = run.get_fault_counts(output.task_index)
+    if faults.lost_holder in run.context.live_worker_ids and run.context.rules.version >= 3:
+        returned_holder, faults.lost_holder = faults.lost_holder, None
+        return _move_output(run, output, returned_holder)
     lost_holder = faults.lost_holder or output.holder
     if (
         lost_holder is None
@@ -88,16 +91,20 @@ def restore_awaited_output(run: ActiveRun, task_index: int) -> None:
     """
     record, successors = run.record, run.get_successors(task_index)
     pending_counts = record.pending_input_counts
-    if task_index in record.assignments or all(pending_counts[index] <= 0 for index in successors):
+    if all(pending_counts[index] <= 0 for index in successors):
         return
-    assignment = start_restore(run, task_index, None)
-    is_unread = all(record.ready_indices[index] is None for index in successors)
-    if is_unread and run.context.rules.version > 1:
+    version = run.context.rules.version
+    is_unread = version > 1 and all(record.ready_indices[index] is None for index in successors)
+    if (assignment := record.assignments.get(task_index)) is None:
+        assignment = start_restore(run, task_index, None)
+        if not is_unread:
+            run.request_directed_offer(task_index)
+    elif version < 3:
+        return
+    if is_unread and not assignment.is_replaceable:
         assignment.is_replaceable = True
         for index in successors:
             pending_counts[index] += 1
-    else:
-        run.request_directed_offer(task_index)
 
 
 def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference) -> list[int]:
@@ -163,19 +170,41 @@ def _is_holder_lost(run: ActiveRun, output: OutputReference) -> bool:
     return holder in run.get_fault_counts(output.task_index).tried_reader_ids
 
 
-def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> None:
+def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> list[int]:
+    """Make the sender the holder of its copies, and return the successors now ready."""
+    record, worker_id, version = run.record, command.worker_id, run.context.rules.version
+    ready_indices = []
+    if version >= 3:
+        record.released_holders.pop(worker_id, None)
     for task_index, generation in command.outputs:
-        output = run.record.outputs[task_index]
-        if output is not None and output.generation == generation:
-            output = _move_output(run, output, command.worker_id)
-            if faults := run.record.fault_counts.get(task_index):
-                faults.lost_holder = None
-            if (assignment := run.record.assignments.get(task_index)) is None:
-                continue
-            if run.context.rules.version == 1:
-                _end_restore(run, output, None)
-            else:  # The restore may have started, so the run still waits for its end.
-                _notify_waiters(run, assignment, output)
+        output = record.outputs[task_index]
+        if output is None or output.generation != generation:
+            continue
+        output = _move_output(run, output, worker_id)
+        if faults := record.fault_counts.get(task_index):
+            faults.lost_holder = None
+        if (assignment := record.assignments.get(task_index)) is None:
+            continue
+        if version == 1 or (version >= 3 and not assignment.is_started):
+            ready_indices += _end_restore(run, output, worker_id if version >= 3 else None)
+            continue
+        # The restore may have started, so the run waits for its end, but no reader does.
+        _notify_waiters(run, assignment, output)
+        if version >= 3:
+            ready_indices += _release_successors(run, task_index, assignment, worker_id)
+    return ready_indices
+
+
+def cancel_unneeded_restores(run: ActiveRun) -> None:
+    """End the restores that have no reader left and have not started, and in turn their inputs'."""
+    record, task_indices = run.record, run.unneeded_restore_indices
+    while task_indices and record.finished_at is None and run.context.rules.version >= 3:
+        task_index = task_indices.pop()
+        assignment, output = record.assignments.get(task_index), record.outputs[task_index]
+        is_cancellable = assignment is not None and not assignment.is_started
+        if output and is_cancellable and not record.pending_reader_counts[task_index]:
+            _end_restore(run, output, None)
+    task_indices.clear()
 
 
 def abandon_restore(
@@ -213,17 +242,25 @@ def _move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> O
 
 def _end_restore(run: ActiveRun, output: OutputReference, owner: WorkerId | None) -> list[int]:
     """Return the successors that waited only for the restore. They are now ready and `owner`'s."""
-    task_index, ready_indices = output.task_index, []
+    task_index = output.task_index
     assignment = run.ownership.unassign_task(task_index)
     _notify_waiters(run, assignment, output)
     run.release_inputs(task_index)
     if not run.record.pending_reader_counts[task_index]:
         run.announce_consumed_output(task_index)
-    if assignment.is_replaceable and (commit := run.record.commits[task_index]):
-        commit.log_index, commit.committed_at = run.context.log_index, run.context.now
-        ready_indices = run.decrement_successors(task_index, owner)
+    ready_indices = _release_successors(run, task_index, assignment, owner)
     run.finish_if_done()
     return ready_indices
+
+
+def _release_successors(
+    run: ActiveRun, task_index: int, assignment: Assignment, owner: WorkerId | None
+) -> list[int]:
+    if not (assignment.is_replaceable and (commit := run.record.commits[task_index])):
+        return []
+    assignment.is_replaceable = False
+    commit.log_index, commit.committed_at = run.context.log_index, run.context.now
+    return run.decrement_successors(task_index, owner)
 
 
 def _notify_waiters(run: ActiveRun, assignment: Assignment, output: OutputReference) -> None:

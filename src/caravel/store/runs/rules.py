@@ -12,7 +12,7 @@ class ApplyRules(FrozenRecord, frozen=True):
     """A new field needs a literal default: the value that applied to earlier entries."""
 
     # Selects the transitions. In version 1 a retry stays on its worker, no output is replaced, and
-    # a run completes without waiting for its restores.
+    # a run completes without waiting for its restores. Before version 3 no restore is cancelled.
     version: int
     max_run_log_size: int
     max_reported_function_count: int
@@ -31,7 +31,7 @@ class ApplyRules(FrozenRecord, frozen=True):
 
 
 CURRENT_RULES = ApplyRules(
-    version=2,
+    version=3,
     max_run_log_size=limits.MAX_TOTAL_RUN_LOG_SIZE,
     max_reported_function_count=limits.MAX_REPORTED_FUNCTION_COUNT,
     max_blob_tombstone_count=limits.MAX_BLOB_TOMBSTONE_COUNT,

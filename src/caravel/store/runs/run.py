@@ -31,6 +31,7 @@ class ActiveRun:
         self.get_template_index = self.graph.get_template_index
         self.templates = record.plan.templates
         self.inline_sizes = InlineSizes(record)
+        self.unneeded_restore_indices: list[int] = []  # Empty between commands.
         self.remaining_task_count = len(record.outputs) - sum(record.template_commit_counts)
 
     @functools.cached_property
@@ -85,8 +86,9 @@ class ActiveRun:
         )
         if (faults := record.fault_counts.get(task_index)) or record.declines:
             spec.excluded_worker_ids = self.list_excluded_workers(task_index)
+        spec.must_claim_start = output is not None  # Until it starts, a restore can be cancelled.
         if faults:
-            spec.must_claim_start = faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
+            spec.must_claim_start |= faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
             loss_count = limits.START_CLAIM_LOSS_COUNT + faults.started_loss_count
             spec.is_isolated = loss_count >= limits.ISOLATION_LOSS_COUNT
         return spec
@@ -223,7 +225,11 @@ class ActiveRun:
         reader_counts = self.record.pending_reader_counts
         for input_index in self.graph.get_inputs(task_index):
             reader_counts[input_index] -= 1
-            if not reader_counts[input_index] and self.context.sends_results:
+            if reader_counts[input_index]:
+                continue
+            if input_index in self.record.assignments:
+                self.unneeded_restore_indices.append(input_index)
+            if self.context.sends_results:
                 self.announce_consumed_output(input_index)
 
     def announce_consumed_output(self, task_index: int) -> None:

@@ -84,7 +84,7 @@ class RunTable:
         self._expected_task_count += run.remaining_task_count
         self.context.new_blob_ids.extend(list_blob_ids(run.record))
         run.start_roots()
-        self._remove_if_finished(run)
+        self._finish_command(run)
 
     def apply_command(self, command: AnyTaskCommand) -> None:
         """Apply `command` and put its result in the outbox. A finished run ignores it."""
@@ -111,18 +111,18 @@ class RunTable:
                 result = run.build_result(
                     command.request_id, restores.restore_outputs(run, command), 0
                 )
-            else:
+            elif isinstance(command, FailAttempt):
+                attempts.fail_attempt(run, command)
                 result = CommandResult(command.request_id, [], [])
-                if isinstance(command, FailAttempt):
-                    attempts.fail_attempt(run, command)
-                else:
-                    restores.adopt_outputs(run, command)
+            else:
+                ready_indices = restores.adopt_outputs(run, command)
+                result = run.build_result(command.request_id, ready_indices, 0)
             if result.specs and run.ownership.released_ids:
                 recovery.announce_suspected_holders(
                     run, command.worker_id, result.specs, self.worker_ids
                 )
-            if run.record.finished_at is not None:
-                self._remove_if_finished(run)
+            if run.unneeded_restore_indices or run.record.finished_at is not None:
+                self._finish_command(run)
         result.run_id = command.run_id
         self.context.outbox.append((command.worker_id, result))
 
@@ -131,21 +131,22 @@ class RunTable:
         for run in list(self.runs.values()):
             if run.ownership.is_participant(worker_id):
                 recovery.release_worker(run, worker_id, has_exited)
-                self._remove_if_finished(run)
+                self._finish_command(run)
 
     def abandon_declined_task(self, run_id: RunId, task_index: int, epoch: int) -> None:
         if run := self.runs.get(run_id):
             attempts.abandon_declined_task(run, task_index, epoch)
-            self._remove_if_finished(run)
+            self._finish_command(run)
 
     def cancel_run(self, run_id: RunId, user: str) -> None:
         if run := self.runs.get(run_id):
             failure = TaskFailure("cancelled", "Cancelled", f"cancelled by user={user!r}")
             run.record.failure = RunFailure(None, None, 0, failure)
             run.finish(RunStatus.FAILED)
-            self._remove_if_finished(run)
+            self._finish_command(run)
 
-    def _remove_if_finished(self, run: ActiveRun) -> None:
+    def _finish_command(self, run: ActiveRun) -> None:
+        restores.cancel_unneeded_restores(run)
         if run.record.finished_at is not None:
             del self.runs[run.run_id]
             self.nested_run_ids.discard(run.run_id)

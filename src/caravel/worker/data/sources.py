@@ -73,6 +73,9 @@ class SourceMonitor:
         _add_expiring(self._lost_until, [source], self._clock.get_time(), LOSS_DURATION_S)
         self.suspect_sources([source])
 
+    def clear_loss(self, holder: WorkerId) -> None:
+        self._lost_until.pop(holder, None)
+
     def is_lost(self, source: WorkerId) -> bool:
         return source in self._lost_until and self._clock.get_time() < self._lost_until[source]
 

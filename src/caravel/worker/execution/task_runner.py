@@ -74,6 +74,7 @@ class TaskRunner:
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
             settings, self._store.arena.descriptor, self
         )
+        self.clear_suspicion = self.data_plane.fetcher.sources.clear_loss
         self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()
         self._coroutines = CoroutineGroups()
@@ -170,6 +171,11 @@ class TaskRunner:
 
             # Releasing the run cancels the inner task, which ends the wait without an error.
             await asyncio.wait([self._coroutines.start_coroutine(run_id, wait_for_fetch())])
+        return self.retain_outputs(run_id, references)
+
+    def retain_outputs(
+        self, run_id: RunId, references: list[OutputReference]
+    ) -> list[OutputReference]:
         return [
             reference
             for reference in references

@@ -57,7 +57,7 @@ class Dispatcher:
         on_change: Callable[[], None],
     ) -> None:
         self.inputs = InputRequests(state, host, runner)
-        self.restores = RestoreTracker(state, host, commands, on_change)
+        self.restores = RestoreTracker(state, host, runner, commands, on_change)
         self.short_tasks = ShortTaskBatcher(state, host, runner, on_change)
         self.executed_task_count = 0
         self._state = state

@@ -5,6 +5,7 @@ import itertools
 import math
 from dataclasses import dataclass
 
+from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Ticket
 from caravel.protocol.worker_messages import Heartbeat, Ownership, RequestOffer, RunOwnership
@@ -27,6 +28,7 @@ RECENT_COMMAND_AGE_S = 0.5
 # A leader may have suspected a worker whose heartbeat or whose tick is this late.
 MAX_LATENESS_S = 1.2
 STARVED_LATENESS_S = 0.25
+OUTPUT_AUDIT_INTERVAL_S = 2.0
 
 
 @dataclass(slots=True)
@@ -139,8 +141,18 @@ class HeartbeatExchange:
                 if task.run.shard_index == shard_index
                 and (elapsed_s := shard.last_sent_at - task.started_at) > HEARTBEAT_INTERVAL_S
             ],
+            held_outputs=self._list_held_outputs(runs, is_complete),
         )
         self._host.send_to_store(shard_index, heartbeat)
+
+    def _list_held_outputs(self, runs: list[LocalRun], is_complete: bool) -> dict[RunId, list[int]]:
+        """A lost notice, a lost commit race or a new holder would otherwise leak the budget."""
+        now, held_outputs = self._host.get_time(), {}
+        for run in runs:
+            if run.output_sizes and (is_complete or now >= run.next_output_audit_at):
+                run.next_output_audit_at = now + OUTPUT_AUDIT_INTERVAL_S
+                held_outputs[run.run_id] = list(run.output_sizes.keys() - run.tasks.keys())
+        return held_outputs
 
     def _select_runs(self, shard_index: int, is_complete: bool) -> list[LocalRun]:
         """Return the runs that use slots now or next, and the others in turn."""

@@ -4,9 +4,10 @@ import functools
 from collections.abc import Callable, Iterable
 
 from caravel.protocol.tasks import OutputReference
-from caravel.protocol.worker_messages import RestoreOutputs
+from caravel.protocol.worker_messages import AdoptOutputs, CommandResult, RestoreOutputs
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import BLOCKED, QUEUED, LocalRun, LocalTask
 
@@ -18,11 +19,13 @@ class RestoreTracker:
         self,
         state: WorkerState,
         host: SchedulerHost,
+        runner: Runner,
         commands: CommandSender,
         on_change: Callable[[], None],
     ) -> None:
         self._state = state
         self._host = host
+        self._runner = runner
         self._commands = commands
         self._on_change = on_change
 
@@ -36,7 +39,7 @@ class RestoreTracker:
         for output in missing:
             key = output.task_index, output.generation
             if output.task_index not in blocked_tasks:
-                blocked_tasks[output.task_index] = output.generation, []
+                blocked_tasks[output.task_index] = output, []
                 unreported.append(key)
             blocked_tasks[output.task_index][1].append(task)
         self._report_outputs(task.run, unreported)
@@ -44,8 +47,32 @@ class RestoreTracker:
     def repeat_reports(self, runs: Iterable[LocalRun]) -> None:
         """Ask again after a reconnect, which may have lost an `OutputsMoved`."""
         for run in runs:
-            outputs = [(index, generation) for index, (generation, _) in run.blocked_tasks.items()]
+            outputs = [(index, item.generation) for index, (item, _) in run.blocked_tasks.items()]
             self._report_outputs(run, outputs)
+
+    def probe_holders(self) -> None:
+        """A holder that becomes reachable again spares the rest of a restore."""
+        for run in self._state.runs.values():
+            if not run.blocked_tasks:
+                continue
+            outputs = [output for output, _ in run.blocked_tasks.values()]
+            if copies := self._runner.retain_outputs(run.run_id, outputs):
+                self.adopt_outputs(run, copies)
+            for output in copies:
+                self._unblock_tasks(run, output.task_index)
+            self._runner.prefetch_outputs(run.run_id, outputs, run.deadline_s)
+
+    def adopt_outputs(self, run: LocalRun, outputs: list[OutputReference]) -> None:
+        """Become the holder of `outputs`, which the runner has retained."""
+
+        def count_outputs(_: None, result: CommandResult) -> None:
+            for output in outputs if self._state.runs.get(run.run_id) is run else ():
+                self._state.outputs.set_output_size(run, output.task_index, output.size)
+
+        generations = [(output.task_index, output.generation) for output in outputs]
+        request_id = self._commands.generate_request_id()
+        command = AdoptOutputs(self._state.worker_id, request_id, run.run_id, generations)
+        self._commands.send_command(command, count_outputs)
 
     def _report_outputs(self, run: LocalRun, outputs: list[tuple[int, int]]) -> None:
         if outputs:
@@ -57,11 +84,13 @@ class RestoreTracker:
         for output in outputs:
             run.moved_outputs[output.task_index] = output
             report = run.blocked_tasks.get(output.task_index)
-            if report is not None and report[0] == output.generation:
+            if report is not None and report[0].generation == output.generation:
                 # The restore was given up, so the holder gets time to become reachable.
                 retry_holder = functools.partial(self._retry_holder, run, output.task_index)
                 self._host.call_later(UNMOVED_OUTPUT_DELAY_S, retry_holder)
             else:
+                if output.holder:
+                    self._runner.clear_suspicion(output.holder)
                 self._unblock_tasks(run, output.task_index)
 
     def _retry_holder(self, run: LocalRun, input_index: int) -> None:
@@ -69,7 +98,7 @@ class RestoreTracker:
         self._on_change()
 
     def _unblock_tasks(self, run: LocalRun, input_index: int) -> None:
-        for task in run.blocked_tasks.pop(input_index, (0, []))[1]:
+        for task in run.blocked_tasks.pop(input_index, (None, []))[1]:
             if task.state is BLOCKED and task.missing_indices:
                 task.missing_indices.discard(input_index)
                 if not task.missing_indices:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import Protocol
 
-from caravel.protocol.identifiers import RunId
+from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 
 
@@ -53,6 +53,14 @@ class Runner(Protocol):
 
     def upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         """Upload a durable output again. Success or interruption follows."""
+
+    def retain_outputs(
+        self, run_id: RunId, references: list[OutputReference]
+    ) -> list[OutputReference]:
+        """Return those of `references` that are local, and keep them until they are consumed."""
+
+    def clear_suspicion(self, holder: WorkerId) -> None:
+        """`holder` has just sent its shard a command, so the next fetch tries it again."""
 
     def discard_output(self, run_id: RunId, task_index: int, digest: bytes) -> None: ...
 

@@ -5,7 +5,6 @@ import math
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import (
-    AdoptOutputs,
     CommandResult,
     HandOver,
     JoinInputsCommitted,
@@ -98,16 +97,13 @@ class Scheduler:
 
     def handle_tick(self) -> None:
         self.dispatcher.expire_states()
+        self.dispatcher.restores.probe_holders()
         self._heartbeats.send_due_heartbeats()
         self._advance()
 
     def adopt_outputs(self, run_id: RunId, outputs: list[OutputReference]) -> None:
         """Become the holder of `outputs`, which the runner has copied."""
-        self.state.track_run(run_id)
-        generations = [(output.task_index, output.generation) for output in outputs]
-        request_id = self._commands.generate_request_id()
-        command = AdoptOutputs(self.state.worker_id, request_id, run_id, generations)
-        self._commands.send_command(command)
+        self.dispatcher.restores.adopt_outputs(self.state.track_run(run_id), outputs)
 
     def start_drain(self) -> None:
         self.state.is_draining = True

@@ -91,10 +91,13 @@ class LocalRun:
     # By task index: the outputs that a task has yet to read, and those expected of admitted tasks.
     output_sizes: dict[int, int] = field(default_factory=dict)
     stored_size: int = 0  # Their sum.
+    next_output_audit_at: float = 0.0  # When a heartbeat lists them again.
     frontier_index: int = -1  # See `MemoryNeed`.
     required_size: int = 0
-    # For each unreachable output: the generation that was reported, and the tasks that wait.
-    blocked_tasks: dict[int, tuple[int, list["LocalTask"]]] = field(default_factory=dict)
+    # For each unreachable output: the reference that was reported, and the tasks that wait.
+    blocked_tasks: dict[int, tuple[OutputReference, list["LocalTask"]]] = field(
+        default_factory=dict
+    )
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
 
     def list_waiting_tasks(self) -> list["LocalTask"]:
