@@ -20,6 +20,7 @@ from caravel.protocol import client_messages as requests
 from caravel.protocol import worker_messages as messages
 from caravel.protocol.identifiers import compute_digest, generate_run_id, generate_worker_id
 from caravel.protocol.placement import list_task_epochs
+from caravel.protocol.plan import Plan
 from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.store.connection import ShardConnection
@@ -32,51 +33,57 @@ WARM_UP_S = 3.0
 
 class SimulatedWorker:
     def __init__(self, config: ClusterConfig) -> None:
-        self._worker_id = generate_worker_id("127.0.0.1:0")
+        self.worker_id = generate_worker_id("127.0.0.1:0")
         self._request_ids = itertools.count()
-        registration = messages.Register(self._worker_id, "simulated", CHAIN_COUNT, PYTHON_VERSION)
+        registration = messages.Register(self.worker_id, "simulated", CHAIN_COUNT, PYTHON_VERSION)
         self.link = LeaderLink(
             config.shards[0],
             config.credentials,
             messages.WORKER_CHANNEL,
             messages.StoreToWorker,
             lambda: self.link.send(registration),
-            self._handle_message,
+            self.handle_message,
         )
         self.link.start()
 
-    def _handle_message(self, message: messages.StoreToWorker) -> None:
+    def handle_message(self, message: messages.StoreToWorker) -> None:
         if isinstance(message, messages.Offer):
-            self._send_command(
+            self.send_command(
                 messages.ClaimTasks, message.summary.run_id, list_task_epochs(message.tickets)
             )
         elif isinstance(message, messages.CommandResult):
             for spec in message.specs:
-                self._send_command(
+                self.send_command(
                     messages.CommitTask, spec.run_id, spec.task_index, spec.epoch, OUTPUT, False, 1
                 )
 
-    def _send_command(self, command_type: type, *fields: object) -> None:
-        self.link.send(command_type(self._worker_id, next(self._request_ids), *fields))
+    def send_command(self, command_type: type, *fields: object) -> int:
+        self.link.send(command_type(self.worker_id, request_id := next(self._request_ids), *fields))
+        return request_id
+
+
+def build_chain_plan(chain_count: int, chain_length: int) -> Plan:
+    graph = {
+        f"{chain}-{step}": (abs, f"{chain}-{step - 1}" if step else chain)
+        for chain, step in itertools.product(range(chain_count), range(chain_length))
+    }
+    keys = [f"{chain}-{chain_length - 1}" for chain in range(chain_count)]
+    return compile_keyed_graph(graph, keys).plan
+
+
+async def submit_runs(shard: ShardConnection, plan: Plan, deadline: float) -> None:
+    while time.monotonic() < deadline:
+        run_id = generate_run_id(0)
+        submission = requests.SubmitRun(run_id, plan, [], None, 0, None, PYTHON_VERSION)
+        await shard.call(submission, str, 60)
+        result = await shard.call(requests.WatchRun(run_id, 50, False), requests.RunResult, 60)
+        if result.info.committed_count != plan.task_count:
+            raise AssertionError(f"{run_id=} did not complete")
 
 
 def generate_load(config: ClusterConfig, options: argparse.Namespace) -> None:
-    graph = {
-        f"{chain}-{step}": (abs, f"{chain}-{step - 1}" if step else chain)
-        for chain, step in itertools.product(range(CHAIN_COUNT), range(CHAIN_LENGTH))
-    }
-    keys = [f"{chain}-{CHAIN_LENGTH - 1}" for chain in range(CHAIN_COUNT)]
-    plan = compile_keyed_graph(graph, keys).plan
+    plan = build_chain_plan(CHAIN_COUNT, CHAIN_LENGTH)
     deadline = time.monotonic() + WARM_UP_S + options.repeats * options.duration
-
-    async def submit_runs(shard: ShardConnection) -> None:
-        while time.monotonic() < deadline:
-            run_id = generate_run_id(0)
-            submission = requests.SubmitRun(run_id, plan, [], None, 0, None, PYTHON_VERSION)
-            await shard.call(submission, str, 60)
-            result = await shard.call(requests.WatchRun(run_id, 50, False), requests.RunResult, 60)
-            if result.info.committed_count != plan.task_count:
-                raise AssertionError(f"{run_id=} did not complete")
 
     async def run_streams() -> None:
         with contextlib.ExitStack() as resources:
@@ -86,7 +93,7 @@ def generate_load(config: ClusterConfig, options: argparse.Namespace) -> None:
             resources.callback(shard.close)
             await asyncio.sleep(1)  # The workers of the other processes register meanwhile.
             stream_count = options.runs // options.processes
-            await asyncio.gather(*(submit_runs(shard) for _ in range(stream_count)))
+            await asyncio.gather(*(submit_runs(shard, plan, deadline) for _ in range(stream_count)))
 
     uvloop.run(run_streams())
 

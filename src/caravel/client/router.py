@@ -178,7 +178,7 @@ class ShardRouter:
     async def choose_healthy_shard(self, task_count: int, deadline: Deadline) -> int:
         """Route `task_count` tasks to the least loaded of a few random shards that answer."""
         now = time.monotonic()
-        candidates = random.sample(range(len(self.shards)), len(self.shards))
+        candidates = random.SystemRandom().sample(range(len(self.shards)), len(self.shards))
         candidates.sort(key=lambda index: self._suspected_until[index] > now)
         sample = candidates[:SHARD_SAMPLE_SIZE]
         if not all(
