@@ -1,10 +1,20 @@
 import importlib.metadata
+import shutil
+import time
 
 import pytest
 
 from caravel.protocol.errors import IncompatibleVersionError
-from caravel.protocol.package_versions import parse_package_versions, select_package_versions
-from caravel.serialization.context.distributions import describe_used_versions
+from caravel.protocol.package_versions import (
+    parse_package_versions,
+    pin_reused_versions,
+    remove_digests,
+    select_package_versions,
+)
+from caravel.serialization.context.distributions import (
+    describe_used_versions,
+    read_installed_versions,
+)
 from caravel.worker.execution import installed_packages
 from tests.run_driver import RunDriver
 
@@ -35,7 +45,7 @@ def test_used_versions_cover_computational_dependencies_only():
         frozenset({"xarray.core", "PIL.Image", "json", "tests", "absent"})
     )
     names = ("numpy", "pandas", "pillow", "xarray")
-    assert parse_package_versions(text) == {
+    assert parse_package_versions(remove_digests(text)) == {
         name: importlib.metadata.version(name) for name in names
     }
 
@@ -49,6 +59,53 @@ def test_worker_declines_both_versions_after_upgrade_in_place(tmp_path, monkeypa
     (tmp_path / "crop_index-1.0.dist-info").rename(tmp_path / "crop_index-2.0.dist-info")
     for version in ("1.0", "2.0"):
         assert packages.check_versions(f"crop-index=={version}").kind == "declined"
+
+
+def install_package(directory, *entries):
+    metadata_directory = directory / "crop_index-1.0.dist-info"
+    shutil.rmtree(metadata_directory, ignore_errors=True)
+    time.sleep(0.02)  # A file's timestamp has the resolution of a scheduler tick.
+    metadata_directory.mkdir()
+    (metadata_directory / "INSTALLER").write_text("pip\n")
+    (metadata_directory / "RECORD").write_text("\n".join(entries))
+    return read_installed_versions()["crop-index"]
+
+
+def test_digest_covers_the_code_and_not_the_installation(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    entries = "crop_index/a.py,sha256=A,1", "crop_index/b.py,,"
+    version = install_package(tmp_path, *entries)
+    generated = "../../bin/crop,sha256=X,9", "crop_index/a.pyc,,", "crop_index-1.0.dist-info/A,,"
+    assert install_package(tmp_path, *generated, *reversed(entries)) == version
+    assert install_package(tmp_path, "crop_index/a.py,sha256=B,1", entries[1]) != version
+    (tmp_path / "crop_index").mkdir()
+    (tmp_path / "crop_index" / "b.py").write_text("GAIN = 3")
+    assert install_package(tmp_path, *entries) != version
+
+
+def test_worker_declines_a_package_that_was_reinstalled_with_other_code(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(installed_packages, "RESCAN_INTERVAL_S", 0)
+    versions = [install_package(tmp_path, "crop_index.py,sha256=A,1")]
+    packages = installed_packages.InstalledPackages()
+    for version in (*versions, "1.0"):
+        assert packages.check_versions(f"crop-index=={version}") is None
+    versions.append(install_package(tmp_path, "crop_index.py,sha256=B,1"))
+    for version in versions:
+        assert packages.check_versions(f"crop-index=={version}").kind == "declined"
+
+
+def test_equal_versions_must_have_equal_code_unless_it_is_platform_specific():
+    with pytest.raises(IncompatibleVersionError, match="other code"):
+        select_package_versions("a==1#p11", ["a==1#p22"], is_complete=True)
+    for text in ("a==1#p11", "a==1#b22", "a==1.0.1#p22"):
+        assert select_package_versions("a==1#p11", ["a==1#p22", text], is_complete=True) == text
+
+
+def test_reuse_pins_an_unreported_package_only_if_the_client_has_it_too():
+    texts = "a==1.0.* b==1.0.* c==1.0#p2", "a==1.0#p1 b==1.0#p2 c==1.0#p1"
+    reused_text = "a==1.0#p1 b==1.0#p1 c==1.0#p1 d==1.0"
+    assert pin_reused_versions(*texts, reused_text) == "a==1.0#p1 b==1.0.* c==1.0#p2"
 
 
 def test_worker_reports_its_version_of_an_unpinned_package(tmp_path, monkeypatch):

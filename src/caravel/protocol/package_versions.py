@@ -1,7 +1,9 @@
 """The package versions of a client, a worker or a run, and the choice of a run's versions.
 
-Their text form is "numpy==2.4.6 pandas==3.1.2". A run's version "3.1.*" is not pinned: no connected
-worker had the package at submission. The first commit of a worker that has it then pins it.
+Their text form is "numpy==2.4.6#b01f3a9c2 pandas==3.1.*". A digest of the installed files follows
+"#"; it starts with "p" if it is portable, meaning equal on all platforms. A version such as "3.1.*"
+is not pinned: no connected worker had the package at submission. The first commit of a worker that
+has it then pins it.
 """
 
 import functools
@@ -13,6 +15,7 @@ from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 
 _WILDCARD_SUFFIX = ".*"
+_DIGEST = re.compile(r"#\w+")
 
 
 def format_package_versions(versions: Mapping[str, str]) -> str:
@@ -24,6 +27,14 @@ def parse_package_versions(text: str) -> Mapping[str, str]:
     return dict(item.partition("==")[::2] for item in text.split())
 
 
+def append_digest(version: str, digest: bytes, is_portable: bool) -> str:
+    return f"{version}#{'p' if is_portable else 'b'}{digest[:6].hex()}"
+
+
+def remove_digests(text: str) -> str:
+    return _DIGEST.sub("", text)
+
+
 def is_pinned(required_version: str) -> bool:
     return not required_version.endswith(_WILDCARD_SUFFIX)
 
@@ -32,7 +43,8 @@ def satisfies_version(version: str | None, required_version: str) -> bool:
     """`version` is None for a package that is not installed."""
     if not is_pinned(required_version):
         return version is None or _convert_to_wildcard(version) == required_version
-    return version == required_version
+    # Runs of releases before 0.4.0 have no digests.
+    return version is not None and required_version in (version, remove_digests(version))
 
 
 def select_package_versions(
@@ -56,9 +68,9 @@ def select_package_versions(
     for text in sorted(worker_counts, key=lambda text: (-worker_counts[text], text != client_text)):
         versions = parse_package_versions(text)
         mismatches = [
-            f"{name} {versions.get(name, 'not installed')} (client: {client_versions[name]})"
+            _describe_mismatch(name, versions.get(name, "not installed"), client_versions[name])
             for name in sorted(installed_names)
-            if name not in versions or not satisfies_version(versions[name], wildcards[name])
+            if name not in versions or not _is_compatible(versions[name], client_versions[name])
         ]
         if not mismatches:
             return format_package_versions({**wildcards, **versions})
@@ -66,12 +78,36 @@ def select_package_versions(
     if differences and is_complete:
         raise IncompatibleVersionError(
             "no worker has the client's major and minor versions of the packages that the tasks "
-            f"use: {'; '.join(differences)}. Install the workers' versions on the client, or "
-            "upgrade and restart the workers"
+            f"use: {'; '.join(differences)}. Install the "
+            "workers' versions on the client, or upgrade and restart the workers"
         )
     return format_package_versions(wildcards)
 
 
+def pin_reused_versions(selected_text: str, client_text: str, reused_text: str) -> str:
+    """Pin the packages that workers had not reported, if the client has those of the reused run."""
+    versions = dict(parse_package_versions(selected_text))
+    client_versions = parse_package_versions(client_text)
+    for name, version in parse_package_versions(reused_text).items():
+        if client_versions.get(name) == version and not is_pinned(versions[name]):
+            versions[name] = version
+    return format_package_versions(versions)
+
+
+def _describe_mismatch(name: str, version: str, client_version: str) -> str:
+    release, client_release = remove_digests(version), remove_digests(client_version)
+    detail = ", with other code" if release == client_release else ""
+    return f"{name} {release} (client: {client_release}{detail})"
+
+
+def _is_compatible(version: str, client_version: str) -> bool:
+    release, _, digest = version.partition("#p")
+    client_release, _, client_digest = client_version.partition("#p")
+    if digest and client_digest and release == client_release:
+        return digest == client_digest
+    return _convert_to_wildcard(version) == _convert_to_wildcard(client_version)
+
+
 def _convert_to_wildcard(version: str) -> str:
-    major, minor, *_ = *re.findall(r"\d+", version), "0", "0"
+    major, minor, *_ = *re.findall(r"\d+", remove_digests(version)), "0", "0"
     return f"{major}.{minor}{_WILDCARD_SUFFIX}"

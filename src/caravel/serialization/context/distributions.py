@@ -1,10 +1,11 @@
-"""Reads the versions of installed distributions from the names of their metadata directories.
+"""Reads the versions of installed distributions and the digests of their files.
 
 `importlib.metadata` parses a file of every distribution, which would delay the first `submit`.
 """
 
 import contextlib
 import functools
+import hashlib
 import importlib.util
 import os
 import re
@@ -13,7 +14,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.protocol.package_versions import format_package_versions
+from caravel.protocol.package_versions import append_digest, format_package_versions
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 _METADATA_DIRECTORY_NAME = re.compile(r"([\w.]+)-(\d[\w.!+]*)(?:-py[\d.]+)?\.(?:dist|egg)-info")
@@ -24,6 +25,8 @@ _COMPUTATION_NAMES = frozenset(
     {"numpy", "pandas", "pyarrow", "pyproj", "rasterio", "scikit-learn", "scipy", "shapely"}
     | {"torch", "xarray"}
 )
+_NATIVE_FILE = re.compile(r"\.(so|pyd|dylib|dll)\b")
+_WHEEL_INSTALLERS = frozenset({"pip", "uv"})  # Conda and system packages are other builds.
 _ARRAY_MODULE_NAME = "caravel.serialization.arrays"  # An array's pickle names it, not NumPy.
 
 
@@ -31,9 +34,16 @@ class _Distribution(NamedTuple):
     version: str
     metadata_path: str
 
+    def describe_version(self) -> str:
+        try:
+            status = os.stat(os.path.join(self.metadata_path, "RECORD"))
+        except OSError:  # A system package has no record.
+            return self.version
+        return _describe_build(self, status.st_ino, status.st_ctime_ns)
+
 
 def read_installed_versions() -> dict[str, str]:
-    return {name: item.version for name, item in _find_distributions(sys.path).items()}
+    return {name: item.describe_version() for name, item in _find_distributions(sys.path).items()}
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -42,10 +52,39 @@ def describe_used_versions(module_names: frozenset[str]) -> str:
     package_names = {name.partition(".")[0] for name in module_names} - sys.stdlib_module_names
     if _ARRAY_MODULE_NAME in module_names:
         package_names.add("numpy")
-    distributions = _resolve_requirements(
-        package_names - {"caravel"}, lambda name, _: name in _COMPUTATION_NAMES
+    distributions = _resolve_requirements(package_names - {"caravel"}, _determines_results)
+    return format_package_versions(
+        {name: item.describe_version() for name, item in distributions.items()}
     )
-    return format_package_versions({name: item.version for name, item in distributions.items()})
+
+
+def _determines_results(name: str, requirement: _Distribution) -> bool:
+    """A package from a directory or a repository changes without a release, as in-house ones do."""
+    is_direct = os.path.exists(os.path.join(requirement.metadata_path, "direct_url.json"))
+    return name in _COMPUTATION_NAMES or (
+        is_direct and name != "caravel-engine" and _is_installed_from_wheel(requirement)
+    )
+
+
+def _is_installed_from_wheel(distribution: _Distribution) -> bool:
+    return _read_metadata(distribution.metadata_path, "INSTALLER").strip() in _WHEEL_INSTALLERS
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _describe_build(distribution: _Distribution, *cache_key: int) -> str:
+    record = _read_metadata(distribution.metadata_path, "RECORD")
+    directory, metadata_name = os.path.split(distribution.metadata_path)
+    # An installer generates scripts, metadata and bytecode, with the paths of its machine.
+    prefixes = "../", "bin/", metadata_name
+    lines = record.splitlines()
+    entries = sorted(line for line in lines if not (".pyc," in line or line.startswith(prefixes)))
+    listing = "\n".join(entries)
+    hasher = hashlib.sha256(listing.encode())
+    for entry in entries:
+        if entry.endswith(",,"):  # The installer recorded no hash of this file.
+            hasher.update(_read_metadata(directory, entry[:-2]).encode())
+    is_portable = _is_installed_from_wheel(distribution) and not _NATIVE_FILE.search(listing)
+    return append_digest(distribution.version, hasher.digest(), is_portable)
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

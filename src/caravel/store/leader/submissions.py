@@ -18,7 +18,12 @@ from caravel.protocol.errors import (
     RunStateError,
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
-from caravel.protocol.package_versions import parse_package_versions, select_package_versions
+from caravel.protocol.package_versions import (
+    parse_package_versions,
+    pin_reused_versions,
+    remove_digests,
+    select_package_versions,
+)
 from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.run_data_messages import RunImports
@@ -93,11 +98,15 @@ class RunSubmissions:
             self._check_python_version(request.python_version)
             plan.python_version = get_minor_version(request.python_version)
             check_needs(plan, header.pool, self._registry)
+            versions = self._select_versions(request.package_versions, plan, header.pool)
+            if request.imports is not None:
+                reused_versions = request.imports.package_versions
+                versions = pin_reused_versions(versions, request.package_versions, reused_versions)
             plan.templates = _replace_template_fields(
                 plan,
                 requires_isolation=bool(principal.credential_id),
                 client_key=_compute_client_key(principal, user, request.client_id),
-                package_versions=self._select_versions(request.package_versions, plan, header.pool),
+                package_versions=versions,
             )
             operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
             if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
@@ -124,7 +133,7 @@ class RunSubmissions:
         header = msgspec.structs.replace(
             record.header, run_id=new_run_id, parent_run_id=None, retry_of=run_id
         )
-        versions = record.plan.templates[0].package_versions
+        versions = remove_digests(record.plan.templates[0].package_versions)
         versions = self._select_versions(versions, record.plan, header.pool)
         # A retry has its own executors: their state may be what failed the run.
         client_key = _compute_client_key(principal, header.user, new_run_id.encode())
