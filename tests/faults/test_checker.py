@@ -9,7 +9,7 @@ from tests.faults.harness.checker import check_history
 from tests.faults.harness.graphs import Graph, Task
 from tests.faults.harness.promises import RunHistory, check_log_order
 from tests.faults.harness.recording_client import RecordingClient
-from tests.faults.harness.records import append_record
+from tests.faults.harness.records import CLUSTER_KEY, append_record
 from tests.faults.harness.values import CORRUPT_TOKEN, decode_value, encode_value
 
 
@@ -73,6 +73,31 @@ def test_join_may_wait_only_for_a_lost_input_of_a_failed_run(start_scenario):
     for status, changes in ("completed", {}), ("failed", {"large_output_indices": []}):
         history = RunHistory([record | changes, {"type": "wait", "status": status}], [])
         assert any("index=2 has ready_index=None" in text for _, text in check_log_order(history))
+
+
+@pytest.mark.parametrize(
+    ("fault_intervals", "is_late"),
+    [
+        ([], True),
+        ([(5, 55)], False),
+        ([(5, 20)], True),
+        ([(30, 99)], True),
+        ([(9, 55), (20, 21)], False),
+    ],
+)
+def test_run_of_a_minute_is_late_unless_faults_cover_it(
+    correct_records, tmp_path, fault_intervals, is_late
+):
+    finished_at = next(item["finished_at"] for item in correct_records if item.get("finished_at"))
+    submitted_at = finished_at - 60
+    for record in correct_records:
+        append_record(tmp_path, "clients", record["key"], record | {"unix_time": submitted_at})
+    for start, end in fault_intervals:
+        fault = {"type": "fault", "name": "pause", "unix_time": submitted_at + start}
+        append_record(tmp_path, "clients", CLUSTER_KEY, fault | {"start": start, "end": end})
+    assert set(check_history([tmp_path], time_margin_s=10).violations) == (
+        {"time"} if is_late else set()
+    )
 
 
 def test_traceback_in_a_node_log(correct_records, tmp_path):

@@ -15,6 +15,7 @@ from tests.faults.harness.deployment import DeployedCluster, repeat_operations, 
 from tests.faults.harness.load import Load, LoadSettings
 from tests.faults.harness.patches import FREQUENT_MAINTENANCE, build_patch_environment
 from tests.faults.harness.peak import run_peak_check
+from tests.faults.harness.time_bound import DEFAULT_MARGIN_S
 
 
 def parse_arguments():
@@ -63,11 +64,20 @@ def parse_arguments():
     peak = commands.add_parser("peak", help="faults and check beside benchmarks.mix")
     peak.set_defaults(run_command=run_peak_command, task_directory=None)
     peak.add_argument("--directory", type=Path, required=True, help="new, for records and logs")
-    peak.add_argument("--workers", type=int, default=1000)
+    peak.add_argument("--workers", type=int, default=128)
     peak.add_argument("--slots", type=int, default=8)
     peak.add_argument("--shards", type=int, default=2)
-    peak.add_argument("--task-rate", type=float, default=15_000, help="tasks/s of the mix")
+    peak.add_argument("--task-rate", type=float, default=1920, help="tasks/s of the mix")
     peak.add_argument("--stalls", action="store_true", help="stalls instead of replica faults")
+
+    # `check` has no default, because the faults that others inject are not recorded.
+    for command, default in (check, None), (campaign, DEFAULT_MARGIN_S), (peak, DEFAULT_MARGIN_S):
+        command.add_argument(
+            "--time-margin",
+            type=float,
+            default=default,
+            help="seconds that a run may take without a fault, beyond 3 times its work",
+        )
 
     for command in (load, campaign, peak):
         command.add_argument("--duration", type=float, default=60, help="seconds")
@@ -114,14 +124,19 @@ def run_sample_command(arguments):
 
 
 def run_check_command(arguments):
-    return print_report(check_history(arguments.directories, arguments.exactly_once))
+    report = check_history(arguments.directories, arguments.exactly_once, arguments.time_margin)
+    return print_report(report)
 
 
 def run_campaign_command(arguments):
     directory = arguments.directory or tempfile.mkdtemp(prefix="caravel-campaign-")
     print(f"records and logs: {directory}", flush=True)
     settings = CampaignSettings(
-        arguments.duration, arguments.fault_count, arguments.operations, arguments.seed
+        arguments.duration,
+        arguments.fault_count,
+        arguments.operations,
+        arguments.seed,
+        arguments.time_margin,
     )
     sizes = (arguments.workers, arguments.slots, arguments.shards, arguments.replicas)
     patches = FREQUENT_MAINTENANCE if arguments.frequent_maintenance else ()
@@ -143,7 +158,12 @@ def run_peak_command(arguments):
         arguments.directory, **sizes, shards=arguments.shards, memory_limit=memory_limit
     ) as cluster:
         report = run_peak_check(
-            cluster, arguments.duration, mix_options, load_settings, arguments.stalls
+            cluster,
+            arguments.duration,
+            mix_options,
+            load_settings,
+            arguments.stalls,
+            arguments.time_margin,
         )
     return print_report(report)
 

@@ -27,6 +27,7 @@ class CampaignSettings:
     fault_count: int = 20
     has_operations: bool = False
     seed: int = 0
+    time_margin_s: float | None = None  # Tests share their machine, so they set no time bound.
 
 
 def run_campaign(cluster, settings, load_settings):
@@ -34,7 +35,7 @@ def run_campaign(cluster, settings, load_settings):
     sampler = ResourceSampler(cluster.directory)
     with Load(cluster.cluster_file, cluster.directory, load_settings):
         _Schedule(cluster, settings, sampler).run_threads()
-    report = check_cluster(cluster)
+    report = check_cluster(cluster, settings.time_margin_s)
     growth_rows = sampler.summarize_growth()
     if settings.has_operations and settings.duration_s >= _MIN_SOAK_DURATION_S:
         for row in growth_rows:
@@ -43,9 +44,9 @@ def run_campaign(cluster, settings, load_settings):
     return report, growth_rows
 
 
-def check_cluster(cluster):
+def check_cluster(cluster, time_margin_s=None):
     """Return the checker's report, with a violation for each node that has exited."""
-    report = check_history([cluster.directory])
+    report = check_history([cluster.directory], time_margin_s=time_margin_s)
     for name, exit_code in cluster.list_unexpected_exits():
         report.add_violation("exit", f"{name} exited with exit_code={exit_code}")
     return report

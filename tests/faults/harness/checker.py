@@ -13,6 +13,7 @@ import msgspec
 from tests.faults.harness.promises import CHECKS, RunHistory, check_single_execution
 from tests.faults.harness.recording_client import TRANSIENT_ERRORS
 from tests.faults.harness.records import CLUSTER_KEY
+from tests.faults.harness.time_bound import TimeBound
 
 _PARTITION_SIZE = 32 << 20
 _MAX_EXAMPLE_COUNT = 8  # Per promise.
@@ -35,13 +36,15 @@ class Report:
         return json.dumps(vars(self), indent=1, sort_keys=True)
 
 
-def check_history(directories, expects_single_execution=False):
-    report = Report()
+def check_history(directories, expects_single_execution=False, time_margin_s=None):
+    """With `time_margin_s`, also check each run against a `TimeBound`."""
+    report, time_bound = Report(), TimeBound(time_margin_s)
     checks = CHECKS + ((check_single_execution,) if expects_single_execution else ())
+    checks += () if time_margin_s is None else (time_bound.check_run,)
     deletions = []
     for key, records in _group_records(_find_files(directories, "*.records"), report):
         if key == CLUSTER_KEY:
-            deletions = _check_cluster_records(records, report)
+            deletions = _check_cluster_records(records, report, time_bound)
             continue
         run = RunHistory(records, deletions)
         if run.graph is None:
@@ -94,7 +97,7 @@ def _group_records(paths, report):
             yield from groups.items()
 
 
-def _check_cluster_records(records, report):
+def _check_cluster_records(records, report, time_bound):
     """Count the faults and operations, and return the deletions."""
     deletions = []
     for record in records:
@@ -102,6 +105,7 @@ def _check_cluster_records(records, report):
             deletions.append(record | {"run_ids": set(record["run_ids"])})
             report.counts["deleted runs"] += len(record["run_ids"])
         else:
+            time_bound.add_fault(record)
             report.counts[f"{record['type']}s"] += 1
             report.counts[f"{record['type']} {record['name']}"] += 1
         if "error" in record:

@@ -70,6 +70,7 @@ class Graph:
                 index for index, task in enumerate(self.tasks) if task.literal_size
             ],
             "outputs": self.list_outputs(),
+            "durations_s": [task.duration_s for task in self.tasks],
         }
 
 

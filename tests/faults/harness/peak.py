@@ -24,7 +24,7 @@ _MIN_BUSY_FRACTION = 0.25
 _MIX_START_TIMEOUT_S = 120
 
 
-def run_peak_check(cluster, duration_s, mix_options, load_settings, has_stalls):
+def run_peak_check(cluster, duration_s, mix_options, load_settings, has_stalls, time_margin_s):
     """Return the checker's report. The output of `benchmarks.mix` is saved as `mix.txt`."""
     options = mix_options | {"cluster": cluster.cluster_file, "duration": duration_s}
     command = [sys.executable, "-m", "benchmarks.mix"]
@@ -44,7 +44,7 @@ def run_peak_check(cluster, duration_s, mix_options, load_settings, has_stalls):
         (cluster.directory / "mix.txt").write_text(mix_output)
         for future in futures:
             future.result()
-    report = check_cluster(cluster)
+    report = check_cluster(cluster, time_margin_s)
     mix_report = dict(line.split(": ", 1) for line in mix_output.splitlines())
     if mix_process.returncode or json.loads(mix_report["errors"]):
         errors = mix_report.get("errors")
