@@ -107,9 +107,19 @@ blobs; and blobs on a bare majority with no background repair.
 
 The last two scenarios report the same violations on the unmodified 0.2.1.
 
-The simulated proposer has no backpressure, and the smallest flow limits commit more slowly than it proposes.
-A learner then never catches up, which failed 9 of the first 400 seeds. After the faults end, and only while
-a change is pending, it now skips proposals while a follower lags. Each step of a change has the convergence timeout.
+## Catching up on a saturated shard
+
+The smallest simulated flow limits commit more slowly than the proposer proposes. For 0.3.0 we made the proposer
+pause while a follower lagged. That hid four faults of the system, and the proposer is unconditional again.
+
+| Change, each on top of the previous | Seeds that do not converge |
+|---|---|
+| 0.3.0, with the unconditional proposer | 23 of 1,200 |
+| A learner votes only if it holds what was committed 3 ticks ago; before, it needed only the entry that added it. The leader holds at most 16 uncommitted entries, since each step of a change waited behind a growing backlog. A follower that lacks committed entries gets 4 times the window. | 5 of 2,500 |
+| That follower may have 32 requests in flight: with 4, a learner gained 3 entries a second. A leaving leader refuses proposals during its transfer, which a busy shard otherwise never completed. | 3 of 6,000 |
+| Those are 32 entries, packed into few requests: the network reordered the 32 requests, and most were rejected. | 0 of 6,000 |
+
+We rejected slowing the proposals until the learner has caught up: a slow new disk would then stall users' runs.
 
 ## Limits
 

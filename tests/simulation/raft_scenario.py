@@ -7,7 +7,6 @@ from msgspec import msgpack
 
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
-from caravel.store.leader.batcher import MAX_PIPELINE_DEPTH
 from tests.simulation.replica_faults import ReplicaFaults
 from tests.simulation.shard import Shard
 
@@ -90,11 +89,6 @@ class ChecksumApplication:
         pass
 
 
-def _has_lagging_follower(core):
-    followers = core.replication.followers.values() if core.replication else []
-    return any(core.log.last_index - item.match_index > MAX_PIPELINE_DEPTH for item in followers)
-
-
 def simulate_raft(seed):
     """Run one seed and return its counters. A violation raises AssertionError."""
     checksums = {}
@@ -117,13 +111,7 @@ def simulate_raft(seed):
     def handle_request(leader):
         required_index = len(committed_entries)
         if clock.draw_boolean(0.7):
-            # The request rate can exceed the smallest flow limits, and then no learner catches up.
-            if (
-                clock.now < FAULT_DURATION_S
-                or shard.is_membership_stable()
-                or not _has_lagging_follower(leader.core)
-            ):
-                leader.core.propose(upload_blob())
+            leader.core.propose(upload_blob())
         elif leader.is_leader:
             leader.confirm_read(lambda: check_read(leader, required_index))
 

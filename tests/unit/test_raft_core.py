@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from caravel.protocol.membership import MemberChange, Role
 from caravel.raft.core import RaftCore
 from caravel.raft.election import ELECTION_TIMEOUT_S, RECENT_TERM_AGE_S, ElectionTimer
 from caravel.raft.membership import create_founding_membership
@@ -21,6 +22,7 @@ from caravel.raft.messages import (
     VoteRequest,
     WriteBatch,
 )
+from caravel.raft.replication import MAX_LAG_TICK_COUNT, MAX_UNCOMMITTED_ENTRY_COUNT
 
 NONCES = [100, 101, 102, 103, 104]
 
@@ -213,3 +215,42 @@ def test_election_timeout_grows_with_the_number_of_recent_terms(term_count, now,
         timer.record_term(0.0)
     timer.restart(now)
     assert factor <= (timer.deadline - now) / ELECTION_TIMEOUT_S < 2 * factor
+
+
+def acknowledge_as_complete(leader, member_id, index):
+    replication, log = leader.replication, leader.log
+    header = leader.state.term, member_id, NONCES[member_id], NONCES[0], Trust.VERIFIED
+    sequence = replication.request_heartbeats()
+    deliver_messages(leader)
+    deliver_messages(leader, AppendReply(*header, sequence, True, index, log.membership.version))
+
+
+def test_learner_with_every_blob_votes_only_after_it_has_caught_up():
+    leader = create_leader()
+    log = leader.log
+    leader.request_change(MemberChange(3, "3"), now=0)
+    leader.complete_version, learner_index = log.membership.version, log.last_index
+    log.latest_nonces[3] = NONCES[3]
+
+    def run_ticks(get_learner_index=None):
+        for _ in range(2 * MAX_LAG_TICK_COUNT):
+            assert leader.propose(b"payload")
+            for member_id in (1, 2):
+                acknowledge_as_complete(leader, member_id, log.last_index)
+            if get_learner_index:
+                acknowledge_as_complete(leader, 3, get_learner_index())
+            leader.handle_timer(leader.get_timer_deadline())
+
+    run_ticks()  # The learner fetches the blobs.
+    run_ticks(lambda: learner_index)
+    assert log.membership.find_member(3).role is Role.LEARNER
+    run_ticks(lambda: log.last_index - 1)
+    assert log.membership.find_member(3).role is Role.VOTER
+
+
+def test_proposals_stop_until_the_pipeline_has_room():
+    leader = create_leader()
+    assert all(leader.propose(b"payload") for _ in range(MAX_UNCOMMITTED_ENTRY_COUNT))
+    assert not leader.propose(b"payload")
+    deliver_messages(leader, create_acknowledgement(leader, 1))
+    assert leader.propose(b"payload")

@@ -204,10 +204,16 @@ class RaftCore:
             replication.append_membership(membership)
 
     def propose(self, payload: bytes | None) -> bool:
-        if not self.is_serving:
+        if self.replication is None or not self.is_serving or self.replication.is_pipeline_full():
             return False
+        if self._transfer_id is not None and self._is_leaving():
+            return False  # Its successor needs the whole log, and a busy shard would outrun it.
         self.log.append(Entry(self.state.term, payload))
         return True
+
+    def _is_leaving(self) -> bool:
+        member = self.log.membership.find_member(self.member_id)
+        return member is not None and member.role is Role.LEAVING
 
     def transfer_leadership(self, member_id: int | None, now: float) -> bool:
         """Start a transfer, by default to the best follower. Return whether one started."""
@@ -282,6 +288,7 @@ class RaftCore:
         if self._now >= self._transfer_deadline:
             self._transfer_id = None
         self._advance_membership(replication)
+        replication.record_tick()
         if self._now < self._quorum_deadline:
             return
         if replication.get_confirmed_sequence() < self._quorum_sequence:

@@ -107,7 +107,8 @@ def _validate_change(changed: Membership, change: MemberChange, min_role: Role) 
 def plan_voter_change(membership: Membership, complete_ids: Collection[int]) -> Membership | None:
     """Return `membership` with one voter removed or added, if such a step is due and safe.
 
-    The members with `complete_ids` are verified, and hold the blobs referenced at `membership`.
+    The members with `complete_ids` are verified, have caught up with the log, and hold the blobs
+    referenced at `membership`.
     The successor is added first: every replica of a shard of 2 and a majority of the earlier 3
     can have only a wiped replica in common.
     """

@@ -20,6 +20,15 @@ from caravel.raft.messages import (
 )
 from caravel.raft.quorum import Quorum, Voter
 
+# A membership change waits behind the uncommitted entries, so proposals stop at this many.
+MAX_UNCOMMITTED_ENTRY_COUNT = 16
+# A follower that lacks committed entries may have this many in flight, even beyond its window. With
+# the others' window it would never catch up with a saturated shard.
+MAX_CATCH_UP_ENTRY_COUNT = 2 * MAX_UNCOMMITTED_ENTRY_COUNT
+MAX_CATCH_UP_BYTES = 4 * MAX_RAFT_IN_FLIGHT_BYTES
+# A follower has caught up if it holds what was committed this many ticks ago.
+MAX_LAG_TICK_COUNT = 3
+
 
 @dataclass(frozen=True, slots=True)
 class FlowLimits:
@@ -81,6 +90,7 @@ class Replication:
         self.sequence = 0
         self.first_index = log.last_index + 1
         self.followers: dict[int, Progress] = {}
+        self._tick_commit_indexes = deque([log.last_index], maxlen=MAX_LAG_TICK_COUNT)
         if membership == log.get_logged_membership(log.last_index):
             log.append(Entry(term))
             self._update_followers()
@@ -109,12 +119,19 @@ class Replication:
             if member.member_id != self._leader.member_id
         }
 
+    def record_tick(self) -> None:
+        self._tick_commit_indexes.append(self._log.commit_index)
+
+    def is_pipeline_full(self) -> bool:
+        return self._log.last_index - self._log.commit_index >= MAX_UNCOMMITTED_ENTRY_COUNT
+
     def list_complete_followers(self) -> list[int]:
-        """Return the verified followers that hold the blobs referenced at the latest membership."""
+        """Return the verified followers that have caught up and hold the membership's blobs."""
         return [
             member_id
             for member_id, progress in self.followers.items()
             if progress.complete_version == self._log.membership.version
+            and progress.match_index >= self._tick_commit_indexes[0]
             and progress.counts_as_verified(self._log.latest_nonces)
         ]
 
@@ -244,18 +261,24 @@ class Replication:
         return self._term, self._leader.member_id, self._leader.nonce, self.sequence
 
     def _can_send_entry(self, progress: Progress) -> bool:
-        return (
-            progress.next_index <= self._log.last_index
-            and not progress.is_probing
-            and progress.in_flight_bytes < self._limits.in_flight_bytes
-        )
+        if progress.next_index > self._log.last_index or progress.is_probing:
+            return False
+        has_room = progress.in_flight_bytes < self._limits.in_flight_bytes
+        return has_room or self._can_send_catch_up_entry(progress)
+
+    def _can_send_catch_up_entry(self, progress: Progress) -> bool:
+        max_index = min(self._log.commit_index, progress.match_index + MAX_CATCH_UP_ENTRY_COUNT)
+        return progress.next_index <= max_index and progress.in_flight_bytes < MAX_CATCH_UP_BYTES
 
     def _create_append_request(self, progress: Progress) -> AppendRequest:
         log = self._log
         previous_index = progress.next_index - 1
         entries: list[Entry] = []
         byte_count = 0
-        while byte_count < self._limits.append_bytes and self._can_send_entry(progress):
+        while self._can_send_entry(progress) and (
+            byte_count < self._limits.append_bytes
+            or (byte_count < MAX_RAFT_APPEND_BYTES and self._can_send_catch_up_entry(progress))
+        ):
             entries.append(log.get_entry(progress.next_index))
             byte_count += get_entry_size(entries[-1])
             progress.next_index += 1
