@@ -41,8 +41,26 @@ def test_suspected_worker_commits_if_no_other_has_claimed_its_task(reclaim_count
     assert run.record.status == "completed"
 
 
+@pytest.mark.parametrize("has_exited", [False, True])
+def test_takeover_delay_applies_only_to_an_owner_that_may_be_alive(has_exited):
+    run, epochs = RunDriver([[]]), {}
+    for worker_id in "w1", "w2", "w3", "w4":
+        epochs[worker_id] = run.claim_task(worker_id, ROOT).epoch
+        run.table.release_worker(worker_id)
+    run.claim_task("w5", ROOT)
+    for worker_id, epoch in epochs.items():
+        run.commit_task(worker_id, ROOT, epoch=epoch)
+    for worker_id, successor_id in ("w5", "w6"), ("w6", "w7"):
+        run.table.release_worker(worker_id, has_exited)
+        assert bool(run.record.assignments[ROOT].delay_s) != has_exited
+        run.claim_task(successor_id, ROOT)
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
 @pytest.mark.parametrize(("duration_s", "absence_s"), [(10, 0), (100, 0), (4, 60)])
-def test_task_commits_although_every_owner_is_suspected_after_3_seconds(duration_s, absence_s):
+def test_task_commits_although_every_owner_is_suspected_after_3_seconds(
+    duration_s, absence_s, is_disconnected
+):
     run, executions = RunDriver([[]]), {}
     for now in range(20 * (duration_s + absence_s)):
         run.context.now = float(now)
@@ -52,7 +70,7 @@ def test_task_commits_although_every_owner_is_suspected_after_3_seconds(duration
         if run.record.status.is_final:
             break
         if now - 3 in executions:
-            run.table.release_worker(executions[now - 3][0])
+            run.table.release_worker(executions[now - 3][0], is_disconnected)
         assignment = run.record.assignments[ROOT]
         if assignment.owner is None and now >= assignment.delayed_at + (assignment.delay_s or 0):
             executions[now] = f"w{now}", run.claim_task(f"w{now}", ROOT).epoch

@@ -70,6 +70,7 @@ class FaultCounts(Record):
     has_cpu_mismatch: bool = False  # A restore on another CPU type gave other bytes.
     tried_reader_ids: list[WorkerId] = []  # They became the holder because they may have a copy.
     lost_holder: WorkerId | None = None  # While one of those readers takes its place.
+    exit_epochs: list[int] = []  # Of the executions whose owner's exit waived `takeover_delay_s`.
 
 
 class Decline(Record):

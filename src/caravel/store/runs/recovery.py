@@ -16,14 +16,14 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> Non
         run.record.released_holders[worker_id] = has_exited
     for ticket in run.ownership.list_tickets(worker_id):
         if ticket.task_index in run.record.assignments:  # A restore can end with an earlier one.
-            _release_task(run, ticket.task_index, worker_id)
+            _release_task(run, ticket.task_index, worker_id, has_exited)
     # The holder stays on record, because the suspicion may be wrong.
     for output in held_outputs:
         if run.record.pending_reader_counts[output.task_index] and not output.is_durable:
             restore_awaited_output(run, output.task_index)
 
 
-def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId) -> None:
+def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId, has_exited: bool) -> None:
     assignment, faults = run.record.assignments[task_index], run.get_fault_counts(task_index)
     faults.loss_count += 1
     faults.started_loss_count += assignment.is_started
@@ -37,8 +37,15 @@ def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId) -> None:
         run.unneeded_restore_indices.append(task_index)
     if assignment.suspected_execution is None:
         assignment.suspected_execution = worker_id, run.record.epochs[task_index]
-    if faults.takeover_delay_s or faults.worker_errors or run.get_declining_workers(task_index):
-        run.request_directed_offer(task_index, faults.takeover_delay_s)
+    delay_s = faults.takeover_delay_s
+    # The delay lets a live owner commit. A closed connection counts as the owner's death, unless
+    # one that closed its connection has finished this task.
+    is_dead = has_exited and set(faults.stale_epochs).isdisjoint(faults.exit_epochs)
+    if delay_s and is_dead and run.context.rules.version >= 3:
+        faults.exit_epochs.append(run.record.epochs[task_index])
+        delay_s = 0.0
+    if delay_s or faults.worker_errors or run.get_declining_workers(task_index):
+        run.request_directed_offer(task_index, delay_s)
     else:
         run.ownership.set_owner(task_index, None)
     if len(faults.absent_worker_ids) >= run.context.rules.max_isolated_loss_count:
