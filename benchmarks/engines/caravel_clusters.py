@@ -24,6 +24,7 @@ from caravel.cluster.shard_requests import call_shard
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import ListWorkers, WorkerInfo
 from caravel.protocol.identifiers import get_worker_address
+from caravel.transport.metrics import LATENCY_BOUNDS_S
 
 FAULT_NAMES = "kill-worker", "pause-worker", "lose-machine", "kill-leader", "pause-leader"
 FAULT_DURATION_S = 5.0
@@ -55,18 +56,22 @@ class RunningCluster(EngineCluster):
         return call_shard(load_cluster_config(self.address), 0, ListWorkers(), list[WorkerInfo])
 
     def read_counters(self) -> dict[str, float]:
-        """Sum the metrics of all nodes. A restarted node has lost its earlier counts."""
+        """Sum the metrics of all nodes. A restarted node has lost its earlier counts.
+
+        A histogram's bucket is named `commit_ms/SHARD/UPPER_BOUND`.
+        """
         config = load_cluster_config(self.address)
         addresses = [get_worker_address(worker.id) for worker in self.list_workers()]
         addresses += [address for shard in config.shards for address in shard]
         totals: Counter[str] = Counter()
         for metrics in probe_metrics(addresses, config.credentials).values():
-            totals.update(metrics.values)
-        return {
-            name.removesuffix("_total").partition("_")[2]: round(total, 1)
-            for name, total in totals.items()
-            if total and name.endswith(("_total", "_term"))
-        }
+            for name, value in metrics.values.items():
+                if name.endswith(("_total", "_term")):
+                    totals[name.removesuffix("_total").partition("_")[2]] += value
+            for histogram in metrics.histograms:
+                for bound_s, count in zip(LATENCY_BOUNDS_S, histogram.counts, strict=True):
+                    totals[f"commit_ms/{histogram.labels['shard']}/{1e3 * bound_s}"] += count
+        return {name: round(total, 1) for name, total in totals.items() if total}
 
     def close(self) -> None:
         return

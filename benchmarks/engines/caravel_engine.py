@@ -12,7 +12,7 @@ from benchmarks.harness.slot_usage import count_overlaps
 from benchmarks.workloads.workflow import Graph
 from caravel.client.critical_path import PathSegment, find_critical_path
 from caravel.protocol.client_messages import TaskInfo
-from caravel.protocol.identifiers import get_shard_index, get_worker_host
+from caravel.protocol.identifiers import get_worker_host
 
 
 def start_cluster(options: argparse.Namespace) -> RunningCluster:
@@ -67,7 +67,6 @@ class Client(EngineClient):
         remote_reads = {(a.index, b.worker) for a, b in edges if a.worker != b.worker}
         successors = [task for task in tasks if task.inputs]
         return {
-            "shard_index": get_shard_index(run.id),
             "longest_delays": [describe_delay(segment, tasks) for segment in delays[:3]],
             "remote_read_size": sum(tasks[index].size for index, _ in remote_reads),
             "successor_count": len(successors),

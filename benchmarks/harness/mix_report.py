@@ -51,10 +51,6 @@ def summarize_outcomes(
             3,
         )
         report["commit_ms"] = summarize_commits(completed)
-        report["commit_ms_by_shard"] = {
-            index: summarize_commits([o for o in completed if o.details["shard_index"] == index])
-            for index in sorted({outcome.details["shard_index"] for outcome in completed})
-        }
         completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
         report["mean_critical_path_ms"] = average_phases(completed)
         report["slowest_critical_path_ms"] = average_phases(completed[: len(completed) // 50 + 1])
@@ -103,11 +99,25 @@ def explain_run(outcome: RunOutcome, slot_count: int) -> dict[str, Any]:
 
 
 def summarize_counters(counters: dict[str, float], task_count: int) -> dict[str, Any]:
-    """Return the nodes' counters, and each of them per task."""
+    """Return the nodes' counters, each of them per task, and each shard's commit latency."""
+    totals = {}
+    commit_counts: defaultdict[int, Counter[float]] = defaultdict(Counter)
+    for name, value in counters.items():
+        if name.startswith("commit_ms/"):
+            _, shard_index, bound_ms = name.split("/")
+            commit_counts[int(shard_index)][float(bound_ms)] = round(value)
+        else:
+            totals[name] = value
     return {
-        "counters": counters,
-        "counters_per_task": {
-            name: round(value / task_count, 3) for name, value in counters.items()
+        "counters": totals,
+        "counters_per_task": {name: round(value / task_count, 4) for name, value in totals.items()},
+        # On the workers' clocks, as the upper bounds of histogram buckets.
+        "commit_round_trip_ms": summarize_samples(
+            sum(commit_counts.values(), Counter()).elements()
+        ),
+        "commit_round_trip_ms_by_shard": {
+            index: summarize_samples(commit_counts[index].elements())
+            for index in sorted(commit_counts)
         },
     }
 
