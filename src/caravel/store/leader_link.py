@@ -29,6 +29,8 @@ MAX_BACKOFF_S = 0.3
 # Exchanges further apart rarely have a second message, and deferring a write costs a callback.
 MAX_COALESCED_INTERVAL_S = 0.02
 
+_random = random.SystemRandom()  # The global generator belongs to the client's program.
+
 
 class LeaderLink:
     """Finds the leader, and reconnects after a close, a redirect or silence.
@@ -135,7 +137,7 @@ class LeaderLink:
 
     def _get_next_address(self) -> str:
         if self._address not in self.addresses:
-            return random.choice(self.addresses)
+            return _random.choice(self.addresses)
         return self.addresses[(self.addresses.index(self._address) + 1) % len(self.addresses)]
 
     def _handle_message(self, message: Any) -> None:
@@ -200,7 +202,7 @@ class LeaderLink:
         excess_count = self._attempt_count - len(self.addresses)
         if excess_count > 0:
             backoff_s = min(MIN_BACKOFF_S * excess_count, MAX_BACKOFF_S)
-            await asyncio.sleep(backoff_s * random.uniform(0.5, 1.5))
+            await asyncio.sleep(backoff_s * _random.uniform(0.5, 1.5))
 
     def _schedule_silence_check(self, delay_s: float) -> None:
         self._silence_timer = asyncio.get_running_loop().call_later(delay_s, self._check_silence)
@@ -216,7 +218,7 @@ class LeaderLink:
 
     async def _search_for_leader(self, silent_since: float) -> None:
         # The delay also lets a process that was itself paused read its pending replies.
-        await asyncio.sleep(random.uniform(MIN_BACKOFF_S, 5 * MIN_BACKOFF_S))
+        await asyncio.sleep(_random.uniform(MIN_BACKOFF_S, 5 * MIN_BACKOFF_S))
         if self._silent_since != silent_since or self._use_promoted_standby():
             return
         now = time.monotonic()

@@ -18,6 +18,8 @@ MIN_CONNECT_DELAY_S = 1.0
 MAX_CONNECT_DELAY_S = 5.0
 CONNECT_TIMEOUT_S = 5.0
 
+_random = random.SystemRandom()  # The global generator belongs to the client's program.
+
 
 def get_standby_channel(channel: str) -> str:
     return f"{channel}-standby"
@@ -63,7 +65,7 @@ class StandbyConnection:
         if is_urgent:
             await self._connect_until_closed()
         while True:
-            await asyncio.sleep(random.uniform(MIN_CONNECT_DELAY_S, MAX_CONNECT_DELAY_S))
+            await asyncio.sleep(_random.uniform(MIN_CONNECT_DELAY_S, MAX_CONNECT_DELAY_S))
             await self._connect_until_closed()
 
     async def _connect_until_closed(self) -> None:
