@@ -29,7 +29,7 @@ WORKER_ID = generate_worker_id("127.0.0.1:0")
 
 def build_commands(message):
     if isinstance(message, messages.Offer):
-        tasks = list_task_epochs(message.tickets)
+        tasks = list_task_epochs(message.handles)
         return [messages.ClaimTasks(WORKER_ID, 0, message.summary.run_id, tasks)]
     return [
         messages.CommitTask(

@@ -54,7 +54,7 @@ class PacedWorker(SimulatedWorker):
 
     def handle_message(self, message: messages.StoreToWorker) -> None:
         if isinstance(message, messages.Offer):
-            for task in list_task_epochs(message.tickets):
+            for task in list_task_epochs(message.handles):
                 peer = random.choice(self._peers)
                 peer.send_command(messages.ClaimTasks, message.summary.run_id, [task])
         elif isinstance(message, messages.Ownership):

@@ -49,7 +49,7 @@ class SimulatedWorker:
     def handle_message(self, message: messages.StoreToWorker) -> None:
         if isinstance(message, messages.Offer):
             self.send_command(
-                messages.ClaimTasks, message.summary.run_id, list_task_epochs(message.tickets)
+                messages.ClaimTasks, message.summary.run_id, list_task_epochs(message.handles)
             )
         elif isinstance(message, messages.CommandResult):
             for spec in message.specs:

@@ -166,7 +166,7 @@ def test_heartbeats_do_not_grow_with_the_queue(start_system, monkeypatch):
     assert max(map(len, run_ids)) <= 2 * MAX_HEARTBEAT_RUN_COUNT
     assert len(set().union(*run_ids)) == 1001
     replies = [message for message in messages if type(message) is Ownership]
-    assert {report.tickets for reply in replies for report in reply.runs} == {None}
+    assert {report.handles for reply in replies for report in reply.runs} == {None}
 
 
 def test_long_stall_after_short_stalls_of_all_workers_repeats_no_task(start_system):

@@ -6,7 +6,7 @@ import pytest
 
 from caravel.protocol.identifiers import generate_run_id
 from caravel.protocol.limits import POLLED_SHARD_COUNT
-from caravel.protocol.placement import RunSummary, Ticket
+from caravel.protocol.placement import RunSummary, TaskHandle
 from caravel.protocol.worker_messages import (
     CommandResult,
     Heartbeat,
@@ -71,7 +71,7 @@ def test_owned_task_that_is_not_held_is_requested_again(worker):
         worker.scheduler.handle_store_message(0, Ownership([RunOwnership(summary, 1, 0)], [], {}))
     worker.host.call_later.call_args.args[1]()
     assert worker.host.send_to_store.call_args.args[1].audited_run_ids == [summary.run_id]
-    report = RunOwnership(summary, 1, 0, [Ticket(7, 2)])
+    report = RunOwnership(summary, 1, 0, [TaskHandle(7, 2)])
     worker.scheduler.handle_store_message(0, Ownership([report], [], {}))
     assert worker.host.send_to_store.call_args.args[1] == RequestOffer(summary.run_id, [(7, 2)])
 

@@ -3,8 +3,8 @@
 import pytest
 
 from caravel.protocol.limits import GIB
-from caravel.protocol.placement import Backlog, InputSummary, Load, TaskProfile, Ticket
-from caravel.worker.scheduling.assignment import assign_tickets, defragment_tickets
+from caravel.protocol.placement import Backlog, InputSummary, Load, TaskHandle, TaskProfile
+from caravel.worker.scheduling.assignment import assign_handles, defragment_handles
 from caravel.worker.scheduling.policy import Candidate, build_cost_model
 
 LINK_RATE = 1e9
@@ -22,15 +22,15 @@ def build_load(worker_id, queued_s=None, deadline_s=DEADLINE_S, slot_count=8):
 def count_assignments(profile, loads, task_count=1, link_rate=LINK_RATE, tasks_per_slot=0.0):
     """Return the task count of each of `loads`. The first is the owner's."""
     candidates = [Candidate(load, DEADLINE_S, is_owner=load is loads[0]) for load in loads]
-    tickets = [Ticket(index, 1) for index in range(task_count)]
-    assign_tickets(
-        tickets,
+    handles = [TaskHandle(index, 1) for index in range(task_count)]
+    assign_handles(
+        handles,
         [profile],
         candidates,
         candidates[0],
         build_cost_model(link_rate, tasks_per_slot, 0.4),
     )
-    return [len(candidate.tickets) for candidate in candidates]
+    return [len(candidate.handles) for candidate in candidates]
 
 
 def test_owner_fills_its_own_slots_first():
@@ -117,30 +117,32 @@ def test_producers_of_widely_read_outputs_use_different_links(output_size):
     assert count_assignments(profile, [build_load(name) for name in "abcd"], 4) == [1, 1, 1, 1]
 
 
-def build_leaf_tickets(leaf_count):
+def build_leaf_handles(leaf_count):
     """Return the leaves of a reduction of arity 4, with depth-first indices."""
-    return [Ticket(sum(leaf // 4**level for level in range(6)), 1) for leaf in range(leaf_count)]
+    return [
+        TaskHandle(sum(leaf // 4**level for level in range(6)), 1) for leaf in range(leaf_count)
+    ]
 
 
 def test_wide_reduction_is_divided_into_whole_subtrees():
-    tickets = build_leaf_tickets(1024)
+    handles = build_leaf_handles(1024)
     owner = Candidate(build_load("a", slot_count=2), DEADLINE_S, is_owner=True)
     peer = Candidate(build_load("b", slot_count=2), DEADLINE_S)
     cost_model = build_cost_model(LINK_RATE, 256, 0.0)
-    assign_tickets(tickets, [TaskProfile(0.4, 0, [])], [owner, peer], owner, cost_model)
-    assert len(owner.tickets) == pytest.approx(512, abs=8)
+    assign_handles(handles, [TaskProfile(0.4, 0, [])], [owner, peer], owner, cost_model)
+    assert len(owner.handles) == pytest.approx(512, abs=8)
     for start in range(0, 768, 64):
-        assert len({ticket in owner.tickets for ticket in tickets[start : start + 64]}) == 1
+        assert len({handle in owner.handles for handle in handles[start : start + 64]}) == 1
 
 
 @pytest.mark.parametrize(
     ("leaf_count", "expected_counts"), [(1, [1, 0, 0]), (3, [1, 1, 1]), (180, [64, 64, 52])]
 )
-def test_interleaved_tickets_become_contiguous_subtrees(leaf_count, expected_counts):
-    tickets = build_leaf_tickets(leaf_count)
+def test_interleaved_handles_become_contiguous_subtrees(leaf_count, expected_counts):
+    handles = build_leaf_handles(leaf_count)
     candidates = [Candidate(build_load(name), DEADLINE_S) for name in "abc"]
     for index, candidate in enumerate(candidates):
-        candidate.tickets = tickets[index::3]
-    defragment_tickets(tickets, candidates)
-    assert [ticket for candidate in candidates for ticket in candidate.tickets] == tickets
-    assert [len(candidate.tickets) for candidate in candidates] == expected_counts
+        candidate.handles = handles[index::3]
+    defragment_handles(handles, candidates)
+    assert [handle for candidate in candidates for handle in candidate.handles] == handles
+    assert [len(candidate.handles) for candidate in candidates] == expected_counts

@@ -112,8 +112,8 @@ def test_returned_holder_releases_a_join_whose_input_is_being_restored():
     run = lose_left_input(has_exited=False)
     run.claim_task("w3", LEFT, is_starting=True)
     run.commit_task("w1", RIGHT)
-    [ticket] = run.apply_command(AdoptOutputs, "w2", [(LEFT, 0)]).tickets
-    assert ticket.task_index == JOIN
+    [handle] = run.apply_command(AdoptOutputs, "w2", [(LEFT, 0)]).handles
+    assert handle.task_index == JOIN
     assert run.commit_task("w3", LEFT, b"other").is_output_rejected
     run.commit_task("w2", JOIN)
     assert run.record.status == "completed"
@@ -164,7 +164,7 @@ def commit_root_and_reader():
 
 def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
     run = commit_root_and_reader()
-    assert run.report_output("w3", ROOT).tickets
+    assert run.report_output("w3", ROOT).handles
     run.table.release_worker("w1", True)
     for expected_failure in (False, True):
         run.report_output("w3", ROOT)
@@ -177,10 +177,10 @@ def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
 def test_readers_copy_is_tried_before_a_restore(has_exited):
     run = commit_root_and_reader()
     run.table.release_worker("w1", has_exited)
-    assert not run.report_output("w3", ROOT).tickets
+    assert not run.report_output("w3", ROOT).handles
     assert run.record.outputs[ROOT].holder == "w2"
     run.restore_snapshot()
-    assert run.report_output("w3", ROOT).tickets
+    assert run.report_output("w3", ROOT).handles
     run.commit_task("w3", ROOT, b"other")
     assert run.record.outputs[ROOT].holder == "w1"
     assert (run.record.status == "failed") == has_exited
@@ -190,7 +190,7 @@ def test_restore_goes_to_the_leader_if_the_reporter_has_another_cpu_type():
     run = RunDriver([[], [0]])
     run.commit_task("w1+avx512", 0)
     run.table.release_worker("w1+avx512", True)
-    assert not run.report_output("w2+avx2", 0).tickets
+    assert not run.report_output("w2+avx2", 0).handles
     for expected_failure in (False, True):
         assert run.get_active_run().ownership.directed_indices == {0}
         run.claim_task("w2+avx2", 0)

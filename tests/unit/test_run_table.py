@@ -53,12 +53,12 @@ class DiamondRun:
         output = TaskOutput(digest, 10_000, None, 0.0, 0.0, receipts)
         return self.apply_command(CommitTask, worker_id, task_index, None, output, is_restore, 8, 0)
 
-    def list_unowned_tickets(self):
-        return list_task_epochs(self.table.list_unowned_tickets(self.header.run_id))
+    def list_unowned_handles(self):
+        return list_task_epochs(self.table.list_unowned_handles(self.header.run_id))
 
 
 def list_indices(result):
-    return [item.task_index for item in (*result.specs, *result.tickets)]
+    return [item.task_index for item in (*result.specs, *result.handles)]
 
 
 def test_repeated_commit_does_not_fire_a_join():
@@ -76,8 +76,8 @@ def test_restore_does_not_repeat_the_timeout_of_its_reporter():
     for task_index in ROOT, LEFT, RIGHT:
         run.commit_task("w1", task_index)
     run.table.release_worker("w1")
-    tickets = run.apply_command(RestoreOutputs, "w2", [(LEFT, 0)]).tickets
-    run.apply_command(ClaimTasks, "w3", list_task_epochs(tickets))
+    handles = run.apply_command(RestoreOutputs, "w2", [(LEFT, 0)]).handles
+    run.apply_command(ClaimTasks, "w3", list_task_epochs(handles))
     assert ("w3", HoldersSuspected(["w1"], are_unreachable=True)) in run.context.outbox
 
 
@@ -85,11 +85,11 @@ def test_reader_learns_of_a_released_holder_until_it_returns():
     run = DiamondRun()
     run.commit_task("w1", ROOT)
     run.table.release_worker("w1")
-    left_ticket, right_ticket = run.list_unowned_tickets()
-    run.apply_command(ClaimTasks, "w2", [left_ticket])
+    left_handle, right_handle = run.list_unowned_handles()
+    run.apply_command(ClaimTasks, "w2", [left_handle])
     assert run.context.outbox[:-1] == [("w2", HoldersSuspected(["w1"]))]
     run.apply_command(ClaimTasks, "w1", [])
-    assert run.apply_command(ClaimTasks, "w2", [right_ticket]).specs
+    assert run.apply_command(ClaimTasks, "w2", [right_handle]).specs
     assert run.context.outbox[:-1] == []
 
 
@@ -112,18 +112,18 @@ def test_first_commit_fixes_the_digest():
     assert run.record.outputs[ROOT].digest == b"first"
 
 
-def test_only_one_claim_of_a_ticket_wins():
+def test_only_one_claim_of_a_handle_wins():
     run = DiamondRun()
-    tickets = run.list_unowned_tickets()
-    assert run.apply_command(ClaimTasks, "w1", tickets, request_id=7).specs
-    assert not run.apply_command(ClaimTasks, "w2", tickets, request_id=7).specs
-    assert run.apply_command(ClaimTasks, "w1", tickets, request_id=7).specs
-    assert not run.apply_command(ClaimTasks, "w1", tickets, request_id=8).specs
+    handles = run.list_unowned_handles()
+    assert run.apply_command(ClaimTasks, "w1", handles, request_id=7).specs
+    assert not run.apply_command(ClaimTasks, "w2", handles, request_id=7).specs
+    assert run.apply_command(ClaimTasks, "w1", handles, request_id=7).specs
+    assert not run.apply_command(ClaimTasks, "w1", handles, request_id=8).specs
 
 
 def test_repeated_failure_spends_one_retry():
     run = DiamondRun(retries=1)
-    [spec] = run.apply_command(ClaimTasks, "w1", run.list_unowned_tickets()).specs
+    [spec] = run.apply_command(ClaimTasks, "w1", run.list_unowned_handles()).specs
     failure = TaskFailure("exception", "OSError", "")
     run.apply_command(FailAttempt, "w1", ROOT, spec.epoch, failure)
     [retry_spec] = run.apply_command(ClaimTasks, "w1", [(ROOT, spec.epoch + 1)]).specs
@@ -172,7 +172,7 @@ def test_wrong_suspicion_does_not_fail_a_nondeterministic_run():
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT)
     run.table.release_worker("w2")
-    assert [ticket[0] for ticket in run.list_unowned_tickets()] == [LEFT]
+    assert [handle[0] for handle in run.list_unowned_handles()] == [LEFT]
     run.commit_task("w1", LEFT, b"other", is_restore=True)
     run.commit_task("w1", RIGHT)
     run.commit_task("w1", JOIN)
@@ -185,7 +185,7 @@ def test_mismatch_below_an_early_restore_fails_only_a_waiting_run(is_reported):
     run.commit_task("w1", ROOT)
     run.commit_task("w2", LEFT)
     run.table.release_worker("w2")
-    run.apply_command(ClaimTasks, "w3", run.list_unowned_tickets())
+    run.apply_command(ClaimTasks, "w3", run.list_unowned_handles())
     run.commit_task("w1", RIGHT)
     # The join becomes ready when the first mismatch ends the early restore.
     for _ in range(1 + limits.MAX_MISMATCHED_RESTORE_COUNT):
@@ -215,7 +215,7 @@ def test_report_of_a_resumed_worker_does_not_fail_a_nondeterministic_run():
 def test_only_isolated_losses_fail_a_run(is_isolated):
     run = DiamondRun(retries=0)
     for index in range(limits.ISOLATION_LOSS_COUNT + limits.MAX_ISOLATED_LOSS_COUNT):
-        run.apply_command(ClaimTasks, f"w{index}", run.list_unowned_tickets(), is_isolated)
+        run.apply_command(ClaimTasks, f"w{index}", run.list_unowned_handles(), is_isolated)
         run.table.release_worker(f"w{index}")
     assert (run.record.status is RunStatus.FAILED) == is_isolated
 
@@ -225,7 +225,7 @@ def test_suspected_workers_that_return_do_not_fail_a_run(worker_count):
     run = DiamondRun(retries=0)
     for index in range(20):
         worker_id = f"w{index % worker_count}"
-        run.apply_command(ClaimTasks, worker_id, run.list_unowned_tickets(), True)
+        run.apply_command(ClaimTasks, worker_id, run.list_unowned_handles(), True)
         run.table.release_worker(worker_id)
         run.apply_command(ClaimTasks, worker_id, [])
     assert run.record.status is RunStatus.RUNNING
@@ -244,7 +244,7 @@ def test_retry_starts_after_the_checkpoints():
     run.table.cancel_run(run.header.run_id, "user")
     run.header = replace(run.header, run_id=generate_retry_run_id(run.header.run_id))
     run.table.add_run(run.header, run.record.plan, run.record)
-    assert [ticket[0] for ticket in run.list_unowned_tickets()] == [RIGHT]
+    assert [handle[0] for handle in run.list_unowned_handles()] == [RIGHT]
 
 
 def test_snapshot_preserves_counters_and_owners():
@@ -253,7 +253,7 @@ def test_snapshot_preserves_counters_and_owners():
     run.commit_task("w2", LEFT)
     run.table = RunTable(run.context, run.table.create_snapshot())
     run.table.release_worker("w1")
-    assert [ticket[0] for ticket in run.list_unowned_tickets()] == [RIGHT]
+    assert [handle[0] for handle in run.list_unowned_handles()] == [RIGHT]
     assert list_indices(run.commit_task("w2", RIGHT)) == [JOIN]
 
 

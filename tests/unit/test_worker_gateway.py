@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from caravel.graph.compiler import compile_keyed_graph
-from caravel.protocol.placement import Backlog, Ticket
+from caravel.protocol.placement import Backlog, TaskHandle
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import (
     CodeBlobs,
@@ -106,15 +106,15 @@ def test_releases_wait_for_returning_workers_and_are_bounded_until_they_apply():
     assert batcher.add_command.call_count == MAX_PENDING_RELEASE_COUNT
 
 
-def test_release_offers_only_the_tickets_that_are_not_on_offer():
-    table, tickets = create_table(), [Ticket(0, 1)]
-    table.list_unowned_tickets = lambda _: tickets
+def test_release_offers_only_the_handles_that_are_not_on_offer():
+    table, handles = create_table(), [TaskHandle(0, 1)]
+    table.list_unowned_handles = lambda _: handles
     gateway = WorkerGateway(Mock(table=table), Mock(), list)
     messages = register_worker(gateway, "host:1/a")
-    tickets.append(Ticket(1, 2))
+    handles.append(TaskHandle(1, 2))
     for worker_id in ("host:2/a", "host:3/a"):
         gateway.handle_releases([worker_id])
-    assert [offer.tickets for offer in messages[1:]] == [[ticket] for ticket in tickets]
+    assert [offer.handles for offer in messages[1:]] == [[handle] for handle in handles]
 
 
 def start_busy_workers(worker_count):

@@ -147,7 +147,7 @@ MAX_REPORTED_BACKLOG_COUNT = 4  # A load counts the queued tasks of further runs
 MAX_SUMMARIZED_INPUT_COUNT = 9
 MAX_OFFERED_PROFILE_COUNT = 16_384  # Further profiles of an offer omit the inputs.
 MAX_FUNCTION_ESTIMATE_COUNT = 16_384
-MAX_CLAIM_TICKET_COUNT = 1024
+MAX_CLAIM_HANDLE_COUNT = 1024
 MAX_PENDING_CLAIM_TASK_COUNT = 2048  # Per run.
 MAX_HEARTBEAT_RUN_COUNT = 64  # A worker with more runs on a shard lists them in turn.
 # Per heartbeat interval, a worker polls this many shards in turn, besides those that need a

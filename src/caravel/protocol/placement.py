@@ -62,12 +62,12 @@ class TaskProfile(Record):
     is_fan_out: bool = False  # Its output has so many readers that several workers will fetch it.
 
 
-class Ticket(Record):
+class TaskHandle(Record):
     """The right to claim a task while its epoch is unchanged."""
 
     task_index: int
     epoch: int
-    profile_index: int = 0  # Into the profiles that travel with the ticket.
+    profile_index: int = 0  # Into the profiles of the same message.
     join_index: int = -1  # The first join that depends on the task, or -1.
 
 
@@ -92,5 +92,5 @@ class Load(Message):
     age_s: float = 0.0  # Since the leader received the report.
 
 
-def list_task_epochs(tickets: Iterable[Ticket]) -> list[tuple[int, int]]:
-    return [(ticket.task_index, ticket.epoch) for ticket in tickets]
+def list_task_epochs(handles: Iterable[TaskHandle]) -> list[tuple[int, int]]:
+    return [(handle.task_index, handle.epoch) for handle in handles]

@@ -4,7 +4,7 @@ from caravel.protocol.client_messages import Redirect
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
-from caravel.protocol.placement import Backlog, Load, RunSummary, TaskProfile, Ticket
+from caravel.protocol.placement import Backlog, Load, RunSummary, TaskHandle, TaskProfile
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import (
@@ -74,8 +74,8 @@ class Heartbeat(Message):
     queued_task_count: int
     memory_size: int
     is_draining: bool = False  # Offer it nothing, and leave it out of samples.
-    is_complete: bool = False  # `run_ids` has all those runs, and the reply lists every ticket.
-    audited_run_ids: list[RunId] = []  # The reply lists the tickets of these runs.
+    is_complete: bool = False  # `run_ids` has all those runs, and the reply lists every handle.
+    audited_run_ids: list[RunId] = []  # The reply lists the handles of these runs.
     deferred_run_ids: list[RunId] = []  # The reply has a `MemoryNeed` for these runs.
     # (run_id, template_index, seconds so far) of the tasks that have run for long.
     running_times: list[tuple[RunId, int, float]] = []
@@ -145,11 +145,11 @@ WorkerToStore = AnyTaskCommand | UnloggedMessage
 
 
 class CommandResult(Message):
-    """The tasks that a command made a worker's own. The leader sends `tickets` as an `Offer`."""
+    """The tasks that a command made a worker's own. The leader sends `handles` as an `Offer`."""
 
     request_id: int  # Negative for the claim of a delegation.
     specs: list[TaskSpec]
-    tickets: list[Ticket]
+    handles: list[TaskHandle]
     is_output_rejected: bool = False  # Another output is the committed one.
     are_receipts_stale: bool = False  # Upload the output again, then commit again.
     run_id: RunId = ""
@@ -212,7 +212,7 @@ class RunOwnership(Record):
     summary: RunSummary
     task_count: int
     delegated_count: int  # Of those tasks, the ones whose delegation has no result yet.
-    tickets: list[Ticket] | None = None
+    handles: list[TaskHandle] | None = None
     memory_need: MemoryNeed | None = None
 
 
@@ -245,7 +245,7 @@ class Offer(Message):
     """Tasks for the recipient to place: its own, or unowned ones."""
 
     summary: RunSummary
-    tickets: list[Ticket]
+    handles: list[TaskHandle]
     profiles: list[TaskProfile]
     loads: list[Load]
     is_pinned: bool = (

@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_PENDING_CLAIM_TASK_COUNT
+from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT, MAX_PENDING_CLAIM_TASK_COUNT
 from caravel.protocol.transfer_limits import MIN_FAN_OUT_RELAY_COUNT
 from caravel.protocol.worker_messages import (
     ClaimTasks,
@@ -66,8 +66,8 @@ class DelegationRelay:
                 returned_tasks += delegation.tasks
                 continue
             recipient.add_incoming_backlog(delegation.backlog)
-            for start in range(0, len(delegation.tasks), MAX_CLAIM_TICKET_COUNT):
-                tasks = delegation.tasks[start : start + MAX_CLAIM_TICKET_COUNT]
+            for start in range(0, len(delegation.tasks), MAX_CLAIM_HANDLE_COUNT):
+                tasks = delegation.tasks[start : start + MAX_CLAIM_HANDLE_COUNT]
                 claims.unlogged_claims.append(
                     _Claim(
                         sender,

@@ -10,7 +10,7 @@ from collections.abc import Callable, Container, Iterable
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId, WorkerId, get_cpu_type, get_worker_host
 from caravel.protocol.limits import DECLINED_RUN_TIMEOUT_S
-from caravel.protocol.placement import Ticket
+from caravel.protocol.placement import TaskHandle
 from caravel.store.commands import AbandonDeclinedTask
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.run import ActiveRun
@@ -45,7 +45,7 @@ class DirectedOffers:
         self,
         table: RunTable,
         registry: WorkerRegistry,
-        send_offer: Callable[[WorkerSession, RunId, list[Ticket], bool], None],
+        send_offer: Callable[[WorkerSession, RunId, list[TaskHandle], bool], None],
         add_command: Callable[[AbandonDeclinedTask], None],
     ) -> None:
         self._table = table
@@ -80,7 +80,9 @@ class DirectedOffers:
 
     def send_due_offers(self, extra_interval_s: float = 0.0) -> None:
         now = time.monotonic()
-        tickets: defaultdict[tuple[WorkerSession, RunId, bool], list[Ticket]] = defaultdict(list)
+        handles: defaultdict[tuple[WorkerSession, RunId, bool], list[TaskHandle]] = defaultdict(
+            list
+        )
         while self._heap and self._heap[0][0] <= now:
             due_time, key = heapq.heappop(self._heap)
             if self._due_times.get(key) != due_time:
@@ -90,13 +92,13 @@ class DirectedOffers:
             if (run := self._find_run(run_id, task_index)) is None:
                 continue
             self._schedule_offer(key, REPEAT_INTERVAL_S + extra_interval_s)
-            ticket = run.ownership.get_ticket(task_index)
+            handle = run.ownership.get_handle(task_index)
             if session := self._choose_session(run, task_index):
-                tickets[session, run_id, _should_pin_task(run, task_index)].append(ticket)
+                handles[session, run_id, _should_pin_task(run, task_index)].append(handle)
             elif self._is_permanently_declined(run, task_index):
-                self._add_command(AbandonDeclinedTask(run_id, task_index, ticket.epoch))
-        for (session, run_id, is_pinned), session_tickets in tickets.items():
-            self._send_offer(session, run_id, session_tickets, is_pinned)
+                self._add_command(AbandonDeclinedTask(run_id, task_index, handle.epoch))
+        for (session, run_id, is_pinned), session_handles in handles.items():
+            self._send_offer(session, run_id, session_handles, is_pinned)
 
     def _find_run(self, run_id: RunId, task_index: int) -> ActiveRun | None:
         run = self._table.runs.get(run_id)

@@ -52,7 +52,7 @@ def build_ownership(
         task_count = hints.run.ownership.count_tasks(worker_id)
         report = RunOwnership(hints.get_summary(), task_count, session.delegated_counts[run_id])
         if heartbeat.is_complete or run_id in heartbeat.audited_run_ids:
-            report.tickets = hints.run.ownership.list_tickets(worker_id)
+            report.handles = hints.run.ownership.list_handles(worker_id)
         if run_id in heartbeat.deferred_run_ids:
             report.memory_need = hints.build_memory_need(len(session.group.sessions))
         if heartbeat.is_draining and (outputs := list_needed_outputs(hints.run, worker_id)):

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Container
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.placement import Ticket, list_task_epochs
+from caravel.protocol.placement import TaskHandle, list_task_epochs
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.table import RunTable
 
@@ -29,7 +29,7 @@ class TaskOffers:
         self,
         table: RunTable,
         registry: WorkerRegistry,
-        send_offer: Callable[[WorkerSession, RunId, list[Ticket]], None],
+        send_offer: Callable[[WorkerSession, RunId, list[TaskHandle]], None],
     ) -> None:
         self._send_offer = send_offer
         self._table = table
@@ -62,19 +62,19 @@ class TaskOffers:
                 self.offer_run(run_id, offer.backoff_s)
 
     def _extend_offer(self, run_id: RunId, offer: _Offer) -> bool:
-        """Send the unowned tickets that `offer` lacks, and return whether there were any."""
+        """Send the unowned handles that `offer` lacks, and return whether there were any."""
         run = self._table.runs.get(run_id)
         group = run and self._registry.find_group(run.record.header.pool, run.record.plan)
         if not group or not group.sessions:
             return False
-        tickets = [
-            ticket
-            for ticket in self._table.list_unowned_tickets(run_id)
-            if offer.epochs.get(ticket.task_index) != ticket.epoch
+        handles = [
+            handle
+            for handle in self._table.list_unowned_handles(run_id)
+            if offer.epochs.get(handle.task_index) != handle.epoch
         ]
-        if tickets:
+        if handles:
             session = group.choose_session()
-            self._send_offer(session, run_id, tickets)
+            self._send_offer(session, run_id, handles)
             offer.recipient_ids.add(session.registration.worker_id)
-            offer.epochs.update(list_task_epochs(tickets))
-        return bool(tickets)
+            offer.epochs.update(list_task_epochs(handles))
+        return bool(handles)

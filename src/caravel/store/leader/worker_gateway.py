@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import LOAD_SAMPLE_SIZE, MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
-from caravel.protocol.placement import Load, Ticket
+from caravel.protocol.placement import Load, TaskHandle
 from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
@@ -127,10 +127,14 @@ class WorkerGateway:
                 session.connection.send(message)
 
     def send_offer(
-        self, session: WorkerSession, run_id: RunId, tickets: list[Ticket], is_pinned: bool = False
+        self,
+        session: WorkerSession,
+        run_id: RunId,
+        handles: list[TaskHandle],
+        is_pinned: bool = False,
     ) -> None:
         if hints := self.hints.get_run_hints(run_id):
-            offer = self.hints.build_offer(hints, tickets, session)
+            offer = self.hints.build_offer(hints, handles, session)
             offer.is_pinned = is_pinned
             session.connection.send(offer)
 
@@ -156,16 +160,16 @@ class WorkerGateway:
             session.needs_sample = False
             peers = () if result.loads else session.group.sample_sessions(LOAD_SAMPLE_SIZE)
             result.loads += session.list_peer_loads(peers)
-        if tickets := result.tickets:
-            result.tickets = []
+        if handles := result.handles:
+            result.handles = []
         session.connection.send(result)
-        if tickets:
+        if handles:
             session.run_ids.add(result.run_id)
-            self.send_offer(session, result.run_id, tickets, result.is_pinned)
+            self.send_offer(session, result.run_id, handles, result.is_pinned)
 
     def _return_tasks(self, session: WorkerSession, request: RequestOffer) -> None:
-        tickets = [Ticket(task_index, epoch) for task_index, epoch in request.tasks]
-        self.send_offer(session, request.run_id, tickets)
+        handles = [TaskHandle(task_index, epoch) for task_index, epoch in request.tasks]
+        self.send_offer(session, request.run_id, handles)
 
     def handle_releases(self, worker_ids: list[WorkerId]) -> None:
         self._releasing_ids.difference_update(worker_ids)

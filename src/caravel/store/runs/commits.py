@@ -39,14 +39,14 @@ def answer_outdated_commit(run: ActiveRun, command: CommitTask) -> CommandResult
         task_indices += run.get_successors(task_index)
     elif task_index in assignments:
         attempts.record_stale_commit(run, command)
-    # Tickets, not specs: the sender may already have delegated these tasks.
-    tickets = [
-        run.ownership.get_ticket(index)
+    # Handles, not specs: the sender may already have delegated these tasks.
+    handles = [
+        run.ownership.get_handle(index)
         for index in task_indices
         if index in assignments and assignments[index].owner == command.worker_id
     ]
     is_rejected = not _has_committed_digest(run, command)
-    return CommandResult(command.request_id, [], tickets, is_output_rejected=is_rejected)
+    return CommandResult(command.request_id, [], handles, is_output_rejected=is_rejected)
 
 
 def _has_committed_digest(run: ActiveRun, command: CommitTask) -> bool:

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.placement import Ticket
+from caravel.protocol.placement import TaskHandle
 from caravel.protocol.worker_messages import ClaimTasks
 from caravel.store.runs.record import Assignment, RunRecord
 
@@ -40,7 +40,7 @@ class TaskOwnership:
         return assignment
 
     def renew_assignment(self, task_index: int, owner: WorkerId | None) -> None:
-        """Start a new epoch, in which no earlier execution or ticket of the task counts."""
+        """Start a new epoch, in which no earlier execution or handle of the task counts."""
         previous = self.unassign_task(task_index)
         assignment = self.assign_task(task_index, owner)
         assignment.waiters, assignment.is_replaceable = previous.waiters, previous.is_replaceable
@@ -64,7 +64,7 @@ class TaskOwnership:
         return suspected is not None and suspected[0] == worker_id and suspected[1] <= epoch
 
     def claim_tasks(self, command: ClaimTasks) -> list[int]:
-        """Compare and swap each ticket's epoch, and return the tasks that the claim won."""
+        """Compare and swap each handle's epoch, and return the tasks that the claim won."""
         won_indices = []
         for task_index, epoch in command.tasks:
             assignment = self._assignments.get(task_index)
@@ -88,13 +88,13 @@ class TaskOwnership:
                 won_indices.append(task_index)
         return won_indices
 
-    def get_ticket(self, task_index: int) -> Ticket:
-        return Ticket(task_index, self._epochs[task_index])
+    def get_handle(self, task_index: int) -> TaskHandle:
+        return TaskHandle(task_index, self._epochs[task_index])
 
-    def list_tickets(self, owner: WorkerId | None) -> list[Ticket]:
+    def list_handles(self, owner: WorkerId | None) -> list[TaskHandle]:
         if not (task_indices := self._tasks_by_owner.get(owner)):
             return []
-        return [Ticket(index, self._epochs[index]) for index in sorted(task_indices)]
+        return [TaskHandle(index, self._epochs[index]) for index in sorted(task_indices)]
 
     def count_tasks(self, worker_id: WorkerId) -> int:
         return len(self._tasks_by_owner.get(worker_id, ()))

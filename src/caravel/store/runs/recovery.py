@@ -9,14 +9,14 @@ from caravel.store.runs.run import ActiveRun
 
 
 def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> None:
-    """Make the tasks of a suspected worker unowned. Tickets in flight stay valid."""
+    """Make the tasks of a suspected worker unowned. Handles in flight stay valid."""
     run.ownership.released_ids.add(worker_id)
     held_outputs = [item for item in run.record.outputs if item and item.holder == worker_id]
     if held_outputs:
         run.record.released_holders[worker_id] = has_exited
-    for ticket in run.ownership.list_tickets(worker_id):
-        if ticket.task_index in run.record.assignments:  # A restore can end with an earlier one.
-            _release_task(run, ticket.task_index, worker_id, has_exited)
+    for handle in run.ownership.list_handles(worker_id):
+        if handle.task_index in run.record.assignments:  # A restore can end with an earlier one.
+            _release_task(run, handle.task_index, worker_id, has_exited)
     # The holder stays on record, because the suspicion may be wrong.
     for output in held_outputs:
         if run.record.pending_reader_counts[output.task_index] and not output.is_durable:

@@ -143,7 +143,7 @@ class ActiveRun:
                 input_count += len(spec.inputs)
                 result.specs.append(spec)
             else:
-                result.tickets.append(self.ownership.get_ticket(task_index))
+                result.handles.append(self.ownership.get_handle(task_index))
 
     def commit_first_output(self, command: CommitTask) -> CommandResult:
         """Fix the output of an assigned task, and give its ready successors to the sender."""

@@ -4,7 +4,7 @@ import logging
 
 from caravel.protocol.client_messages import RunFailure, RunStatus
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.placement import Ticket
+from caravel.protocol.placement import TaskHandle
 from caravel.protocol.plan import Plan
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.structs import Record
@@ -160,6 +160,6 @@ class RunTable:
         """Return whether the worker has owned a task of an unfinished run. Not replicated."""
         return any(run.ownership.is_participant(worker_id) for run in self.runs.values())
 
-    def list_unowned_tickets(self, run_id: RunId) -> list[Ticket]:
+    def list_unowned_handles(self, run_id: RunId) -> list[TaskHandle]:
         run = self.runs.get(run_id)
-        return run.ownership.list_tickets(None) if run else []
+        return run.ownership.list_handles(None) if run else []

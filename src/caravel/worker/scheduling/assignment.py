@@ -8,7 +8,7 @@ import math
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 
-from caravel.protocol.placement import TaskProfile, Ticket
+from caravel.protocol.placement import TaskHandle, TaskProfile
 from caravel.worker.scheduling import policy
 from caravel.worker.scheduling.policy import Candidate, CostModel
 
@@ -24,14 +24,14 @@ WHOLE_GROUP_SHARE = 0.5
 MAX_COMPARED_COPY_COUNT = 8
 
 
-def assign_tickets(
-    tickets: Sequence[Ticket],
+def assign_handles(
+    handles: Sequence[TaskHandle],
     profiles: Sequence[TaskProfile],
     candidates: Sequence[Candidate],
     owner: Candidate | None,
     cost_model: CostModel,
 ) -> None:
-    """Add each ticket to its cheapest candidate, or to none if no candidate can run its task.
+    """Add each handle to its cheapest candidate, or to none if no candidate can run its task.
 
     `owner` is the one of `candidates` that needs no move.
     """
@@ -39,11 +39,11 @@ def assign_tickets(
     least_loaded = _LeastLoaded([candidate for candidate in candidates if candidate is not owner])
     readers: dict[int, list[Candidate]] = {}  # By input: the candidates that were to fetch it.
     total_slot_count = sum([candidate.load.slot_count for candidate in candidates])
-    can_extend = len(tickets) > WHOLE_GROUP_SHARE * total_slot_count
+    can_extend = len(handles) > WHOLE_GROUP_SHARE * total_slot_count
     previous, previous_join_index, position = None, -1, 0
-    while position < len(tickets):
-        ticket = tickets[position]
-        profile = profiles[ticket.profile_index]
+    while position < len(handles):
+        handle = handles[position]
+        profile = profiles[handle.profile_index]
         options = [previous, owner, by_worker_id.get(profile.collector or "")]
         for item in profile.inputs:
             options.append(by_worker_id.get(item.holder or ""))
@@ -53,63 +53,63 @@ def assign_tickets(
                 )
         options.append(least_loaded.find_candidate(profile))
         # Apart from its sibling, the task's output must cross a link to reach their join.
-        is_sibling = ticket.join_index == previous_join_index != -1
+        is_sibling = handle.join_index == previous_join_index != -1
         split_cost_s = (
             is_sibling * cost_model.link_weight * profile.output_size / cost_model.link_rate
         )
         selected, min_cost_s = None, math.inf
         for candidate in dict.fromkeys(options):
             if candidate is not None and candidate.can_run(profile):
-                cost_s = candidate.estimate_cost_s(profile, ticket.epoch, cost_model)
+                cost_s = candidate.estimate_cost_s(profile, handle.epoch, cost_model)
                 if candidate is not previous:
                     cost_s += split_cost_s
                 if cost_s < min_cost_s:
                     selected, min_cost_s = candidate, cost_s
         stop = position + 1
         if selected is not None:
-            tasks_per_slot = (len(tickets) - stop) / total_slot_count
+            tasks_per_slot = (len(handles) - stop) / total_slot_count
             batch_count = _count_batch(selected, profile, tasks_per_slot)
-            max_stop = _align_cut(tickets, position, position + batch_count, can_extend)
-            stop = _find_profile_end(tickets, stop, max_stop)
+            max_stop = _align_cut(handles, position, position + batch_count, can_extend)
+            stop = _find_profile_end(handles, stop, max_stop)
             if stop == max_stop and tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT:
-                max_stop = _find_profile_end(tickets, stop, min(stop + batch_count, len(tickets)))
-                stop = _find_subtree_boundary(tickets, stop, max_stop)
+                max_stop = _find_profile_end(handles, stop, min(stop + batch_count, len(handles)))
+                stop = _find_subtree_boundary(handles, stop, max_stop)
             for item in profile.inputs:
                 if item.reader_count > 1 and item.task_index not in selected.input_indices:
                     readers.setdefault(item.task_index, []).append(selected)
-            selected.add_tickets(tickets[position:stop], profile, cost_model)
-        previous, previous_join_index, position = selected, tickets[stop - 1].join_index, stop
+            selected.add_handles(handles[position:stop], profile, cost_model)
+        previous, previous_join_index, position = selected, handles[stop - 1].join_index, stop
 
 
-def defragment_tickets(tickets: Sequence[Ticket], candidates: Sequence[Candidate]) -> None:
-    """Reassign the interchangeable `tickets` of `candidates` as one contiguous range each.
+def defragment_handles(handles: Sequence[TaskHandle], candidates: Sequence[Candidate]) -> None:
+    """Reassign the interchangeable `handles` of `candidates` as one contiguous range each.
 
     Interleaved ranges split a subtree at every cut, and its outputs stay in memory until both
-    workers have reached it. Each candidate keeps at least half of its ticket count.
+    workers have reached it. Each candidate keeps at least half of its handle count.
     """
-    recipients = [candidate for candidate in candidates if candidate.tickets]
-    counts = [len(candidate.tickets) for candidate in recipients] + [0]
+    recipients = [candidate for candidate in candidates if candidate.handles]
+    counts = [len(candidate.handles) for candidate in recipients] + [0]
     start = min_cut = 0
     for index, candidate in enumerate(recipients):
         min_cut += counts[index]
-        stop = _find_subtree_boundary(tickets, min_cut, min_cut + counts[index + 1] // 2)
-        candidate.tickets, start = list(tickets[start:stop]), stop
+        stop = _find_subtree_boundary(handles, min_cut, min_cut + counts[index + 1] // 2)
+        candidate.handles, start = list(handles[start:stop]), stop
 
 
-def _find_subtree_boundary(tickets: Sequence[Ticket], min_cut: int, max_cut: int) -> int:
+def _find_subtree_boundary(handles: Sequence[TaskHandle], min_cut: int, max_cut: int) -> int:
     """Return the first cut from `min_cut` to `max_cut` that follows the deepest subtree.
 
     Tasks are indexed depth first, so the index gap at a cut grows with the joins that end there.
     """
     return max(
-        range(min_cut, min(max_cut + 1, len(tickets))),
-        key=lambda cut: tickets[cut].task_index - tickets[cut - 1].task_index,
+        range(min_cut, min(max_cut + 1, len(handles))),
+        key=lambda cut: handles[cut].task_index - handles[cut - 1].task_index,
         default=min_cut,
     )
 
 
-def _find_profile_end(tickets: Sequence[Ticket], stop: int, max_stop: int) -> int:
-    while stop < max_stop and tickets[stop].profile_index == tickets[stop - 1].profile_index:
+def _find_profile_end(handles: Sequence[TaskHandle], stop: int, max_stop: int) -> int:
+    while stop < max_stop and handles[stop].profile_index == handles[stop - 1].profile_index:
         stop += 1
     return stop
 
@@ -127,24 +127,24 @@ def _count_batch(candidate: Candidate, profile: TaskProfile, tasks_per_slot: flo
     return int(batch_slot_count / candidate.count_task_slots(profile))
 
 
-def _align_cut(tickets: Sequence[Ticket], start: int, stop: int, can_extend: bool) -> int:
+def _align_cut(handles: Sequence[TaskHandle], start: int, stop: int, can_extend: bool) -> int:
     """Move the end of a batch, if a few tasks suffice, so that it does not part siblings."""
-    if stop >= len(tickets):
-        return len(tickets)
-    if (join_index := tickets[stop].join_index) == -1 or stop <= start:
+    if stop >= len(handles):
+        return len(handles)
+    if (join_index := handles[stop].join_index) == -1 or stop <= start:
         return stop
     step = 1 if can_extend else -1
     for cut in range(stop, max(start, stop + step * MAX_CUT_SHIFT), step):
         if (
-            cut == len(tickets)
-            or not tickets[cut].join_index == join_index == tickets[cut - 1].join_index
+            cut == len(handles)
+            or not handles[cut].join_index == join_index == handles[cut - 1].join_index
         ):
             return cut
     return stop
 
 
 class _LeastLoaded:
-    """Orders candidates by their wait, which only grows as they are assigned tickets."""
+    """Orders candidates by their wait, which only grows as they are assigned handles."""
 
     def __init__(self, candidates: Sequence[Candidate]) -> None:
         self._candidates = candidates

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, POLLED_SHARD_COUNT
-from caravel.protocol.placement import Ticket
+from caravel.protocol.placement import TaskHandle
 from caravel.protocol.worker_messages import Heartbeat, Ownership, RequestOffer, RunOwnership
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
@@ -200,17 +200,17 @@ class HeartbeatExchange:
         run = self._state.update_run(report.summary)
         if need := report.memory_need:
             run.frontier_index, run.required_size = need.frontier_index, need.required_size
-        if report.tickets is not None:
+        if report.handles is not None:
             run.mismatch_count = 0
-            self._reconcile_tasks(run, report.tickets)
+            self._reconcile_tasks(run, report.handles)
         elif report.task_count - report.delegated_count == len(run.tasks):
             run.mismatch_count = 0
         else:
             run.mismatch_count += 1
         return run.mismatch_count > 1
 
-    def _reconcile_tasks(self, run: LocalRun, tickets: list[Ticket]) -> None:
-        epochs = {ticket.task_index: ticket.epoch for ticket in tickets}
+    def _reconcile_tasks(self, run: LocalRun, handles: list[TaskHandle]) -> None:
+        epochs = {handle.task_index: handle.epoch for handle in handles}
         for task in run.list_waiting_tasks():
             if epochs.get(task.spec.task_index) != task.spec.epoch:
                 self._placer.remove_task(task)

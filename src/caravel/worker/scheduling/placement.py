@@ -4,15 +4,15 @@ import itertools
 from collections.abc import Sequence
 
 from caravel.protocol.identifiers import get_cpu_type
-from caravel.protocol.limits import MAX_CLAIM_TICKET_COUNT, MAX_REPORTED_BACKLOG_COUNT
-from caravel.protocol.placement import Load, TaskProfile, Ticket, list_task_epochs
+from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT, MAX_REPORTED_BACKLOG_COUNT
+from caravel.protocol.placement import Load, TaskHandle, TaskProfile, list_task_epochs
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
 from caravel.worker.scheduling.assignment import (
     MIN_SUBTREE_TASKS_PER_SLOT,
-    assign_tickets,
+    assign_handles,
     count_surplus_tasks,
-    defragment_tickets,
+    defragment_handles,
 )
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
@@ -78,36 +78,36 @@ class Placer:
     def place_offer(self, offer: Offer) -> None:
         run, profiles = self._state.update_run(offer.summary), offer.profiles
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
-        tickets = [ticket for ticket in offer.tickets if ticket.task_index not in run.tasks]
+        handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
         owner = self._build_owner(run, run.deadline_s)
         # These tasks have not settled here, so the owner's wait counts in full.
         cost_model = build_cost_model(self._runner.get_link_rate(), run.tasks_per_slot, 0.0)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
         if owner and is_pinned:
-            movable_tickets = []
-            for ticket in tickets:
-                profile = profiles[ticket.profile_index]
+            movable_handles = []
+            for handle in handles:
+                profile = profiles[handle.profile_index]
                 # Such restores run on their reporter, where no partition can hide the result.
                 is_kept = (
-                    profile.has_connected_holder and len(owner.tickets) < self._state.slot_count
+                    profile.has_connected_holder and len(owner.handles) < self._state.slot_count
                 )
                 if (is_kept or offer.is_pinned) and owner.can_hold(profile):
-                    owner.add_tickets([ticket], profile, cost_model)
+                    owner.add_handles([handle], profile, cost_model)
                 else:
-                    movable_tickets.append(ticket)
-            tickets = movable_tickets
+                    movable_handles.append(handle)
+            handles = movable_handles
         candidates = self._list_candidates(run, offer.loads, run.deadline_s) + (
             [owner] if owner else []
         )
         self._exclude_other_cpu_types(profiles, candidates)
-        assign_tickets(tickets, profiles, candidates, owner, cost_model)
+        assign_handles(handles, profiles, candidates, owner, cost_model)
         if any(profile.excluded_worker_ids for profile in profiles):
             # A worker that has failed a task may be the only one left.
-            assigned = {ticket.task_index for item in candidates for ticket in item.tickets}
-            tickets = [ticket for ticket in tickets if ticket.task_index not in assigned]
+            assigned = {handle.task_index for item in candidates for handle in item.handles}
+            handles = [handle for handle in handles if handle.task_index not in assigned]
             for profile in profiles:
                 profile.excluded_worker_ids = ()
-            assign_tickets(tickets, profiles, candidates, owner, cost_model)
+            assign_handles(handles, profiles, candidates, owner, cost_model)
         self._send_delegations(run, candidates, is_pinned)
 
     def rebalance_tasks(self, loads: list[Load]) -> None:
@@ -154,7 +154,7 @@ class Placer:
             peers = [peer for peer in peers if not _has_long_queue(peer.load, run.deadline_s)]
         task_work_s = run.estimate_queued_work_s() / task_count
         surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s)
-        if not (surplus_count := min(surplus_count, MAX_CLAIM_TICKET_COUNT)):
+        if not (surplus_count := min(surplus_count, MAX_CLAIM_HANDLE_COUNT)):
             return
         # Any task that leaves shortens the queue alike, so those with the fewest bytes here do.
         last_tasks = itertools.islice(
@@ -215,8 +215,8 @@ class Placer:
         owner: Candidate | None,
     ) -> set[int]:
         """Delegate the tasks that the policy assigns to `peers`, and return their indices."""
-        tickets = [
-            Ticket(spec.task_index, spec.epoch, position, spec.join_index)
+        handles = [
+            TaskHandle(spec.task_index, spec.epoch, position, spec.join_index)
             for position, spec in enumerate(specs)
         ]
         profiles = [_build_profile(run, spec) for spec in specs]
@@ -225,12 +225,12 @@ class Placer:
             self._runner.get_link_rate(), run.tasks_per_slot, run.mean_duration_s
         )
         self._exclude_other_cpu_types(profiles, peers)
-        assign_tickets(tickets, profiles, candidates, owner, cost_model)
+        assign_handles(handles, profiles, candidates, owner, cost_model)
         is_wide_run = run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT
         if owner and is_wide_run and all(profile == profiles[0] for profile in profiles):
-            defragment_tickets(tickets, [owner, *peers])
+            defragment_handles(handles, [owner, *peers])
         self._send_delegations(run, peers)
-        return {ticket.task_index for peer in peers for ticket in peer.tickets}
+        return {handle.task_index for peer in peers for handle in peer.handles}
 
     def _exclude_other_cpu_types(self, profiles: list[TaskProfile], peers: list[Candidate]) -> None:
         """The shard gave this worker its restores because of its CPU type."""
@@ -246,8 +246,8 @@ class Placer:
     ) -> None:
         delegations = []
         for candidate in candidates:
-            if candidate.tickets:
-                worker_id, tasks = candidate.load.worker_id, list_task_epochs(candidate.tickets)
+            if candidate.handles:
+                worker_id, tasks = candidate.load.worker_id, list_task_epochs(candidate.handles)
                 delegations.append(Delegation(worker_id, tasks, candidate.backlog))
                 # Another run may be placed with the same sample.
                 candidate.load.backlogs.append(candidate.backlog)

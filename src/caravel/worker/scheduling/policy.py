@@ -6,7 +6,7 @@ Everything here is a pure function of its arguments. See journal/placement-in-se
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
-from caravel.protocol.placement import Backlog, Load, TaskProfile, Ticket
+from caravel.protocol.placement import Backlog, Load, TaskHandle, TaskProfile
 from caravel.protocol.tasks import TaskSpec
 from caravel.worker.scheduling.slot_times import add_tasks, estimate_slot_times
 
@@ -62,16 +62,16 @@ def is_expedited(spec: TaskSpec) -> bool:
 
 
 class Candidate:
-    """A worker as a run with `deadline_s` sees it, and the tickets that it has been assigned."""
+    """A worker as a run with `deadline_s` sees it, and the handles that it has been assigned."""
 
     __slots__ = (
         "backlog",
+        "handles",
         "input_indices",
         "is_owner",
         "load",
         "slot_times_s",
         "stored_indices",
-        "tickets",
         "transfer_s",
         "upload_s",
     )
@@ -86,12 +86,12 @@ class Candidate:
         self.load = load
         self.is_owner = is_owner
         self.stored_indices = stored_indices  # Outputs of the run of which it has a copy.
-        self.tickets: list[Ticket] = []
-        self.input_indices: set[int] = set()  # Those that it must fetch for `tickets`.
-        self.backlog = Backlog(deadline_s, 0, 0.0)  # Of `tickets`.
+        self.handles: list[TaskHandle] = []
+        self.input_indices: set[int] = set()  # Those that it must fetch for `handles`.
+        self.backlog = Backlog(deadline_s, 0, 0.0)  # Of `handles`.
         self.slot_times_s = estimate_slot_times(load, deadline_s, is_owner)
         self.transfer_s = max(load.transfer_s - load.age_s, 0.0)
-        self.upload_s = 0.0  # To send one copy of the output of each fan-out in `tickets`.
+        self.upload_s = 0.0  # To send one copy of the output of each fan-out in `handles`.
 
     def can_hold(self, profile: TaskProfile) -> bool:
         load = self.load
@@ -138,14 +138,14 @@ class Candidate:
             cost_s += min(excess_size, new_size) / SPILL_BYTES_PER_S
         if not self.is_owner:
             # The epoch counts earlier moves, whose estimates were too low.
-            cost_s += MOVE_COST_S * (min(epoch, MAX_COUNTED_MOVE_COUNT) ** 2 + (not self.tickets))
+            cost_s += MOVE_COST_S * (min(epoch, MAX_COUNTED_MOVE_COUNT) ** 2 + (not self.handles))
         return cost_s
 
-    def add_tickets(
-        self, tickets: Sequence[Ticket], profile: TaskProfile, cost_model: CostModel
+    def add_handles(
+        self, handles: Sequence[TaskHandle], profile: TaskProfile, cost_model: CostModel
     ) -> None:
-        self.tickets += tickets
-        slot_count = len(tickets) * self.count_task_slots(profile)
+        self.handles += handles
+        slot_count = len(handles) * self.count_task_slots(profile)
         self.backlog.slot_count += slot_count
         self.backlog.work_s += slot_count * profile.duration_s
         add_tasks(self.slot_times_s, slot_count, slot_count * profile.duration_s)

@@ -39,7 +39,7 @@ class RunHints:
         self.estimates: list[TaskEstimate] = []  # By template index.
         self.work_s = 0.0  # The slot time of the uncommitted tasks.
         self.heights: list[int] = []  # By task index: the tasks on the longest path after it.
-        self.join_indices: list[int] = []  # See `Ticket.join_index`.
+        self.join_indices: list[int] = []  # See `TaskHandle.join_index`.
         self.is_chained = bytearray()  # By task index: it is the only input of its only successor.
         self.has_resource_needs = False
         self.stages_per_task = 1 / (LOOKAHEAD_TASKS_PER_SLOT * count_pool_slots())

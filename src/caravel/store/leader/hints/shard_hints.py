@@ -5,7 +5,7 @@ import operator
 
 from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
-from caravel.protocol.placement import Load, TaskEstimate, TaskProfile, Ticket
+from caravel.protocol.placement import Load, TaskEstimate, TaskHandle, TaskProfile
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Offer
@@ -81,7 +81,7 @@ class ShardHints:
         self, hints: RunHints, result: CommandResult, session: WorkerSession
     ) -> None:
         run, specs = hints.run, result.specs
-        result.summary = hints.get_summary(len(result.tickets) > 0)
+        result.summary = hints.get_summary(len(result.handles) > 0)
         peer_ids: list[WorkerId] = []
         for spec in specs:
             index = spec.task_index
@@ -109,14 +109,16 @@ class ShardHints:
         elif peer_ids:  # If the tasks must wait, a later sample moves them.
             result.loads = session.list_peer_loads(self._list_holders(session, peer_ids))
 
-    def build_offer(self, hints: RunHints, tickets: list[Ticket], session: WorkerSession) -> Offer:
+    def build_offer(
+        self, hints: RunHints, handles: list[TaskHandle], session: WorkerSession
+    ) -> Offer:
         run, outputs = hints.run, hints.run.record.outputs
         profiles: list[TaskProfile] = []
         profile_indices: dict[object, int] = {}
         has_faults = bool(run.record.fault_counts or run.record.declines)
-        can_spread = len(tickets) <= MAX_SPREAD_TASKS_PER_WORKER * len(session.group.sessions)
-        for ticket in tickets:
-            index = ticket.task_index
+        can_spread = len(handles) <= MAX_SPREAD_TASKS_PER_WORKER * len(session.group.sessions)
+        for handle in handles:
+            index = handle.task_index
             template_index, input_indices = run.get_template_index(index), run.get_inputs(index)
             if len(profiles) >= limits.MAX_OFFERED_PROFILE_COUNT:
                 input_indices = ()
@@ -127,9 +129,9 @@ class ShardHints:
                 can_spread and len(run.graph.get_successors(index)) >= MIN_FAN_OUT_READER_COUNT
             )
             key = template_index, excluded_ids, collector, is_connected, is_fan_out, *input_indices
-            ticket.join_index = hints.join_indices[index]
-            ticket.profile_index = profile_indices.setdefault(key, len(profiles))
-            if ticket.profile_index == len(profiles):
+            handle.join_index = hints.join_indices[index]
+            handle.profile_index = profile_indices.setdefault(key, len(profiles))
+            if handle.profile_index == len(profiles):
                 template, estimate = run.templates[template_index], hints.estimates[template_index]
                 profile = TaskProfile(
                     estimate.duration_s,
@@ -147,8 +149,8 @@ class ShardHints:
         peer_ids = [item.holder for profile in profiles for item in profile.inputs if item.holder]
         peer_ids += hints.joins.collectors.values()
         needs = profiles if hints.has_resource_needs else []
-        loads = self._sample_loads(session, len(tickets), peer_ids, needs)
-        return Offer(hints.get_summary(), tickets, profiles, loads)
+        loads = self._sample_loads(session, len(handles), peer_ids, needs)
+        return Offer(hints.get_summary(), handles, profiles, loads)
 
     def _sample_loads(
         self,
