@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+import caravel
 from caravel.cluster.provisioning import remove_cluster_directory
 from caravel.transport.addresses import bind_socket, join_address
 from tests.support import wait_until
@@ -73,3 +74,10 @@ def shell(tmp_path, monkeypatch):
         resources.callback(remove_cluster_directory, shell.directory)
         yield shell
         shell.run("down")
+
+
+@pytest.fixture(params=["cluster", "sequential"])
+def compute_outputs(request, client):
+    if request.param == "sequential":
+        return caravel.run_sequential
+    return lambda outputs: client.submit(outputs).result(60)

@@ -24,13 +24,6 @@ def cluster():
         yield local_cluster
 
 
-@pytest.fixture(params=["cluster", "sequential"])
-def compute_outputs(request, client):
-    if request.param == "sequential":
-        return caravel.run_sequential
-    return lambda outputs: client.submit(outputs).result(60)
-
-
 @pytest.fixture
 def import_source(tmp_path, monkeypatch):
     name = f"module_{uuid.uuid4().hex}"

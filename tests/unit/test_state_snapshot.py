@@ -1,12 +1,16 @@
 """Every kind of change makes a `StateSnapshot` outdated."""
 
 import collections
+import ctypes
 import dataclasses
 import io
+import mmap
 import random
 import types
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.csv
 import pytest
 
 from caravel.serialization.task_state import buffers
@@ -28,6 +32,7 @@ class Point:
         (([0], [0]), "value[0].append(value[1].pop())"),
         (collections.deque([1, 2]), "value.rotate()"),
         ({1}, "value.add(2)"),
+        (pyarrow.csv.ReadOptions(), "value.skip_rows = 1"),
         (Point(1), "value.x = 2"),
         (types.SimpleNamespace(), "value.x = 2"),
         (np.zeros((2, 2), order="F"), "value[1, 0] = 1"),
@@ -96,4 +101,62 @@ def test_write_to_a_mapped_file_is_detected(tmp_path):
     snapshot = StateSnapshot([array])
     assert snapshot.is_current() and snapshot.is_current()
     np.memmap(tmp_path / "data")[500_000] = 1
+    assert not snapshot.is_current()
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_discarded_page_is_detected(is_mapped):
+    mapping = mmap.mmap(-1, 2**23, mmap.MAP_PRIVATE)
+    array = np.frombuffer(mapping, "u1") if is_mapped else np.empty(2**23, "u1")
+    array[:] = 1
+    address = ctypes.c_void_p(array.ctypes.data + -array.ctypes.data % mmap.PAGESIZE)
+    discard_pages = ctypes.CDLL(None).madvise
+    snapshot = StateSnapshot([array])
+    assert all(snapshot.is_current() for _ in range(5))
+    assert discard_pages(address, ctypes.c_size_t(mmap.PAGESIZE), mmap.MADV_DONTNEED) == 0
+    assert not snapshot.is_current()
+
+
+@pytest.mark.parametrize("length", [10, 1_000_000])
+@pytest.mark.parametrize(
+    "create_view",
+    [pa.array, pa.py_buffer, lambda x: pa.table({"x": x})],
+)
+def test_write_to_the_buffer_of_a_view_is_detected(create_view, length):
+    array = np.zeros(length)
+    snapshot = StateSnapshot([create_view(array)])
+    assert all(snapshot.is_current() for _ in range(3))
+    array[length // 2] = 1
+    assert not snapshot.is_current()
+
+
+def test_change_of_native_state_without_its_own_pickle_is_detected():
+    cell = ctypes.c_int(0)
+
+    class Frame:
+        def __init__(self):
+            self.handles = [ctypes.cast(ctypes.addressof(cell), ctypes.POINTER(ctypes.c_int))]
+
+        def __getstate__(self):
+            return self.handles[0][0]
+
+    snapshot = StateSnapshot([{"fields": [Frame()]}])
+    assert snapshot.is_current()
+    cell.value = 1
+    assert not snapshot.is_current()
+
+
+def test_change_behind_an_integer_handle_is_detected():
+    values = [0]
+
+    class Model:
+        def __getstate__(self):
+            return values[0]
+
+        def __del__(self):
+            values.clear()
+
+    snapshot = StateSnapshot([Model()])
+    assert snapshot.is_current()
+    values[0] = 1
     assert not snapshot.is_current()

@@ -18,6 +18,8 @@ from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.arguments.decoder import load_arguments
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
+from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
@@ -136,7 +138,8 @@ class TaskReplay:
                 inputs = [deserialize_value(self._outputs[index]) for index in task.input_indices]
             literals = [memoryview(blobs[blob_id]) for blob_id in task.literal_blob_ids]
             positional, keywords = load_arguments(task.arguments, inputs, literals)
-            yield functools.partial(call, *positional, **keywords)
+            with isolate_shared_state(), task_seeder.seed_temporarily(task.random_seed):
+                yield functools.partial(call, *positional, **keywords)
 
     def _create_function(self, template_index: int) -> tuple[PrivateFunction, EnvironmentSpec]:
         blobs, template = self._stored.blobs, self._stored.templates[template_index]

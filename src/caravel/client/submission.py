@@ -21,6 +21,7 @@ from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
+from caravel.serialization.random_seeds import task_seeder
 from caravel.store.runs.reports import list_stored_imports
 
 # The only shard on which all clients agree, whichever version of the shard map each has.
@@ -38,6 +39,7 @@ async def submit_compiled_graph(
     deadline: Deadline | None = None,
 ) -> RunId:
     deadline = deadline or Deadline(options.timeout)
+    graph.plan.random_seeds = task_seeder.draw_seeds()
     fixed_index = _select_fixed_shard(options, imports)
     shard_index, receipts = await _prepare_shard(router, graph, fixed_index, deadline)
     # From here on the request may reach a leader, so the shard and the run ID never change.
@@ -95,7 +97,7 @@ async def send_until_admitted(
             raise
         except ClusterOverloadedError as error:
             # Jitter keeps refused clients from returning together.
-            delay_s = error.retry_after_s * random.uniform(1.0, 1.5)
+            delay_s = error.retry_after_s * random.SystemRandom().uniform(1.0, 1.5)
             if delay_s + MIN_REPLY_TIME_S > deadline.remaining_s:
                 raise
         await asyncio.sleep(delay_s)

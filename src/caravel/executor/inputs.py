@@ -93,15 +93,15 @@ class InputReader:
         # A `bytes` that user code kept has no reference to its own mapping.
         self._detached_mappings: list[_PrivateMapping] = []
 
-    def load_value(self, source: DataSource) -> Any:
+    def load_value(self, source: DataSource, is_shared: bool = False) -> Any:
         if isinstance(source, bytes):
-            return deserialize_value(source)
+            return deserialize_value(source, is_shared)
         if source.size <= MAX_COPIED_INPUT_SIZE:
-            return deserialize_value(self._copy_range(source))
+            return deserialize_value(self._copy_range(source), is_shared)
         mapping, source = self._map_range(source)
         if is_aligned_bytes(mapping.get_view(source)):
             return mapping.create_bytes(source)
-        return deserialize_value(mapping.create_view(source))
+        return deserialize_value(mapping.create_view(source), is_shared)
 
     def read_input(self, source: DataSource) -> memoryview:
         if isinstance(source, bytes):

@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import operator
 import os
 import socket
 import sys
@@ -13,7 +14,6 @@ from caravel.executor.channel import WorkerChannel
 from caravel.executor.child_processes import exit_forked_child
 from caravel.executor.failures import build_failure, select_failure_kind, set_arguments_text
 from caravel.executor.functions import FunctionCache
-from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader
 from caravel.executor.lazy_imports import LazyImportRecorder
@@ -39,6 +39,9 @@ from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.classes import release_defined_classes
+from caravel.serialization.generators import call_task_function
+from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.values import deserialize_value, serialize_output
 
@@ -156,18 +159,18 @@ class Executor:
             if payload_size:
                 self.heap.prepare_heap(payload_size)
             with ClassScope():
-                values = self._load_inputs(task)
+                # Each `node[key]` passes on its own item, such as one of `rng.spawn(count)`.
+                values = self._load_inputs(task, function is not operator.getitem)
                 literals = self._read_literals(task) if task.literals else []
                 args, kwargs = load_arguments(task.arguments, values, literals)
-            if seed_tracker.needs_reseed():  # By an earlier task, or by an import above.
-                seed_tracker.reseed_generators()
+            task_seeder.seed_generators(task.random_seed)
             error_prefix = ""
             if task.should_report_start:
                 self._channel.send_reply(FunctionStarted())
             running_task.run_id, running_task.input_digests = task.run_id, task.input_digests
             running_task.inputs, running_task.input_positions = values, None
             started_at, start = time.time(), time.monotonic()
-            result = function(*args, **kwargs)
+            result = call_task_function(function, args, kwargs)
             duration_s = time.monotonic() - start
             error_prefix = "cannot serialize the return value: "
             try:
@@ -202,15 +205,17 @@ class Executor:
             return TaskFailed(build_failure(kind, error, error_prefix))
         finally:
             running_task.inputs, running_task.input_positions = (), None
+            shared_state.generators.clear()
             release_defined_classes()
 
-    def _load_inputs(self, task: ExecuteTask) -> list[object]:
+    def _load_inputs(self, task: ExecuteTask, marks_generators: bool) -> list[object]:
         values: list[object] = []
         for source in task.inputs:
+            is_shared = marks_generators and len(values) in task.shared_input_positions
             if isinstance(source, int):
-                value = deserialize_value(self._channel.read_bytes(source))
+                value = deserialize_value(self._channel.read_bytes(source), is_shared)
             else:
-                value = self._reader.load_value(source)
+                value = self._reader.load_value(source, is_shared)
             # Each source is freed at once, so that a wide join needs memory for one copy only.
             task.inputs[len(values)] = b""
             values.append(value)

@@ -4,7 +4,6 @@ import collections
 
 from caravel.graph.nodes import Binding
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
-from caravel.serialization.reducers import is_process_singleton
 from caravel.serialization.task_state.capture import FunctionCapture, intern_roots
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.stored_function import decode_function, encode_function
@@ -53,11 +52,7 @@ class FunctionTable:
         for capture, generators in argument_generators.items():
             keys = sorted({key for item_id, key in generators if task_counts[item_id] > 1})
             items = capture.collector.generators
-            indices = [
-                index
-                for index, item in items
-                if task_counts[id(item)] > 1 or is_process_singleton(item)
-            ]
+            indices = [index for index, item in items if task_counts[id(item)] > 1]
             if (keys or indices) and (stored := decode_function(capture.data)):
                 stored.shared_generator_keys, stored.shared_generator_indices = keys, indices
                 self.data[capture] = encode_function(stored)

@@ -8,6 +8,7 @@ import numbers
 import operator
 import pathlib
 import types
+import weakref
 from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
@@ -20,6 +21,7 @@ from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import (
     DEFERRED_TYPES,
     ArgumentSnapshot,
+    reconcile_arguments,
     snapshot_argument,
 )
 from caravel.serialization.context.capture import capture_context
@@ -54,7 +56,7 @@ class Binding:
 class Node(Dependency, Generic[R_co]):
     """One call of a task. As an argument of another call, it stands for this call's output."""
 
-    __slots__ = ("arguments", "binding", "key", "keyword_names", "source", "task")
+    __slots__ = ("__weakref__", "arguments", "binding", "key", "keyword_names", "source", "task")
     source: Any  # The `OutputSource` of a node from `Run.get_output`. Unset in others.
 
     def __init__(
@@ -78,7 +80,12 @@ class Node(Dependency, Generic[R_co]):
 
     def __getitem__(self, key: Any) -> "Node[Any]":
         """Return a node for that item of this call's output. `key` may be a node."""
-        return _get_item.bind(self, key)
+        if type(key) not in (int, str):
+            return _get_item.bind(self, key)
+        # With one node for each item, a run knows whether several tasks hold that item.
+        if (node := _item_nodes.get((id(self), key))) is None:
+            node = _item_nodes[id(self), key] = _get_item.bind(self, key)
+        return node
 
     __iter__ = None  # Iteration through `__getitem__` would never end.
 
@@ -105,6 +112,7 @@ _IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date, datetime.
 _NODE_TYPES = frozenset({Node})
 _MAX_SCANNED_TUPLE_LENGTH = 128
 
+_item_nodes = weakref.WeakValueDictionary[tuple[int, int | str], Node[Any]]()
 _get_output_roots = operator.attrgetter("output_roots")
 
 
@@ -148,27 +156,48 @@ class Task(Generic[P, R_co]):
         if kwargs:
             args += tuple(kwargs.values())
             keyword_names = tuple(map(convert_to_exact_str, kwargs))
-        if (call := (len(args), keyword_names)) not in self._cache.valid_calls:
-            check_signature(self.name, self.function, *call)
-            self._cache.valid_calls.add(call)
+        if (len(args), keyword_names) not in self._cache.valid_calls:
+            self._check_call(len(args), keyword_names)
         if _IMMUTABLE_TYPES.issuperset(map(type, args)):
             return Node(self, args, keyword_names, None, self.create_binding(()))
-        root_sets: dict[Any, None] = {}
-        arguments = [
-            value if type(value) in _IMMUTABLE_TYPES else _capture_argument(value, root_sets)
-            for value in args
-        ]
-        root_sets.pop(None, None)
-        binding = self.create_binding(tuple(root_sets))
-        if indices := binding.capture.instance_indices:
-            for index, argument in enumerate(arguments):
-                references = argument.references if type(argument) is ArgumentSnapshot else None
-                if references and not references.instances.keys().isdisjoint(indices.keys()):
-                    arguments[index] = snapshot_argument(args[index], indices)
-        if len(args) > 1 and len(set(map(id, args))) < len(args):  # One object stays one object.
-            copies: dict[int, Any] = {}
-            arguments = list(map(copies.setdefault, map(id, args), arguments))
-        return Node(self, tuple(arguments), keyword_names, None, binding)
+        arguments, root_sets = _capture_arguments(args, {})
+        binding = self.create_binding(root_sets)
+        return Node(self, _link_arguments(args, arguments, binding), keyword_names, None, binding)
+
+    def map(self, /, *iterables: Iterable[Any], **shared_arguments: Any) -> list[Node[R_co]]:
+        """Return `[self.bind(*items, **shared_arguments) for items in zip(*iterables)]`.
+
+        The function, its globals and `shared_arguments` are copied once, at the first item.
+        """
+        if any(isinstance(item, Node) for item in iterables):
+            raise GraphError(
+                f"{self.name}.map cannot iterate over a node, whose length is unknown until it "
+                "has run; call map in a task that takes the node, and return the result"
+            )
+        keyword_names = tuple(map(convert_to_exact_str, shared_arguments))
+        self._check_call(len(iterables) + len(keyword_names), keyword_names)
+        shared_values = tuple(shared_arguments.values())
+        shared_copies, shared_roots = _capture_arguments(shared_values, {})
+        create_binding = functools.cache(self.create_binding)
+
+        @functools.cache
+        def link_shared_arguments(binding: Binding) -> tuple[Any, ...]:
+            return _link_arguments(shared_values, shared_copies.copy(), binding)
+
+        nodes = []
+        for items in zip(*iterables, strict=False):
+            copies, root_sets = _capture_arguments(items, dict.fromkeys(shared_roots))
+            binding = create_binding(root_sets)
+            if ArgumentSnapshot in map(type, copies) or list in map(type, copies):
+                arguments = _link_arguments(items + shared_values, copies + shared_copies, binding)
+            else:
+                arguments = (*copies, *link_shared_arguments(binding))
+            nodes.append(Node(self, arguments, keyword_names, None, binding))
+        return nodes
+
+    def _check_call(self, argument_count: int, keyword_names: tuple[str, ...]) -> None:
+        check_signature(self.name, self.function, argument_count, keyword_names)
+        self._cache.valid_calls.add((argument_count, keyword_names))
 
     def create_binding(self, root_sets: tuple[RootSet, ...]) -> Binding:
         """Capture the context, and the state that the function and `root_sets` can reach."""
@@ -246,6 +275,30 @@ def reduce(function: Callable[[list[Any]], R], nodes: Iterable[Any], arity: int 
         groups = (level[start : start + arity] for start in range(0, len(level), arity))
         level = [combine.bind(group) if len(group) > 1 else group[0] for group in groups]
     return combine.bind(level)
+
+
+def _capture_arguments(
+    values: tuple[Any, ...], root_sets: dict[Any, None]
+) -> tuple[list[Any], tuple[RootSet, ...]]:
+    """Return a copy of each value, and `root_sets` with the code that the values refer to."""
+    arguments = [
+        value if type(value) in _IMMUTABLE_TYPES else _capture_argument(value, root_sets)
+        for value in values
+    ]
+    root_sets.pop(None, None)
+    return arguments, tuple(root_sets)
+
+
+def _link_arguments(
+    values: tuple[Any, ...], arguments: list[Any], binding: Binding
+) -> tuple[Any, ...]:
+    """Account for what the copies of `values` share with each other and with the function."""
+    if ArgumentSnapshot in map(type, arguments):
+        reconcile_arguments(values, arguments, binding.capture)
+    if len(values) > 1 and len(set(map(id, values))) < len(values):  # One object stays one object.
+        copies: dict[int, Any] = {}
+        return tuple(map(copies.setdefault, map(id, values), arguments))
+    return tuple(arguments)
 
 
 def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:

@@ -16,6 +16,7 @@ from caravel.protocol.plan import ReturnedGraph
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, serialize_environment
+from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.task_state.references import ReferenceCollector
 
 _OWN_ENVIRONMENT_ID = b"environment"
@@ -48,6 +49,7 @@ def serialize_returned_graph(value: object, environment: EnvironmentSpec) -> byt
     plan = build_plan(
         graph, FunctionTable(graph, references), [result_node], blobs, add_environment
     )
+    plan.random_seeds = task_seeder.draw_seeds()
     positions = {graph.task_indices[node]: position for position, node in input_nodes.items()}
     returned_graph = ReturnedGraph(plan, positions)
     if environment.computes_call_keys:

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import functools
 import itertools
+import operator
 from collections.abc import Callable
 from typing import Any, TypeVar, overload
 
@@ -16,7 +17,11 @@ from caravel.graph.run_outputs import get_output
 from caravel.graph.traversal import OrderedGraph, serialize_to_bytes
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
+from caravel.protocol.plan import build_task_seed
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
+from caravel.serialization.generators import call_task_function
+from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
@@ -65,6 +70,8 @@ class _SequentialGraph(OrderedGraph):
         self._functions = FunctionTable(self, self._references)
         self._literals = [memoryview(blob).toreadonly() for blob in self.literal_blobs]
         output_indices = [self.task_indices[node] for node in output_nodes]
+        self._seeds = task_seeder.draw_seeds()
+        self._input_counts = collections.Counter(itertools.chain(*self.input_indices))
         self._reader_counts = collections.Counter(
             itertools.chain(output_indices, *self.input_indices)
         )
@@ -78,9 +85,18 @@ class _SequentialGraph(OrderedGraph):
         if node.task is get_output:
             self.outputs[task_index] = node.source.download_data()
             return None
-        inputs = []
+        seed = build_task_seed(self._seeds, task_index)
+        with isolate_shared_state(), task_seeder.seed_temporarily(seed):
+            return self._run_task(task_index, create_function)
+
+    def _run_task(
+        self, task_index: int, create_function: Callable[[bytes, FunctionCapture], PrivateFunction]
+    ) -> "_SequentialGraph | None":
+        node, inputs = self.nodes[task_index], []
+        marks_generators = node.task.function is not operator.getitem  # As in an executor.
         for input_index in self.input_indices[task_index]:
-            inputs.append(deserialize_value(self.outputs[input_index]))
+            is_shared = marks_generators and self._input_counts[input_index] > 1
+            inputs.append(deserialize_value(self.outputs[input_index], is_shared))
             self._reader_counts[input_index] -= 1
             if not self._reader_counts[input_index]:
                 del self.outputs[input_index]
@@ -111,7 +127,7 @@ def _call_task(
 ) -> Any:
     positional, keywords = load_arguments(arguments, inputs, literals)
     try:
-        return function(*positional, **keywords)
+        return call_task_function(function, positional, keywords)
     except Exception as error:
         arguments_text = describe_arguments(arguments, len(inputs), literals)
         error.add_note(f"in task {node.task.name}({arguments_text})")

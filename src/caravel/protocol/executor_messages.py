@@ -60,6 +60,8 @@ class ExecuteTask(Message):
     requires_isolation: bool = False
     input_digests: list[bytes] = []  # They show whether an input that the task passes on changed.
     destination: FileRange | None = None  # A larger output needs `AllocateOutput`.
+    random_seed: bytes = b""
+    shared_input_positions: set[int] = set()  # Other tasks read these inputs too.
 
 
 class ExecuteBatch(Message):

@@ -7,6 +7,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.structs import FrozenRecord, Record
 
 USER_KEY_SIZE = 8  # A prefix of `client_key` that depends only on the user.
+RANDOM_SEEDS_SIZE = 24
 
 
 class TaskTemplate(FrozenRecord, frozen=True):
@@ -51,6 +52,7 @@ class Plan(Record):
     stored_blob_ids: list[BlobId]  # Every referenced blob that is not in `inline_blobs`.
     metadata: bytes  # Opaque outside the client: the result shape and the task keys.
     python_version: str | None = None  # Set by the leader. Older stored plans have none.
+    random_seeds: bytes = b""  # See `serialization.random_seeds`. Empty before 0.4.0.
 
 
 class ReturnedGraph(Record):
@@ -60,6 +62,10 @@ class ReturnedGraph(Record):
     # These tasks of `plan` stand for inputs of the returning task, at these positions.
     input_positions: dict[int, int]
     call_keys: list[bytes] = []  # By task index, in a run that may reuse outputs for them.
+
+
+def build_task_seed(plan_seeds: bytes, position: int) -> bytes:
+    return plan_seeds and plan_seeds + position.to_bytes(4, "little")
 
 
 def pack_indices(values: Iterable[int]) -> bytes:

@@ -48,6 +48,7 @@ class TaskDefinition(Record):
     literal_blob_ids: list[BlobId]
     output: ImportedOutput | None  # If the task returned a graph, the result of that graph.
     is_returned: bool  # It is part of a graph that a task returned.
+    random_seed: bytes = b""  # Only for the run's owner and admins.
 
 
 class TaskDefinitions(Record):

@@ -94,6 +94,7 @@ class TaskSpec(Record):
     successor_probability: float = 0.0  # That its commit makes a task ready.
     sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.
     relay: WorkerId | None = None  # It got tasks of the same fan-out, and so their shared inputs.
+    random_seed: bytes = b""  # See `build_task_seed`.
 
 
 class TaskOutput(Record):

@@ -7,13 +7,15 @@ from typing import Any, Literal
 
 import numpy as np
 
-Array = np.ndarray[Any, np.dtype[Any]]
+from caravel.serialization.array_memory import Array, build_map_copy, is_writable_map
 
 _X87_MANTISSA_BITS = 63
 _X87_VALUE_SIZE = 10
 
 
-def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any:
+def reduce_array(
+    value: Any, wrap_buffer: Callable[[memoryview], object], protects_maps: bool
+) -> Any:
     """Return a reduction that omits writability, strides and padding, or `NotImplemented`."""
     value_type = type(value)
     if value.dtype.hasobject or not value.dtype.itemsize:
@@ -22,7 +24,8 @@ def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any
         order: Literal["C", "F"] = "F" if value.flags.fnc else "C"
         data = _clear_padding(np.asarray(value).ravel(order).view(np.uint8), value.dtype)
         dtype = get_dtype_code(value.dtype) or value.dtype
-        return build_array, (wrap_buffer(data.data), dtype, order, *value.shape)
+        build = build_map_copy if protects_maps and is_writable_map(value) else build_array
+        return build, (wrap_buffer(data.data), dtype, order, *value.shape)
     if isinstance(value, np.generic):
         return operator.getitem, (np.asarray(value), ())
     if value_type is np.recarray or value_type is np.matrix:

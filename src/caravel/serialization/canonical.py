@@ -33,9 +33,11 @@ from caravel.serialization.columns import (
     load_dict_items,
 )
 from caravel.serialization.columns import NUMBER_TYPES as NUMBER_TYPES
+from caravel.serialization.generators import SHARED_GENERATOR_KEY, reduce_generator
 from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
 from caravel.serialization.set_order import SetSorter, sort_large_set
+from caravel.serialization.shared_state import shared_state
 
 SCALAR_TYPES = NUMBER_TYPES | {complex, str, bytes}
 
@@ -72,6 +74,8 @@ class _LargeCollection:
 
 class CanonicalPickler(CodePickler):
     """Pickles one value into `chunks` and the out-of-band `buffers`."""
+
+    marks_shared_state = False
 
     def __init__(self, references: CodeReferences | None) -> None:
         self.chunks: list[bytes] = []
@@ -114,7 +118,7 @@ class CanonicalPickler(CodePickler):
             return value.reduction
         numpy = sys.modules.get("numpy")
         if numpy is not None and isinstance(value, (numpy.ndarray, numpy.generic)):
-            return _import_arrays().reduce_array(value, _wrap_buffer)
+            return _import_arrays().reduce_array(value, _wrap_buffer, self.marks_shared_state)
         return super().reducer_override(value)
 
     def _replace_bytes(self, value: bytes) -> object:
@@ -168,12 +172,25 @@ class ValuePickler(CanonicalPickler):
     Caravel 0.2 committed the bytes of `CanonicalPickler`, so those must not change.
     """
 
+    marks_shared_state = True  # Caravel 0.3 committed bytes without the marks.
+    aliases: Any = None  # The result of `find_aliases` after an earlier pickle of the same value.
+
     def __init__(self, references: CodeReferences | None, flattens_mutable_items: bool) -> None:
         super().__init__(references)
         self._encoder = ColumnEncoder(flattens_mutable_items)
         self._first_collections: dict[Hashable, _LargeCollection | None] = {}
         self._class_tokens: dict[type, str] = {}
         self._unused_tokens: dict[str, Iterator[str]] = {}
+        self.arrays: list[Any] = []  # Those that it has pickled.
+        self._pandas_objects: list[object] = []
+
+    def find_aliases(self) -> Any:
+        """Return an `AliasTable` if the value must be pickled again with it."""
+        if len(self.arrays) < 2 or self.aliases or not self.marks_shared_state:
+            return None
+        from caravel.serialization.array_memory import AliasTable
+
+        return AliasTable(self.arrays, self._pandas_objects) or None
 
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
@@ -195,6 +212,14 @@ class ValuePickler(CanonicalPickler):
         value_type: type = type(value)
         if value_type is _LargeCollection:
             return value.reduce_to_columns(self._encoder)
+        if value_type.__name__ == "ndarray" and value_type.__module__ == "numpy":
+            self.arrays.append(value)
+            reduction = self.aliases and self.aliases.find_reduction(value)
+            return reduction or super().reducer_override(value)
+        if str(value_type.__module__).startswith("pandas"):
+            self._pandas_objects.append(value)
+        elif id(value) in shared_state.generators and self.marks_shared_state:
+            return reduce_generator(value, SHARED_GENERATOR_KEY)
         reducer = find_stable_reducer(value_type)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction

@@ -1,7 +1,4 @@
-"""Refuses a draw from a random generator of which several tasks have a copy.
-
-The check is at run time, because many objects, such as fitted models, hold an unused generator.
-"""
+"""Finds the random generators of which several tasks have a copy. `shared_state` checks them."""
 
 import collections
 import functools
@@ -9,20 +6,27 @@ import pickle
 import pkgutil
 import threading
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any
 
-from caravel.protocol.errors import SharedGeneratorError
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.serialization.classes import has_base_class
 from caravel.serialization.reducers import is_process_singleton
+from caravel.serialization.shared_state import (
+    call_with_checks,
+    serialize_generator_state,
+    shared_state,
+)
 
 _BASE_CLASSES = frozenset(
     {
         ("random", "Random"),
         *(("numpy", name) for name in ("Generator", "BitGenerator", "RandomState")),
+        ("numpy", "SeedSequence"),
     }
 )
+# The key of a generator that was already shared when a task passed it on.
+SHARED_GENERATOR_KEY = -1
 
 
 class _GeneratorTracker(threading.local):
@@ -54,7 +58,9 @@ def _is_generator_type(cls: type) -> bool:
 
 def compute_generator_key(generator: object, holder_name: str) -> int:
     """Identify a generator among a task's arguments. Unlike `id`, this is reproducible."""
-    return zlib.crc32(holder_name.encode() + _serialize_state(generator))
+    if id(generator) in shared_state.generators:
+        return SHARED_GENERATOR_KEY
+    return zlib.crc32(holder_name.encode() + serialize_generator_state(generator))
 
 
 def reduce_generator(generator: Any, key: int) -> tuple[Any, ...]:
@@ -68,6 +74,33 @@ def _create_generator(key: int, constructor: Callable[..., Any], arguments: Any)
     return generator
 
 
+def mark_shared_generators(objects: Collection[object]) -> None:
+    """`objects` are all those of an input that other tasks read too."""
+    if any(map(_is_generator_type, set(map(type, objects)))):
+        _add_shared_generators(filter(is_generator, objects))
+
+
+def _add_shared_generators(generators: Iterable[object]) -> None:
+    # A task has its own seeds for the global generators.
+    shared_state.generators |= {
+        id(item): item for item in generators if not is_process_singleton(item)
+    }
+
+
+def call_task_function(
+    function: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
+) -> Any:
+    """The caller clears `shared_state.generators` once it has serialized the result."""
+    loaded_generators = generator_tracker.loaded_generators
+    if not (loaded_generators or shared_state.generators or shared_state.has_read_only_arrays):
+        return function(*args, **kwargs)
+    _add_shared_generators(item for key, item in loaded_generators if key == SHARED_GENERATOR_KEY)
+    try:
+        return call_with_checks(function, args, kwargs)
+    finally:
+        loaded_generators.clear()
+
+
 def call_and_check_generators(
     function: Callable[..., Any],
     shared_ids: frozenset[int],
@@ -79,23 +112,5 @@ def call_and_check_generators(
     """Call `function`. `global_names` are the `module:name` of further shared generators."""
     generators = [item for key, item in generator_tracker.take_generators() if key in shared_ids]
     generators += [*generator_tracker.run_generators, *map(pkgutil.resolve_name, global_names)]
-    initial_states = list(map(_serialize_state, generators))
-    result = function(*args, **kwargs)
-    for generator, initial_state in zip(generators, initial_states, strict=True):
-        if _serialize_state(generator) != initial_state:
-            if is_process_singleton(generator):
-                name = "random" if type(generator).__name__ == "Random" else "numpy.random"
-                raise SharedGeneratorError(
-                    f"the task drew from {name}, but the client's {name}.seed does not apply to "
-                    f"tasks; pass each task its own seed, and call {name}.seed(seed) in it"
-                )
-            raise SharedGeneratorError(
-                f"the task drew from a {type(generator).__name__} of which other tasks have a "
-                "copy, so they would draw the same numbers; pass each task its own seed, or one "
-                "generator of rng.spawn(task_count)"
-            )
-    return result
-
-
-def _serialize_state(generator: object) -> bytes:
-    return pickle.dumps(generator.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:])
+    _add_shared_generators(generators)
+    return call_with_checks(function, args, kwargs)

@@ -20,6 +20,7 @@ from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import KIB
 from caravel.serialization.canonical import CanonicalPickler, ValuePickler
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, SharedContainerError
+from caravel.serialization.generators import mark_shared_generators
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
 
 BUFFER_ALIGNMENT = 64
@@ -38,6 +39,10 @@ class _CanonicalUnpickler(pickle.Unpickler):
         return representative
 
 
+class _UnmarkedPickler(ValuePickler):
+    marks_shared_state = False
+
+
 def serialize_value(
     value: Any, references: CodeReferences | None = None
 ) -> list[bytes | memoryview]:
@@ -53,11 +58,26 @@ def serialize_value(
         return [_BYTES_FORMAT + value] if is_small else [_BYTES_FORMAT, value]
     if value_type in NUMBER_TYPES or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
         return [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
-    try:
-        return _pickle_value(ValuePickler(references, flattens_mutable_items=True), value)
-    except SharedContainerError:
-        pass
-    return _pickle_value(ValuePickler(references, flattens_mutable_items=False), value)
+    return _pickle_object(ValuePickler, value, references)
+
+
+def _pickle_object(
+    pickler_type: type[ValuePickler],
+    value: Any,
+    references: CodeReferences | None,
+    aliases: Any = None,
+) -> list[bytes | memoryview]:
+    for flattens_mutable_items in (True, False):
+        pickler = pickler_type(references, flattens_mutable_items)
+        pickler.aliases = aliases
+        try:
+            segments = _pickle_value(pickler, value)
+            break
+        except SharedContainerError:
+            continue
+    if aliases := pickler.find_aliases():
+        return _pickle_object(pickler_type, value, references, aliases)
+    return segments
 
 
 def _pickle_value(pickler: CanonicalPickler, value: Any) -> list[bytes | memoryview]:
@@ -85,8 +105,10 @@ def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | 
         return segments
     if type(value) is bytes:  # As in Caravel 0.1.
         old_segments: list[bytes | memoryview] = [_BYTES_FORMAT, value]
-    else:  # As in Caravel 0.2.
-        old_segments = _pickle_value(CanonicalPickler(None), value)
+    else:  # As in Caravel 0.3, or else 0.2.
+        old_segments = _pickle_object(_UnmarkedPickler, value, None)
+        if compute_segments_digest(old_segments) != expected_digest:
+            old_segments = _pickle_value(CanonicalPickler(None), value)
     return old_segments if compute_segments_digest(old_segments) == expected_digest else segments
 
 
@@ -97,24 +119,31 @@ def compute_segments_digest(segments: list[bytes | memoryview]) -> bytes:
     return hasher.digest()
 
 
-def load_pickle(data: bytes, buffers: list[Any]) -> Any:
+def load_pickle(data: bytes | memoryview, buffers: list[Any], is_shared: bool = False) -> Any:
     """Load the joined `chunks` and the `buffers` of a `CanonicalPickler`."""
-    return _CanonicalUnpickler(io.BytesIO(data), buffers=buffers).load()
+    unpickler = _CanonicalUnpickler(io.BytesIO(data), buffers=buffers)
+    value = unpickler.load()
+    if is_shared:
+        mark_shared_generators(unpickler.memo.copy().values())
+    return value
 
 
 def is_aligned_bytes(data: memoryview) -> bool:
     return data[:1] == _ALIGNED_BYTES_FORMAT
 
 
-def deserialize_value(data: memoryview | bytes) -> Any:
-    """Load a value. Arrays are writable: they alias `data`, or copy it if it is read-only."""
+def deserialize_value(data: memoryview | bytes, is_shared: bool = False) -> Any:
+    """Load a value. Arrays are writable: they alias `data`, or copy it if it is read-only.
+
+    `is_shared` says that it is an input of the running task and of others.
+    """
     value_format = data[:1]
     if value_format == _SCALAR_FORMAT:
         return pickle.loads(data[1:])
     if value_format == _BYTES_FORMAT:
         return bytes(data[1:])
     if value_format == _PICKLE_FORMAT:
-        return _CanonicalUnpickler(io.BytesIO(data[1:])).load()
+        return load_pickle(data[1:], [], is_shared)
     if value_format == _ALIGNED_BYTES_FORMAT:
         return bytes(memoryview(data)[BUFFER_ALIGNMENT:-1])
     if value_format != _BUFFERS_FORMAT:
@@ -123,7 +152,7 @@ def deserialize_value(data: memoryview | bytes) -> Any:
         )
     pickle_data, views = _split_buffers(memoryview(data))
     buffers = [bytearray(view) if view.readonly else view for view in views]
-    return _CanonicalUnpickler(io.BytesIO(pickle_data), buffers=buffers).load()
+    return load_pickle(pickle_data, buffers, is_shared)
 
 
 def split_value(data: memoryview | bytes) -> tuple[memoryview, list[memoryview]] | None:

@@ -10,7 +10,6 @@ from typing import NoReturn
 
 import msgspec
 
-from caravel.executor.global_generators import seed_tracker
 from caravel.executor.leaks import LeakDetector
 from caravel.executor.prctl import become_subreaper
 from caravel.executor.process import Executor
@@ -19,6 +18,7 @@ from caravel.executor.secret_exposure import pop_secret_exposure
 from caravel.executor.templates.unseeded_generators import unseeded_generators
 from caravel.executor.thread_pools import reset_thread_pools
 from caravel.protocol.executor_messages import ExecutorGreeting
+from caravel.serialization.random_seeds import task_seeder
 
 _ANCILLARY_SIZE = socket.CMSG_SPACE(64)
 
@@ -57,7 +57,7 @@ class PreparedExecutor:
         os.close(arena)
         os.close(log)
         self._process_state.restore_state()
-        seed_tracker.reseed_after_fork()
+        task_seeder.start_executor()
         unseeded_generators.reseed_generators()
         become_subreaper()  # A shell's background job then counts as a child.
         # The worker learns of a crash from the end of the stream, so no fork may keep it open.

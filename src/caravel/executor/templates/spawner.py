@@ -14,7 +14,6 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from caravel.executor.child_processes import configure_multiprocessing
-from caravel.executor.global_generators import seed_tracker
 from caravel.executor.heap import (
     collapse_heap,
     configure_allocator,
@@ -188,7 +187,6 @@ def run_spawner(
     configure_standard_streams()
     configure_multiprocessing()
     configure_allocator(settings.memory_share)
-    seed_tracker.track_seeds()
     track_user_threads()
     track_thread_pools()
     # First, because it runs the fork handler with which `asyncio` removes the wakeup descriptor.

@@ -14,7 +14,6 @@ from typing import Any, cast
 
 import msgspec
 
-from caravel.executor.global_generators import seed_tracker
 from caravel.executor.leaks import LeakDetector
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
@@ -23,6 +22,7 @@ from caravel.protocol.executor_messages import ExecuteTask, encode_task
 from caravel.protocol.limits import KIB
 from caravel.serialization.arguments.decoder import DIRECT_FORMAT
 from caravel.serialization.context.library_options import default_options
+from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.values import serialize_value
 
 _REPETITION_COUNT = 16
@@ -56,7 +56,7 @@ def _run_setup_steps() -> None:
     """Run those steps of an executor's start that have no lasting effect here."""
     ctypes.pythonapi.PyOS_BeforeFork()
     ctypes.pythonapi.PyOS_AfterFork_Child()
-    seed_tracker.reseed_after_fork()
+    task_seeder.start_executor()
 
 
 def _build_sample_task(value: object) -> ExecuteTask:

@@ -4,12 +4,14 @@ import dataclasses
 import functools
 import pickle
 import types
+from collections.abc import Collection
 from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
+from caravel.serialization.task_state.buffers import is_array
 
 _MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
@@ -36,11 +38,30 @@ class ArgumentPickler(CodePickler):
         super().__init__(self._chunks.append, references)
         self._parts: list[Any] = []
         self._part_indices: dict[int, int] = {}
+        self._aliases: Any = None
         # Each entry holds its object, so that the `id` is not reused.
         self.checked_collections: dict[int, tuple[bool, object]] = {}
 
-    def pickle_argument(self, value: object) -> tuple[bytes, list[Any]]:
+    def pickle_argument(
+        self, value: object, read_only_arrays: Collection[Any] = ()
+    ) -> tuple[bytes, list[Any]]:
         """Return a pickle, and the parts of which its persistent IDs are the indices."""
+        data, parts = self._pickle_parts(value)
+        if not read_only_arrays and (len(parts) < 2 or sum(map(is_array, parts)) < 2):
+            return data, parts
+        from caravel.serialization.array_memory import AliasTable
+
+        self._aliases = AliasTable(filter(is_array, parts), (), read_only_arrays, SharedValue)
+        try:
+            return self._pickle_parts(value) if self._aliases else (data, parts)
+        finally:
+            self._aliases = None
+
+    def reducer_override(self, value: Any) -> Any:
+        reduction = self._aliases and self._aliases.find_reduction(value)
+        return reduction or super().reducer_override(value)
+
+    def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
         self.dump(value)
         result = b"".join(self._chunks), self._parts
         # `clear_memo` would keep, and each time wipe, the largest table so far.
@@ -58,7 +79,9 @@ class ArgumentPickler(CodePickler):
             return None
         if value_type is SharedValue:
             value = value.value
-        elif not isinstance(value, Dependency) and not self.is_shareable(value):
+        elif not isinstance(value, Dependency) and (
+            not self.is_shareable(value) or (self._aliases and self._aliases.find_reduction(value))
+        ):
             return None
         index = self._part_indices.setdefault(id(value), len(self._parts))
         if index == len(self._parts):

@@ -1,9 +1,11 @@
 """Serializes a mutable argument at `bind`. See journal/change-detection.md."""
 
+import operator
 import weakref
+from collections.abc import Collection, Sequence
 from typing import Any
 
-from caravel.protocol.errors import GraphError
+from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.arguments.pickler import ArgumentPickler
@@ -11,7 +13,8 @@ from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
-from caravel.serialization.task_state.capture import RootSet, intern_roots
+from caravel.serialization.task_state.buffers import is_array
+from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
@@ -26,6 +29,7 @@ class ArgumentSnapshot:
 
     __slots__ = (
         "__weakref__",
+        "arrays",
         "data",
         "error",
         "is_unchanged_input",
@@ -40,6 +44,7 @@ class ArgumentSnapshot:
         self.data = data
         # Dependencies, snapshots and deferred values. None if `data` is from `serialize_value`.
         self.parts = parts
+        self.arrays: Sequence[weakref.ref[Any]] = ()  # The value itself, or those of its parts.
         self.references: ReferenceCollector | None = None
         self.root_sets: tuple[RootSet, ...] = ()  # The code that it and its parts may refer to.
         self.error: Exception | None = None
@@ -103,17 +108,43 @@ _idle_picklers: list[_SnapshotPickler] = []
 
 
 def snapshot_argument(
-    value: object, instance_indices: dict[int, int] | None = None
+    value: object,
+    instance_indices: dict[int, int] | None = None,
+    read_only_arrays: Collection[Any] = (),
 ) -> ArgumentSnapshot:
     """`instance_indices` are those of a `FunctionCapture` that shares objects with `value`."""
     try:
         if instance_indices is None:
             return _take_snapshot(value)
-        return _serialize_argument(value, [_SnapshotPickler(ReferenceCollector(instance_indices))])
+        pickler = _SnapshotPickler(ReferenceCollector(instance_indices))
+        return _serialize_argument(value, [pickler], read_only_arrays)
     except Exception as error:
         snapshot = ArgumentSnapshot(b"", None)
         snapshot.error = error  # Submission raises it, and names the task.
         return snapshot
+
+
+def reconcile_arguments(
+    values: Sequence[Any], arguments: list[Any], capture: FunctionCapture
+) -> None:
+    """Replace those snapshots of `values` that share objects or memory with the rest of a call."""
+    instance_indices, arrays_by_id = capture.instance_indices, {}
+    for index, argument in enumerate(arguments):
+        if type(argument) is ArgumentSnapshot:
+            instances = argument.references.instances if argument.references else {}
+            if instances and not instances.keys().isdisjoint(instance_indices.keys()):
+                argument = arguments[index] = snapshot_argument(values[index], instance_indices)
+            if argument.arrays:
+                arrays = map(operator.call, argument.arrays)
+                arrays_by_id[id(values[index])] = [item for item in arrays if item is not None]
+    if len(arrays_by_id) + bool(capture.arrays_by_owner) > 1:
+        from caravel.serialization.arguments.aliases import find_aliased_arrays
+
+        aliased_arrays = find_aliased_arrays(arrays_by_id, capture.arrays_by_owner)
+        for index, value in enumerate(values) if aliased_arrays else ():
+            if id(value) in aliased_arrays:
+                read_only_arrays = aliased_arrays[id(value)]
+                arguments[index] = snapshot_argument(value, instance_indices, read_only_arrays)
 
 
 def _take_snapshot(value: object) -> ArgumentSnapshot:
@@ -121,11 +152,17 @@ def _take_snapshot(value: object) -> ArgumentSnapshot:
     if previous is not None and previous.monitor is not None and previous.monitor.is_current():
         return previous
     snapshot = _serialize_argument(value, _idle_picklers)
-    if previous is not None and snapshot.data == previous.data and snapshot.parts == previous.parts:
+    if previous is not None and _describe_content(snapshot) == _describe_content(previous):
         lookups = snapshot.references.lookups if snapshot.references else ()
         snapshot.monitor, snapshot.value = ChangeMonitor(StateSnapshot([value], lookups)), value
     _snapshots_by_id[id(value)] = snapshot
     return snapshot
+
+
+def _describe_content(snapshot: ArgumentSnapshot) -> object:
+    """A native object, such as a decision tree, creates new arrays for each of its pickles."""
+    parts = snapshot.parts or ()
+    return snapshot.data, [item.data if type(item) is ArgumentSnapshot else item for item in parts]
 
 
 def _serialize_whole_value(value: object, references: ReferenceCollector) -> ArgumentSnapshot:
@@ -141,7 +178,19 @@ def _serialize_whole_value(value: object, references: ReferenceCollector) -> Arg
     return snapshot
 
 
-def _serialize_argument(value: object, picklers: list[_SnapshotPickler]) -> ArgumentSnapshot:
+def _refuse_writable_map(array: Any) -> None:
+    from caravel.serialization.array_memory import is_writable_map
+
+    if array.flags.writeable and is_writable_map(array):
+        raise SerializationError(
+            "an array is a writable memory map, and a task's writes would not reach its file; "
+            'pass the path and open it in the task, or open it with mode="r"'
+        )
+
+
+def _serialize_argument(
+    value: object, picklers: list[_SnapshotPickler], read_only_arrays: Collection[Any] = ()
+) -> ArgumentSnapshot:
     try:
         pickler = picklers.pop()
     except IndexError:
@@ -149,10 +198,14 @@ def _serialize_argument(value: object, picklers: list[_SnapshotPickler]) -> Argu
     pickler.argument_id = id(value)
     references = pickler.references
     references.argument_type_name = type(value).__name__
-    if pickler.is_shareable(value):
+    if not read_only_arrays and pickler.is_shareable(value):
+        if is_whole_array := is_array(value):
+            _refuse_writable_map(value)
         snapshot = _serialize_whole_value(value, references)
+        snapshot.arrays = [weakref.ref(value)] if is_whole_array else ()
     else:
-        snapshot = ArgumentSnapshot(*pickler.pickle_argument(value))
+        snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, read_only_arrays))
+        snapshot.arrays = [weakref.ref(item) for item in snapshot.parts or () if is_array(item)]
     root_sets: list[RootSet | None] = []
     if not references.is_empty():
         snapshot.references, pickler.references = references, ReferenceCollector()
@@ -168,7 +221,7 @@ def _serialize_argument(value: object, picklers: list[_SnapshotPickler]) -> Argu
             elif type(part) not in DEFERRED_TYPES:
                 parts[index] = _take_snapshot(part)
                 if parts[index].parts is not None:  # It is no longer plain.
-                    return _serialize_argument(value, picklers)
+                    return _serialize_argument(value, picklers, read_only_arrays)
                 root_sets += parts[index].root_sets
     if root_sets:
         snapshot.root_sets = tuple(filter(None, dict.fromkeys(root_sets)))

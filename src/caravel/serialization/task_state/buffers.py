@@ -5,11 +5,16 @@ import mmap
 import pickle
 import sys
 import weakref
+from collections.abc import Iterable
 from typing import Any
 
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, compute_digest
 from caravel.protocol.limits import KIB
-from caravel.serialization.task_state.write_tracking import ProtectedRange, protect_range
+from caravel.serialization.task_state.write_tracking import (
+    ProtectedRange,
+    is_anonymous_range,
+    protect_range,
+)
 
 MIN_TRACKED_SIZE = 128 * KIB
 
@@ -25,6 +30,10 @@ class ArrayMonitor:
         self._edges: list[memoryview] = []  # They share their pages with other objects.
         self._edge_copies: list[bytes] = []
 
+    @functools.cached_property
+    def _is_trackable(self) -> bool:
+        return _is_private(self._array)
+
     def compute_digest(self) -> bytes:
         if (
             self._range is not None
@@ -36,7 +45,7 @@ class ArrayMonitor:
         content = array.ravel("K").view("u1").data if array.nbytes else memoryview(b"")
         protected_range = None
         # An array that is read only once is not worth the protection.
-        if self._digest and array.nbytes >= MIN_TRACKED_SIZE and _is_private(array):
+        if self._digest and array.nbytes >= MIN_TRACKED_SIZE and self._is_trackable:
             address = array.ctypes.data
             start = -address % mmap.PAGESIZE
             stop = array.nbytes - (address + array.nbytes) % mmap.PAGESIZE
@@ -89,11 +98,31 @@ def copy_buffer(buffer: memoryview) -> BufferCopy:
     return _copies.get(digest) or _copies.setdefault(digest, BufferCopy(bytes(buffer)))
 
 
-def _is_private(array: Any) -> bool:
+def find_memory_owner(array: Any) -> Any:
+    """Return the object that keeps the memory of `array` allocated."""
     owner = array
-    while type(owner) is memoryview or (is_array(owner) and owner.base is not None):
-        owner = owner.obj if type(owner) is memoryview else owner.base
-    if type(owner) is mmap.mmap:
-        return bool(array.flags.forc) and owner in private_mappings
+    # `as_strided` and `sliding_window_view` put a `DummyArray` between two arrays.
+    while type(owner) is memoryview or is_array(owner) or type(owner).__name__ == "DummyArray":
+        if (base := owner.obj if type(owner) is memoryview else owner.base) is None:
+            break
+        owner = base
+    return owner
+
+
+def group_by_owner(arrays: Iterable[Any]) -> dict[int, list[Any]]:
+    """Only the arrays of one group can overlap. Its key is the `id` of their memory's owner."""
+    groups: dict[int, list[Any]] = {}
+    for array in arrays:
+        groups.setdefault(id(find_memory_owner(array)), []).append(array)
+    return groups
+
+
+def _is_private(array: Any) -> bool:
+    """Return whether every write to the memory of `array` goes through its own addresses."""
+    if not array.flags.forc:
+        return False
+    owner = find_memory_owner(array)
+    if type(owner) is mmap.mmap and owner in private_mappings:
+        return True
     is_heap = owner.flags.owndata if is_array(owner) else type(owner) in (bytes, bytearray)
-    return bool(array.flags.forc and is_heap)
+    return is_heap or is_anonymous_range(array.ctypes.data, array.ctypes.data + array.nbytes)

@@ -14,7 +14,7 @@ from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SI
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.modules.import_graph import order_imports
 from caravel.serialization.modules.sources import ModuleSource
-from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer
+from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.large_collections import CollectionCopy, StatePickler
@@ -52,6 +52,7 @@ class FunctionCapture:
         self.literals: list[BufferCopy] = []
         self.output_roots: RootSet | None = None  # The code that its result may refer to.
         self.instance_indices: dict[int, int] = {}
+        self.arrays_by_owner: dict[int, list[Any]] = {}
         self.collector = StateCollector((), None)
         self.monitor: ChangeMonitor | None = None
         self._error: Exception | None = None
@@ -116,14 +117,18 @@ class FunctionCapture:
             if name not in sys.modules and any(fnmatchcase(name, item) for item in module_names)
         ]
         self.data = encode_function(stored)
+        self.arrays_by_owner = group_by_owner(pickler.arrays)
         self.output_roots = intern_roots(collector.output_roots)
         self.instance_indices = {key: index for index, key in enumerate(collector.instances)}
 
-    def _pickle_state(self, search: ResourceSearch | None) -> StatePickler:
+    def _pickle_state(self, search: ResourceSearch | None, aliases: Any = None) -> StatePickler:
         roots = [root for root_set in self.root_sets for root in root_set.roots]
         self.collector = StateCollector(roots, search)
         pickler = StatePickler(self.collector, self._shares_collections)
+        pickler.aliases = aliases
         pickler.dump(self.collector.build_payload(self.function))
+        if aliases := pickler.find_aliases():
+            return self._pickle_state(search, aliases)
         return pickler
 
     def _store_buffers(self, buffers: list[memoryview]) -> list[bytes | tuple[int, int, int]]:

@@ -48,11 +48,10 @@ from caravel.serialization.reducers import (
     SINGLE_DISPATCH_CODE,
     get_global_name,
     is_installed,
-    is_process_singleton,
     reduce_empty_cache,
     reduce_single_dispatch,
 )
-from caravel.serialization.task_state import class_state, global_seeds, installed_changes
+from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.frozen_globals import require_unchanged_globals
 from caravel.serialization.task_state.live_state import (
     ABSENT,
@@ -124,7 +123,6 @@ class StateCollector(ReferenceCollector):
         self._assigned_names: set[tuple[int, str]] = set()
         self._namespace_references: dict[int, Call] = {}
         self._called_ids: set[int] = set()
-        self._global_generators: set[object] = set()  # Those that the code draws from.
 
     def build_payload(self, function: object) -> object:
         """Return the object to pickle. `instances` and `generators` are complete when it ends."""
@@ -164,20 +162,7 @@ class StateCollector(ReferenceCollector):
             else:
                 items.append(root)
         is_complete = is_idle and not (items or self._pending_items or self._optional_roots)
-        if is_complete:
-            self._add_seeded_generators()
         return (tuple, ()) if is_complete else (len, ([*items, _Remainder()],))
-
-    def _add_seeded_generators(self) -> None:
-        """Have a draw refused if it relies on the client's seed, and not on the task's own."""
-        names = set[str]().union(*(item.names for item in self.code_paths))
-        if not names.isdisjoint(("rvs", "sample", "train_test_split")):
-            self._global_generators.add(global_seeds.get_numpy_generator())
-        if self._global_generators and names.isdisjoint(("seed", "set_state", "setstate")):
-            self.fingerprints.append(global_seeds.has_numpy_seed)
-            for generator in global_seeds.list_seeded_generators():
-                if generator in self._global_generators:
-                    self._reduce_generator(generator)
 
     def _list_subclasses(self) -> list[type]:
         if not any("__subclasses__" in item.names for item in self.code_paths):
@@ -315,9 +300,6 @@ class StateCollector(ReferenceCollector):
         return [Call(installed_changes.assign_attribute, target, value)]
 
     def _check_library_function(self, value: Any) -> None:
-        is_method = type(value) in (types.MethodType, types.BuiltinMethodType)
-        if is_method and is_process_singleton(value.__self__):
-            self._global_generators.add(value.__self__)
         # A file that a task unpickles may hold instances of any of the user's classes.
         is_function = type(value) in (types.FunctionType, types.BuiltinFunctionType)
         if is_function and _UNPICKLING_FUNCTION.fullmatch(f"{value.__module__}:{value.__name__}"):

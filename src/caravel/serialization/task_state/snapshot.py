@@ -8,22 +8,22 @@ import functools
 import gc
 import itertools
 import operator
-import pickle
 import sys
 import threading
 import types
 from collections.abc import Callable, Collection, Iterable, Sized
 from typing import Any
 
-from caravel.protocol.identifiers import compute_digest
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.classes import has_base_class, is_native_class
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import get_namespace, get_registered_name
-from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
+from caravel.serialization.pickler import Dependency
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed, is_process_singleton
 from caravel.serialization.task_state.buffers import get_array_monitor, is_array
 from caravel.serialization.task_state.live_state import ABSENT
+from caravel.serialization.task_state.native_state import PickleMonitor
+from caravel.serialization.task_state.state_reducers import has_default_pickling
 
 _SKIPPED_TYPES = SCALAR_TYPES | {
     *(range, types.EllipsisType, types.CodeType, types.GenericAlias, types.UnionType),
@@ -37,7 +37,7 @@ _SKIPPED_BASE_CLASSES = frozenset(
     | {("typing", name) for name in ("_Final", "TypeVar", "ParamSpec", "TypeAliasType")}
     | {("pandas", name) for name in ("BlockValuesRefs", "IndexEngine", "SharedEngine")}
     | {("pandas", "BaseMultiIndexCodesEngine"), ("pandas", "BlockPlacement")}
-    | {("pyarrow", "_Weakrefable"), ("shapely", "Geometry"), ("uuid", "UUID")}
+    | {("shapely", "Geometry"), ("uuid", "UUID")}
     | {("pathlib", "PurePath"), ("re", "Pattern"), ("decimal", "Decimal"), ("_struct", "Struct")}
     | {("logging", "Logger"), ("os", "_Environ"), ("weakref", "ReferenceType")}
     | {("_thread", "lock"), ("_thread", "RLock"), ("numba", "Dispatcher")}
@@ -191,13 +191,22 @@ class StateSnapshot(Comparison):
         for namespace in namespaces:
             self.add_references(namespace, min_table_length=1)
         visited_ids = set(skipped_ids)
-        pending = list(roots)
-        for value in pending:
-            if id(value) not in visited_ids and not _is_skipped_type(type(value)):  # type: ignore[arg-type]
-                visited_ids.add(id(value))
-                referents = self._add_object(value)
-                if not all(map(_is_skipped_type, set(map(type, referents)))):
-                    pending += referents
+        self._opaque_objects: list[object] = []  # Neither their references nor a pickle show them.
+        # Each entry has an object, and the nearest one around it that defines its own pickle.
+        pending: list[tuple[Iterable[object], object]] = [(list(roots), None)]
+        monitored_ids = {id(None)}
+        for values, holder in pending:
+            for value in values:
+                if id(value) not in visited_ids and not _is_skipped_type(type(value)):  # type: ignore[arg-type]
+                    visited_ids.add(id(value))
+                    referents = self._add_object(value)
+                    if not all(map(_is_skipped_type, set(map(type, referents)))):
+                        has_hooks = _has_pickling_hooks(type(value))  # type: ignore[arg-type]
+                        pending.append((referents, value if has_hooks else holder))
+            if self._opaque_objects and id(holder) not in monitored_ids:
+                monitored_ids.add(id(holder))
+                self.add_fingerprint(PickleMonitor(holder).compute_fingerprint)
+            self._opaque_objects.clear()
         self.record_references()
 
     def _add_object(self, value: Any) -> list[Any]:
@@ -235,8 +244,14 @@ class StateSnapshot(Comparison):
             referents += value.ravel().tolist() if value.dtype.hasobject else []
         elif _is_traversable_type(value_type):
             referents += self.add_references(value)
+            # It may hold the address of native state as an integer.
+            if _has_pickling_hooks(value_type) and hasattr(value_type, "__del__"):
+                self.add_fingerprint(PickleMonitor(value).compute_fingerprint)
+        elif (monitor := PickleMonitor(value)).is_picklable:
+            self.add_fingerprint(monitor.compute_fingerprint)
         else:
-            self.add_fingerprint(functools.partial(_compute_pickle_fingerprint, value))
+            self._opaque_objects.append(value)
+            self.add_references(value)
         return referents
 
     def _add_function(self, function: types.FunctionType) -> list[Any]:
@@ -255,18 +270,15 @@ def _get_array_type(length: int) -> Any:
     return ctypes.c_void_p * length
 
 
-def _compute_pickle_fingerprint(value: object) -> bytes:
-    try:
-        data = pickle.dumps(value, PICKLE_PROTOCOL)
-    except Exception:
-        return repr(list(map(id, gc.get_referents(value)))).encode()
-    return compute_digest(data)
-
-
 @functools.lru_cache(1024)
 def _is_skipped_type(cls: type) -> bool:
     is_skipped = cls in _SKIPPED_TYPES or issubclass(cls, type | Dependency | UntrackedState)
     return is_skipped or has_base_class(cls, _SKIPPED_BASE_CLASSES)
+
+
+@functools.lru_cache(1024)
+def _has_pickling_hooks(cls: type) -> bool:
+    return not (cls in _TRAVERSABLE_TYPES or has_default_pickling(cls))
 
 
 @functools.lru_cache(1024)

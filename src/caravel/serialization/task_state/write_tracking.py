@@ -16,7 +16,6 @@ import weakref
 if sys.platform == "linux":
     with contextlib.suppress(ImportError):
         import fcntl
-        import resource
 
 _SYSCALL_NUMBERS = {"x86_64": 323, "aarch64": 282}
 _UFFD_USER_MODE_ONLY = 1  # With it, the call needs no privilege.
@@ -39,7 +38,7 @@ class _Tracker:
         self.ranges = weakref.WeakSet["ProtectedRange"]()
         self.lock = threading.Lock()
         self.region = (ctypes.c_uint64 * 3)()
-        self.ioctl, self.get_usage = fcntl.ioctl, resource.getrusage
+        self.ioctl = fcntl.ioctl
         number = _SYSCALL_NUMBERS[os.uname().machine]
         descriptor = ctypes.CDLL(None).syscall(number, os.O_CLOEXEC | _UFFD_USER_MODE_ONLY)
         with open(descriptor, "rb", buffering=0) as file:
@@ -55,7 +54,6 @@ class ProtectedRange:
         self.start, self.stop = start, stop
         self._tracker = tracker
         self._is_written = False
-        self._fault_count = -1
         self._scan_argument = bytearray(
             _SCAN_ARGUMENT.pack(
                 *(_SCAN_ARGUMENT.size, _PM_SCAN_CHECK_WPASYNC, start, stop, 0),
@@ -67,14 +65,12 @@ class ProtectedRange:
         tracker = self._tracker
         if self._is_written or tracker.pid != os.getpid():  # A fork drops the protection.
             return True
-        usage = tracker.get_usage(resource.RUSAGE_SELF)
-        if (fault_count := usage.ru_minflt + usage.ru_majflt) != self._fault_count:
-            try:
-                if tracker.ioctl(tracker.pagemap_descriptor, _PAGEMAP_SCAN, self._scan_argument):
-                    self._is_written = True
-            except OSError:
+        # A discarded page has lost its protection, so the scan reports it too.
+        try:
+            if tracker.ioctl(tracker.pagemap_descriptor, _PAGEMAP_SCAN, self._scan_argument):
                 self._is_written = True
-            self._fault_count = fault_count
+        except OSError:
+            self._is_written = True
         return self._is_written
 
 
@@ -84,6 +80,18 @@ def _get_tracker(pid: int) -> _Tracker | None:
         return _Tracker()
     except Exception:  # Another system, an older kernel or a seccomp filter.
         return None
+
+
+def is_anonymous_range(start: int, stop: int) -> bool:
+    """Return whether the range has no file behind it, and so no other mapping."""
+    if _get_tracker(os.getpid()) is None:
+        return False
+    with open("/proc/self/maps", "rb") as file:
+        for addresses, _, _, _, inode, *_ in map(bytes.split, file):
+            low, high = (int(item, 16) for item in addresses.split(b"-"))
+            if low <= start < high and inode == b"0":
+                start = high
+    return start >= stop
 
 
 def protect_range(start: int, stop: int) -> ProtectedRange | None:

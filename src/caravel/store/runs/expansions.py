@@ -137,7 +137,7 @@ def _convert_graph(
         tasks.append(
             AddedTask(template_indices[key], input_indices, *plan_graph.get_arguments(index))
         )
-    return Expansion(parent_index, tasks), run_indices
+    return Expansion(parent_index, tasks, graph.plan.random_seeds), run_indices
 
 
 def _add_template(run: ActiveRun, template: TaskTemplate, parent: TaskTemplate) -> int:

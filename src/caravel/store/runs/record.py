@@ -92,6 +92,7 @@ class Expansion(Record):
 
     parent_index: int
     tasks: list[AddedTask]
+    random_seeds: bytes = b""  # Those of the returned plan.
 
 
 class ReuseState(Record):

@@ -83,6 +83,7 @@ class ActiveRun:
             None if output is None else output.digest,
             False,
             self.inline_sizes.max_sizes[is_durable],
+            random_seed=graph.get_random_seed(task_index),
         )
         if (faults := record.fault_counts.get(task_index)) or record.declines:
             spec.excluded_worker_ids = self.list_excluded_workers(task_index)

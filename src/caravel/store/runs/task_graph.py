@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Callable, Sequence
 
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.plan import Plan, TaskTemplate, unpack_indices
+from caravel.protocol.plan import Plan, TaskTemplate, build_task_seed, unpack_indices
 from caravel.store.runs.record import AddedTask, Expansion
 
 
@@ -25,6 +25,7 @@ class TaskGraph:
         self._literal_offsets = unpack_indices(plan.literal_offsets)
         self._literal_indices = unpack_indices(plan.literal_indices)
         self._added_tasks: dict[int, AddedTask] = {}
+        self._added_seeds: dict[int, bytes] = {}
         self._changed_successors: dict[int, Sequence[int]] = {}
         # Between the first task of a series of expansions and the last, which computes its value.
         self._result_indices: dict[int, int] = {}
@@ -70,6 +71,12 @@ class TaskGraph:
             blob_ids = [plan.literal_blob_ids[index] for index in self._literal_indices[start:stop]]
         return plan.arguments[offsets[task_index] : offsets[task_index + 1]], blob_ids
 
+    def get_random_seed(self, task_index: int) -> bytes:
+        """The index of an added task depends on the order of commits, so its seed does not."""
+        if task_index in self._added_seeds:
+            return self._added_seeds[task_index]
+        return build_task_seed(self._plan.random_seeds, task_index)
+
     def get_parent_index(self, task_index: int) -> int | None:
         """Return the task that returned the graph with `task_index`."""
         return self._parent_indices.get(task_index)
@@ -84,7 +91,9 @@ class TaskGraph:
         return self._result_indices.get(origin_index, origin_index)
 
     def add_expansion(self, expansion: Expansion) -> None:
-        for task_index, task in enumerate(expansion.tasks, len(self._template_indices)):
+        for position, task in enumerate(expansion.tasks):
+            task_index = len(self._template_indices)
+            self._added_seeds[task_index] = build_task_seed(expansion.random_seeds, position)
             self._template_indices.append(task.template_index)
             self._added_tasks[task_index] = task
             self._parent_indices[task_index] = expansion.parent_index

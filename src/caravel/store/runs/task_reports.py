@@ -37,6 +37,7 @@ def read_task_definitions(
             literal_blob_ids,
             _export_output(record, task_index, graph.get_result_index(task_index), issue_token),
             task_index >= record.plan.task_count,
+            graph.get_random_seed(task_index) if may_read_code else b"",
         )
         page.tasks.append(task)
         page.templates[task.template_index] = graph.get_template(task_index)

@@ -8,7 +8,7 @@ from array import array
 from caravel.protocol import limits
 from caravel.protocol.errors import GraphError, GraphTooLargeError
 from caravel.protocol.identifiers import compute_content_blob_id, is_content_blob
-from caravel.protocol.plan import Plan
+from caravel.protocol.plan import RANDOM_SEEDS_SIZE, Plan
 
 
 def validate_plan(plan: Plan) -> None:
@@ -24,6 +24,7 @@ def validate_plan(plan: Plan) -> None:
     literal_indices = _unpack_field(plan, "literal_indices", len(plan.literal_blob_ids))
     _unpack_offsets(plan, "literal_offsets", len(literal_indices))
     _unpack_offsets(plan, "argument_offsets", len(plan.arguments))
+    _require(len(plan.random_seeds) in (0, RANDOM_SEEDS_SIZE), "random_seeds")
     _validate_edges(plan)
     _validate_blobs(plan)
     for template in plan.templates:

@@ -205,6 +205,9 @@ class ExecutorPool(Generic[ExecutionT]):
             spec.run_id,
             template.requires_isolation,
             [b"" if item.inline_data else item.digest for item in spec.inputs],
+            None,
+            spec.random_seed,
+            {index for index, item in enumerate(spec.inputs) if item.reader_count > 1},
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:

@@ -1,0 +1,188 @@
+"""Arrays whose memory others see too: overlapping views, and writable maps of files.
+
+Imported only by processes that have loaded NumPy. Stored pickles call its public builders by name.
+"""
+
+import gc
+import itertools
+import mmap
+import operator
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+from caravel.serialization.shared_state import shared_state
+from caravel.serialization.task_state.buffers import (
+    find_memory_owner,
+    group_by_owner,
+    private_mappings,
+)
+
+Array = np.ndarray[Any, np.dtype[Any]]
+
+_MAX_PAIRWISE_ARRAY_COUNT = 128
+_MAX_OVERLAP_CANDIDATE_COUNT = 10_000
+# Views that fill less of their range than this are not worth a copy of the whole range.
+_MIN_FILLED_FRACTION = 0.125
+
+
+class _MapContent(bytes):
+    """The content of a writable map. Its arrays are read-only, also in later tasks."""
+
+
+def is_writable_map(array: Any) -> bool:
+    """Return whether a write to `array` would reach a file, or would have before its copy."""
+    if array.base is None:
+        return False
+    owner = find_memory_owner(array)
+    if not isinstance(owner, mmap.mmap):
+        return type(owner) is _MapContent
+    if not array.flags.writeable or owner in private_mappings or "ACCESS_COPY" in repr(owner):
+        return False
+    try:
+        owner.size()
+    except (OSError, ValueError):  # It is anonymous.
+        return False
+    return True
+
+
+def build_map_copy(buffer: Any, dtype: Any, order: Any, *shape: int) -> Array:
+    shared_state.has_read_only_arrays = True
+    return np.ndarray(shape, dtype, _MapContent(buffer), 0, None, order)
+
+
+def build_read_only_view(array: Any) -> Any:
+    shared_state.has_read_only_arrays = True
+    view = array.view()
+    view.flags.writeable = False
+    return view
+
+
+def build_view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any, flag: bool) -> Array:
+    """Return a view of the memory of the contiguous `base`. `flag` is whether it is writable."""
+    view: Array = np.ndarray(shape, dtype, base.ravel("K").view(np.uint8), offset, strides)
+    if not flag:
+        view.flags.writeable = False
+    return view
+
+
+class AliasTable:
+    """The reductions with which the overlapping ones of `arrays` still overlap after a load.
+
+    It identifies an array by its layout, since a reducer may create a new view at each call.
+    """
+
+    def __init__(
+        self,
+        arrays: Iterable[Array],
+        pandas_objects: Iterable[object] = (),
+        read_only_arrays: Iterable[Array] = (),
+        wrap_array: Callable[[Array], object] = operator.methodcaller("view"),
+    ) -> None:
+        """`wrap_array` returns another object that loads as a copy of an array."""
+        self._wrap_array = wrap_array
+        self._read_only_ids = set(map(id, read_only_arrays))
+        self._reductions: dict[object, tuple[Any, ...]] = {}
+        self._arrays = list(arrays)  # Keeps their addresses in use.
+        self._independent_ids: set[int] = set()
+        if groups := list(find_overlapping_groups(self._arrays)):
+            self._independent_ids = _list_pandas_array_ids(pandas_objects)
+        for group in groups:
+            members = [item for item in group if id(item) not in self._independent_ids]
+            for subgroup in find_overlapping_groups(members):
+                self._add_group(subgroup)
+        for array in read_only_arrays:
+            self._add_read_only_array(array)
+
+    def __bool__(self) -> bool:
+        return bool(self._reductions)
+
+    def find_reduction(self, array: Any) -> tuple[Any, ...] | None:
+        if not isinstance(array, np.ndarray) or id(array) in self._independent_ids:
+            return None
+        return self._reductions.get(_get_layout(array))
+
+    def _add_read_only_array(self, array: Array) -> None:
+        self._independent_ids.add(id(substitute := self._wrap_array(array)))
+        self._reductions[_get_layout(array)] = build_read_only_view, (substitute,)
+
+    def _add_group(self, group: list[Array]) -> None:
+        bounds = list(map(_get_bounds, group))
+        start, stop = min(bounds)[0], max(item[1] for item in bounds)
+        is_sparse = sum(item.nbytes for item in group) < (stop - start) * _MIN_FILLED_FRACTION
+        if is_sparse or any(
+            type(item) is not np.ndarray or id(item) in self._read_only_ids for item in group
+        ):
+            for item in group:
+                self._add_read_only_array(item)
+            return
+        bases = (
+            item
+            for item in group
+            if item.nbytes == stop - start and item.flags.forc and item.dtype.names is None
+        )
+        existing_base = next((item for item in bases if item.flags.writeable), None)
+        # A new base has zeros in its gaps, where the original may have unrelated data.
+        base = np.zeros(stop - start, np.uint8) if existing_base is None else existing_base
+        self._independent_ids.add(id(base))
+        for item in group:
+            layout = item.ctypes.data - start, item.dtype, item.shape, item.strides
+            if existing_base is None:
+                build_view(base, *layout, True)[...] = item
+            self._reductions[_get_layout(item)] = build_view, (base, *layout, item.flags.writeable)
+
+
+def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
+    """Yield the groups in which a write through one array may change another."""
+    for views in group_by_owner(arrays).values():
+        if len(views) < 2:
+            continue
+        entries = [
+            (*_get_bounds(item), index, item)
+            for index, item in enumerate(views)
+            if item.nbytes and not item.dtype.hasobject and not is_writable_map(item)
+        ]
+        groups: list[list[Any]] = []
+        group_stop = 0
+        for start, stop, _, array in sorted(entries):
+            if start >= group_stop:
+                groups.append([])
+            groups[-1].append(array)
+            group_stop = max(group_stop, stop)
+        for group in groups:
+            pairs = itertools.combinations(group, 2)
+            if any(item.flags.writeable for item in group) and (
+                len(group) > _MAX_PAIRWISE_ARRAY_COUNT or any(itertools.starmap(may_overlap, pairs))
+            ):
+                yield group
+
+
+def may_overlap(first: Any, second: Any) -> bool:
+    """The bounds of two columns intersect, but their items do not."""
+    return np.may_share_memory(first, second, _MAX_OVERLAP_CANDIDATE_COUNT)  # type: ignore[arg-type]
+
+
+def _get_layout(array: Array) -> object:
+    address, is_read_only = array.__array_interface__["data"]
+    return type(array), address, is_read_only, array.dtype, array.shape, array.strides
+
+
+def _get_bounds(array: Array) -> tuple[int, int]:
+    extents = [(size - 1) * step for size, step in zip(array.shape, array.strides, strict=True)]
+    start = array.ctypes.data + sum(extent for extent in extents if extent < 0)
+    return start, start + sum(map(abs, extents)) + array.itemsize
+
+
+def _list_pandas_array_ids(pandas_objects: Iterable[object]) -> set[int]:
+    """pandas copies shared memory before a write, and its pickles omit who shares it."""
+    array_ids, visited_ids, pending = set(), set(), list(pandas_objects)
+    for value in pending:
+        if isinstance(value, np.ndarray):
+            array_ids.add(id(value))
+        elif id(value) not in visited_ids and (
+            type(value) in (dict, list, tuple) or str(type(value).__module__).startswith("pandas")
+        ):
+            visited_ids.add(id(value))
+            pending += gc.get_referents(value)
+    return array_ids

@@ -1,0 +1,63 @@
+"""Refuses a task's change to a value if a direct call would have shown that change to others.
+
+The checks are at run time, because most tasks only read such a value: many fitted models hold an
+unused random generator.
+"""
+
+import contextlib
+import pickle
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+from caravel.protocol.errors import SerializationError, SharedGeneratorError
+
+
+class _SharedState(threading.local):
+    """What the running task has loaded."""
+
+    def __init__(self) -> None:
+        self.generators: dict[int, object] = {}  # By `id`, those of which other tasks have a copy.
+        self.has_read_only_arrays = False  # It stays set, since a function's state is cached.
+
+
+shared_state = _SharedState()
+
+
+@contextlib.contextmanager
+def isolate_shared_state() -> Iterator[None]:
+    """Enclose a task that runs in a client, or inside another task."""
+    outer_generators, shared_state.generators = shared_state.generators, {}
+    try:
+        yield
+    finally:
+        shared_state.generators = outer_generators
+
+
+def call_with_checks(
+    function: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
+) -> Any:
+    generators = list(shared_state.generators.values())
+    initial_states = list(map(serialize_generator_state, generators))
+    try:
+        result = function(*args, **kwargs)
+    except ValueError as error:
+        if not shared_state.has_read_only_arrays or "read-only" not in str(error):
+            raise
+        raise SerializationError(
+            f"{error}: an array is read-only if it is a copy of a writable memory map, or shares "
+            "its memory with another argument or a global, since a write would not reach those; "
+            "write to array.copy(), or pass the map's path and open it in the task"
+        ) from error
+    for generator, initial_state in zip(generators, initial_states, strict=True):
+        if serialize_generator_state(generator) != initial_state:
+            raise SharedGeneratorError(
+                f"the task drew from a {type(generator).__name__} of which other tasks have a "
+                "copy, so they would draw the same numbers; pass each task its own seed, or one "
+                "generator of rng.spawn(task_count)"
+            )
+    return result
+
+
+def serialize_generator_state(generator: object) -> bytes:
+    return pickle.dumps(generator.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:])
