@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from caravel.configuration.cluster_file import ObjectStorageConfig
     from caravel.graph.nodes import Node, reduce, task
     from caravel.graph.sequential import run_sequential
+    from caravel.graph.setup_functions import setup
     from caravel.protocol.client_messages import (
         RunFailure,
         RunInfo,
@@ -86,6 +87,7 @@ __all__ = [
     "connect_async",
     "reduce",
     "run_sequential",
+    "setup",
     "task",
     "write_atomically",
 ]
@@ -110,6 +112,7 @@ _MODULE_NAMES = {
     "connect_async": "caravel.client.async_client",
     "reduce": "caravel.graph.nodes",
     "run_sequential": "caravel.graph.sequential",
+    "setup": "caravel.graph.setup_functions",
     "task": "caravel.graph.nodes",
     "write_atomically": "caravel.atomic_files",
 }

@@ -11,6 +11,7 @@ from tests.programs import read_programs, run_program, run_python, write_program
 from tests.programs.generator import generate_program
 
 PROGRAMS = read_programs("configuration.txt") | read_programs("installed_state.txt")
+PROGRAMS |= read_programs("local_modules.txt")
 
 
 @pytest.fixture(scope="module")

@@ -77,7 +77,7 @@ def merge(values):
     return [total, str(decimal.Decimal(1) / 3)]
 """
 MAIN_SOURCE = """
-import json, sys
+import json, sys, late
 def create_transform():
     def transform(x):
         import late

@@ -306,7 +306,8 @@ def test_traceback_names_the_script_and_an_exception_class_that_the_reader_lacks
     run_id = run_script(cluster, tmp_path, source, modules)
     with pytest.raises(caravel.RunFailedError, match="TileError: tile 7 is") as error_info:
         client.get_run(run_id).result(timeout=120)
-    assert error_info.value.__cause__ is None
+    assert type(error_info.value.__cause__).__name__ == "TileError"
+    assert "tile_errors" not in sys.modules
     assert f'File "{tmp_path / "script.py"}"' in str(error_info.value)
     assert 'raise TileError("tile 7 is truncated")' in str(error_info.value)
 

@@ -1,45 +1,8 @@
 """Which edits change the digests that `reuse` compares."""
 
 import pickle
-import zlib
 
-import pytest
-
-from caravel.serialization.identity.modules import hash_modules
 from caravel.serialization.identity.pickles import PickleHasher
-from caravel.serialization.modules.stored_environment import ShippedModule
-
-HOOK = "def hook():\n    return 1\n"
-
-
-@pytest.mark.parametrize(
-    ("source", "is_affected"),
-    [
-        (HOOK, False),
-        ("LIMITS = {'low': -1}", False),
-        ("from caravel import task\n@task(retries=0)\n" + HOOK, False),
-        ("@dataclasses.dataclass\nclass Window:\n    row: int = 1", False),
-        (HOOK + "logger = logging.getLogger(__name__)", False),
-        (HOOK + "if __name__ == '__main__':\n    hook()", False),
-        (HOOK + "def used():\n    return hook()", True),
-        (HOOK + "def setup():\n    library.LIMIT = hook()\nsetup()", True),
-        (HOOK + "library.register('steps:hook')", True),
-        (HOOK + "library.scan(__name__)", True),
-        (HOOK + "import steps as plugins\nlibrary.scan(plugins)", True),
-        (HOOK + "library.HOOKS.update(globals())", True),
-        ("@library.register\n" + HOOK, True),
-        ("from library import task\n@task\n" + HOOK, True),
-        ("def other(limit=library.set_limit(1)):\n    pass", True),
-        ("class Driver(library.Plugin):\n    limit = 1", True),
-        ("def __getattr__(name):\n    return 1", True),
-    ],
-)
-def test_edit_counts_only_if_a_function_or_a_top_level_can_reach_it(source, is_affected):
-    def hash_source(text):
-        module = ShippedModule(b"steps.py", None, b"", zlib.compress(text.encode()))
-        return hash_modules({"steps": module}, [], {"used"}, []).digest
-
-    assert (hash_source(source) != hash_source(source.replace("1", "2"))) == is_affected
 
 
 def hash_value(value):

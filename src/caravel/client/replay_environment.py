@@ -1,21 +1,21 @@
 """Applies a run's modules and context to the user's process, for the time of one replayed task."""
 
 import contextlib
-import importlib.abc
-import importlib.machinery
+import importlib
 import os
 import pickle
 import sys
 import time
 import types
-import zlib
 from collections.abc import Iterator, Mapping
 
+from caravel.executor.environment import Environment
 from caravel.serialization.context.library_options import OptionSnapshot
 from caravel.serialization.context.option_table import OPTION_TABLE
 from caravel.serialization.context.time_zone import apply_time_zone, capture_time_zone
-from caravel.serialization.modules.locations import SCRIPT_NAMES
-from caravel.serialization.modules.stored_environment import EnvironmentSpec, ShippedModule
+from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace
+from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.stored_environment import EnvironmentSpec, StoredSetup
 
 # A write through `os.environ` would count as the user's own, and travel with later runs.
 _process_variables: dict[bytes, bytes] = vars(os.environ)["_data"]
@@ -25,8 +25,12 @@ _process_variables: dict[bytes, bytes] = vars(os.environ)["_data"]
 def enter_environment(spec: EnvironmentSpec) -> Iterator[None]:
     context = spec.context
     with contextlib.ExitStack() as stack:
-        sys.meta_path.append(finder := _ShippedModuleFinder(spec.modules))
-        stack.callback(sys.meta_path.remove, finder)
+        # It serves the modules that this process has not imported, and only during the task.
+        sys.meta_path.insert(0, environment := Environment(spec))
+        stack.callback(sys.meta_path.remove, environment)
+        setup_module_names = {name for item in spec.setups for name in item.module_names}
+        for name in spec.modules.keys() - sys.modules.keys() - setup_module_names:
+            stack.callback(_remove_module, name)
         for name in set(SCRIPT_NAMES) - sys.modules.keys():
             sys.modules[name] = types.ModuleType(name)
             stack.callback(sys.modules.pop, name)
@@ -44,7 +48,21 @@ def enter_environment(spec: EnvironmentSpec) -> Iterator[None]:
         for name, data in context.library_options:
             if name in sys.modules:
                 OPTION_TABLE[name].write(sys.modules[name], pickle.loads(data))
+        _run_missing_setups(environment, spec)
         yield
+
+
+def _remove_module(name: str) -> None:
+    parent_name, _, child_name = name.rpartition(".")
+    sys.modules.pop(name, None)
+    get_namespace(sys.modules.get(parent_name)).pop(child_name, None)
+
+
+def _run_missing_setups(environment: Environment, spec: EnvironmentSpec) -> None:
+    own_names = [item.name for item in setups.entries.values() if isinstance(item, StoredSetup)]
+    for setup in spec.setups:
+        if setup.name not in own_names:
+            environment.run_setup(setup)
 
 
 def _replace_variables(variables: Mapping[bytes, bytes | None]) -> None:
@@ -56,32 +74,3 @@ def _replace_variables(variables: Mapping[bytes, bytes | None]) -> None:
             os.putenv(name, value)
             _process_variables[name] = value
     time.tzset()
-
-
-class _ShippedModuleFinder:
-    """Supplies the run's local modules that this process cannot import by itself."""
-
-    def __init__(self, modules: dict[str, ShippedModule]) -> None:
-        self._modules = modules
-
-    def find_spec(
-        self, name: str, path: object = None, target: object = None
-    ) -> importlib.machinery.ModuleSpec | None:
-        if (module := self._modules.get(name)) is None:
-            return None
-        loader, is_package = _ShippedModuleLoader(module), module.search_paths is not None
-        origin = loader.get_filename(name)
-        spec = importlib.machinery.ModuleSpec(name, loader, origin=origin, is_package=is_package)
-        spec.has_location = module.file_path is not None
-        return spec
-
-
-class _ShippedModuleLoader(importlib.abc.SourceLoader):
-    def __init__(self, module: ShippedModule) -> None:
-        self._module = module
-
-    def get_filename(self, fullname: str) -> str:
-        return os.fsdecode(self._module.file_path or fullname)
-
-    def get_data(self, path: str) -> bytes:
-        return zlib.decompress(self._module.compressed_source)

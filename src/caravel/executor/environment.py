@@ -1,9 +1,8 @@
-"""Imports the local modules of the one environment that an executor serves."""
+"""Provides the local modules of one environment. They are empty until a function is loaded."""
 
-import contextlib
+import functools
 import importlib.machinery
 import importlib.util
-import marshal
 import os
 import sys
 import traceback
@@ -13,35 +12,54 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from caravel.executor.file_protection import FileProtection
-from caravel.executor.global_generators import swap_generator_states
-from caravel.executor.library_writes import RepeatedWriteError
 from caravel.executor.package_files import iterate_distributions, map_package_directories
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.classes import add_copied_classes, load_classes
+from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.generators import generator_tracker
 from caravel.serialization.modules.locations import SCRIPT_NAMES, shipped_module_names
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import (
+    ENVIRONMENT_VERSION,
     EnvironmentSpec,
+    StoredSetup,
     initializing_module_names,
 )
-from caravel.serialization.modules.value_merge import assign_globals, assign_objects
-from caravel.serialization.values import deserialize_value
+from caravel.serialization.task_state.live_state import get_active_state
+from caravel.serialization.task_state.private_function import PrivateFunction
+
+
+class _RefusingLoader:
+    """Its error is no `ImportError`, which a task may take for a missing optional module."""
+
+    def create_module(self, spec: importlib.machinery.ModuleSpec) -> None:
+        """Select the default module type."""
+
+    def exec_module(self, module: types.ModuleType) -> None:
+        frames = [item for item in traceback.extract_stack() if is_user_file(item.filename)]
+        location = f"{frames[-1].filename}:{frames[-1].lineno}" if frames else "a task"
+        raise SerializationError(
+            f"{location} imports the local module {module.__name__!r}, whose top level workers "
+            "do not run; import it before bind, and with an import statement in the task, or "
+            "else in a caravel.setup function"
+        )
 
 
 class Environment:
     """The finder and loader of the modules of an `EnvironmentSpec`."""
 
     def __init__(self, spec: EnvironmentSpec) -> None:
-        self.import_count = 0
-        self._is_repeating_imports = False
-        self._file_protection = FileProtection(self)
+        self.import_count = 0  # Of the top levels that have run.
         self._spec = spec
+        self._directories: dict[bytes, bytes] = {}
+        self._setup_module_names = {name for item in spec.setups for name in item.module_names}
+        self._unimported_names: list[str] = []
+        self._hidden_modules: dict[str, types.ModuleType] = {}
+
+    def install_modules(self) -> None:
+        """Bind this process to the environment for good. No user code runs."""
+        spec = self._spec
         self._directories = map_package_directories(spec)
-        self._task_module_names: list[str] = []  # Imported by tasks, and not by the client.
-        self._has_missing_package = False
-        self._error: Exception | None = None  # It propagates through the importing modules.
-        self._generator_states: list[Any] | None = None
         package_names = {name.partition(".")[0] for name in spec.modules}
         # Iterating over `sys.modules` would copy the inherited page of each name.
         if any(name in sys.modules for name in package_names):
@@ -49,6 +67,8 @@ class Environment:
                 del sys.modules[name]
         sys.meta_path.insert(0, self)
         shipped_module_names.update(spec.modules)
+        setups.module_names.update(self._setup_module_names)
+        setups.entries.update(enumerate(spec.setups))
         # They serve spawned children. Here a module's file would lack the client's values.
         paths = [path for path in map(os.fsdecode, spec.search_paths) if path not in sys.path]
         sys.path += paths
@@ -59,36 +79,46 @@ class Environment:
 
     def load_version_1_state(self) -> None:
         if (spec := self._spec.version_1) is not None:
+            from caravel.executor.earlier_releases import assign_version_1_objects
+
             add_copied_classes(classes := load_classes(spec.class_definitions))
             self._classes = classes
-            if spec.module_objects is not None:
-                assign_objects(spec.module_objects)
+            assign_version_1_objects(spec)
             generators = generator_tracker.take_generators()
             generator_tracker.run_generators = [generator for _, generator in generators]
 
-    @contextlib.contextmanager
-    def repeat_imports(self) -> Iterator[None]:
-        """The client has made the imports of this block too, and its values replace theirs."""
-        self._is_repeating_imports = is_repeating = not self._spec.version_1
+    def run_setup(self, setup: StoredSetup) -> None:
+        """Its globals stay assigned, since it may have given its functions to a library."""
+        function = PrivateFunction(setup.function)
+        function.buffer_loaders = [functools.partial(bytearray, item) for item in setup.literals]
+        initializing_module_names.add(setup.name[0])
         try:
-            with (
-                self._file_protection.protect_files() if is_repeating else contextlib.nullcontext()
-            ):
-                yield
+            function.import_modules()
+            if setup.name not in setups.called_names:
+                self.hide_modules(function.unimported_names)
+                function.prepare_call()()
+                get_active_state().keep_assignments()
         finally:
-            self._is_repeating_imports = False
+            initializing_module_names.discard(setup.name[0])
+        setups.record_values(dict(setup.assigned_names))
 
-    def remove_task_modules(self) -> None:
-        """The top level of a module that a task has imported saw that task's state."""
-        while self._task_module_names:
-            parent_name, _, child_name = (name := self._task_module_names.pop()).rpartition(".")
-            sys.modules.pop(name, None)
-            getattr(sys.modules.get(parent_name), "__dict__", {}).pop(child_name, None)
+    def hide_modules(self, unimported_names: list[str]) -> None:
+        """The next function has no values for these modules, though a later one may have."""
+        if unimported_names != self._unimported_names and self._spec.version == ENVIRONMENT_VERSION:
+            sys.modules.update(self._hidden_modules)
+            self._unimported_names = unimported_names
+            names = sys.modules.keys() & set(unimported_names) - self._setup_module_names
+            self._hidden_modules = {name: sys.modules.pop(name) for name in names}
 
     def find_spec(
-        self, name: str, path: object = None, target: object = None
+        self, name: str, path: Any = None, target: Any = None
     ) -> importlib.machinery.ModuleSpec | None:
-        if (module := self._spec.modules.get(name)) is None:
+        module = self._spec.modules.get(name)
+        if name not in self._setup_module_names and self._is_refused(name, path):
+            return importlib.machinery.ModuleSpec(name, _RefusingLoader())  # type: ignore[arg-type]
+        if module is not None and target is not None:
+            _RefusingLoader().exec_module(target)  # A reload would keep the client's values.
+        if module is None:
             return None
         spec = importlib.machinery.ModuleSpec(
             name,
@@ -100,6 +130,13 @@ class Environment:
             spec.submodule_search_locations = list(map(self._map_path, module.search_paths))
         return spec
 
+    def _is_refused(self, name: str, path: Any) -> bool:
+        if name in self._spec.modules:
+            return name in self._unimported_names
+        is_submodule = name.rpartition(".")[0] in self._spec.modules
+        has_file = is_submodule and importlib.machinery.PathFinder.find_spec(name, path) is not None
+        return has_file or name in self._spec.unsent_module_names
+
     def _map_path(self, path: bytes) -> str:
         for client_directory, directory in self._directories.items():
             if (path + b"/").startswith(client_directory + b"/"):
@@ -110,50 +147,21 @@ class Environment:
         """Select the default module type."""
 
     def exec_module(self, module: types.ModuleType) -> None:
-        """A module's seed applies to later imports, and not to a task that imports it."""
-        bytecode = zlib.decompress(self._spec.modules[module.__name__].compressed_bytecode)
-        if initializing_module_names or self._spec.version_1 is None:
-            return self._initialize_module(module, bytecode)
-        task_states = swap_generator_states(self._generator_states)
-        try:
-            self._initialize_module(module, bytecode)
-        finally:
-            self._generator_states = swap_generator_states(task_states)
-
-    def _initialize_module(self, module: types.ModuleType, bytecode: bytes) -> None:
+        name, spec = module.__name__, self._spec
+        if spec.version == ENVIRONMENT_VERSION and name not in self._setup_module_names:
+            return
         self.import_count += 1
-        self._file_protection.install_hook_for(bytecode)
-        initializing_module_names.add(name := module.__name__)
+        initializing_module_names.add(name)
         try:
-            exec(marshal.loads(bytecode) if bytecode else "", vars(module))
+            if spec.version == ENVIRONMENT_VERSION:
+                path = vars(module).get("__file__", name)
+                exec(compile(self.get_source(name), path, "exec", dont_inherit=True), vars(module))
+            else:
+                from caravel.executor.earlier_releases import run_top_level
+
+                run_top_level(module, self.get_source(name), spec.version_1)
         finally:
             initializing_module_names.discard(name)
-        if (spec := self._spec.version_1) is not None:
-            if values := spec.module_values.get(name):
-                assign_globals(vars(module), deserialize_value(values))
-            for deleted_name in spec.deleted_names.get(name, ()):
-                vars(module).pop(deleted_name, None)
-        elif not self._is_repeating_imports:
-            self._task_module_names.append(name)
-
-    def skip_statement(self, is_configuration: bool) -> None:
-        """Handle the exception of a top-level statement. `TopLevel` compiles in this call."""
-        error, frame = sys.exception(), sys._getframe(1)
-        assert error is not None
-        if not self._is_repeating_imports or error is self._error or type(error) is MemoryError:
-            raise error
-        self._file_protection.trace_library_calls()
-        self._has_missing_package |= isinstance(error, ImportError)
-        cause = "".join(traceback.format_exception_only(error)).strip()
-        text = f"{frame.f_code.co_filename}:{frame.f_lineno} fails on this worker ({cause:.500})"
-        # A package that this worker lacks needs no configuration.
-        is_unneeded = self._has_missing_package and isinstance(error, NameError)
-        if is_configuration and not (is_unneeded or isinstance(error, RepeatedWriteError)):
-            self._error = SerializationError(
-                f"{text}, and may configure an installed package; move it into a function"
-            )
-            raise self._error from error
-        print(f"caravel: {text}; the task uses the client's values", file=sys.stderr)
 
     def get_source(self, name: str) -> str:
         """Supply the lines of tracebacks."""

@@ -14,7 +14,11 @@ from caravel.protocol.executor_messages import DataSource, FunctionCode, Functio
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.activation import ActiveContext
-from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
+from caravel.serialization.modules.stored_environment import (
+    EnvironmentSpec,
+    StoredSetup,
+    decode_environment,
+)
 from caravel.serialization.task_state.buffers import private_mappings
 from caravel.serialization.task_state.private_function import PrivateFunction
 
@@ -41,6 +45,7 @@ class FunctionCache:
         self._user_key = b""
         self._environment_data: bytes | None = None
         self._environment: Environment | None = None
+        self._pending_setups: list[StoredSetup] = []
         self._functions: dict[BlobId, PrivateFunction] = {}
         self._run_ids: dict[BlobId, RunId] = {}  # Of each function's last call.
         self._buffer_files = weakref.WeakValueDictionary[BlobId, _BufferFile]()
@@ -65,8 +70,10 @@ class FunctionCache:
         environment = self._environment or self._load_environment()
         assert self.context is not None
         self.context.prepare_task()
-        environment.remove_task_modules()
+        if self._pending_setups:
+            self._run_setups(environment, self.context)
         function = self._functions[function_id]
+        environment.hide_modules(function.unimported_names)
         if (previous_run_id := self._run_ids.get(function_id)) != run_id:
             if previous_run_id is None:
                 self._load_requirements(function, literals, environment, self.context)
@@ -80,11 +87,20 @@ class FunctionCache:
         self.context = self.context or ActiveContext(spec.context)
         self.environment_spec, running_task.capture_context = spec, self.context.capture_context
         environment = Environment(spec)
+        environment.install_modules()
         environment.load_version_1_state()
+        self._pending_setups = list(spec.setups)
         if environment.import_count:
             self.context.keep_changes()
         self._environment, self._environment_data = environment, None
         return environment
+
+    def _run_setups(self, environment: Environment, context: ActiveContext) -> None:
+        """A setup function that fails runs again for the next task."""
+        while self._pending_setups:
+            environment.run_setup(self._pending_setups[0])
+            del self._pending_setups[0]
+        context.keep_changes()
 
     def _load_requirements(
         self,
@@ -99,8 +115,7 @@ class FunctionCache:
             for item in zip(function.literal_blob_ids, sources, strict=True)
         ]
         import_count = environment.import_count
-        with environment.repeat_imports():
-            function.import_modules()
+        function.import_modules()
         if environment.import_count != import_count:
             context.keep_changes()
 

@@ -29,7 +29,6 @@ from caravel.graph.traversal import (
     serialize_to_bytes,
 )
 from caravel.protocol import limits
-from caravel.protocol.code_limits import MAX_RESULT_CLASSES_SIZE
 from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
@@ -38,7 +37,8 @@ from caravel.serialization.classes import register_class
 from caravel.serialization.context.capture import get_extended_context, override_variables
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.stored_environment import serialize_environment
-from caravel.serialization.pickler import is_class_pickled_by_value, serialize_classes
+from caravel.serialization.pickler import is_class_pickled_by_value
+from caravel.serialization.result_classes import serialize_classes
 from caravel.serialization.task_state.references import ReferenceCollector
 
 _ARRAY_MODULE_NAME = b"caravel.serialization.arrays"
@@ -225,12 +225,7 @@ def _serialize_result_classes(classes: list[type]) -> tuple[list[str], bytes]:
     """Return the tokens and definitions of those `classes` that a reader could not import."""
     if not (classes := list(filter(is_class_pickled_by_value, classes))):
         return [], b""
-    try:
-        definitions = serialize_classes(classes)
-    except Exception:  # Tasks do not need them, and a reader without the classes gets an error.
-        definitions = b""
-    is_small = len(definitions) <= MAX_RESULT_CLASSES_SIZE
-    return list(map(register_class, classes)), definitions if is_small else b""
+    return list(map(register_class, classes)), serialize_classes(classes)
 
 
 def _build_templates(

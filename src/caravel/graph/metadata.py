@@ -12,7 +12,7 @@ import msgspec
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.structs import Record
 from caravel.protocol.versions import remove_format_version
-from caravel.serialization.classes import import_classes, resolve_class
+from caravel.serialization.classes import import_classes, resolve_global_class
 from caravel.serialization.values import deserialize_value
 
 _FORMAT_VERSION = 1
@@ -51,8 +51,8 @@ def list_run_classes(metadata: bytes) -> list[type]:
     import_run_classes(metadata)
     decoded, classes = _decode_metadata(metadata), []
     for token in decoded.class_tokens:
-        with contextlib.suppress(SerializationError):
-            classes.append(resolve_class(token))
+        with contextlib.suppress(SerializationError, ImportError, AttributeError):
+            classes.append(resolve_global_class(token))
     for name in decoded.local_class_names:
         with contextlib.suppress(ImportError, AttributeError):
             classes.append(pkgutil.resolve_name(name))

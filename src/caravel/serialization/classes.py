@@ -1,4 +1,4 @@
-"""Identifies by token the classes that cannot be imported, such as those of a script or notebook.
+"""Identifies by token the classes that workers cannot import: those of scripts and local modules.
 
 A function's state carries their definitions, and arguments and outputs carry only tokens. So an
 output's bytes do not depend on the state of a class. The exception is a class that a task defines
@@ -11,6 +11,7 @@ import functools
 import io
 import itertools
 import pickle
+import pkgutil
 import sys
 import threading
 import types
@@ -23,7 +24,12 @@ from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    ModuleKind,
+    get_module_kind,
+    get_namespace,
+)
 
 HEAP_TYPE_FLAG = 1 << 9
 TASK_TOKEN_SUFFIX = "-task"
@@ -32,6 +38,7 @@ _NATIVE_TYPE_FLAGS = 1 << 7 | 1 << 8  # Py_TPFLAGS_DISALLOW_INSTANTIATION and _I
 _tokens_by_class: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
 _classes_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 _copied_classes = weakref.WeakSet[type]()  # Those that an executor has created from definitions.
+_definitions_by_token: dict[str, bytes] = {}  # Of the runs whose results this process reads.
 _registration_lock = threading.Lock()
 # The classes that were created from outputs. Each keeps its token in later outputs and graphs.
 loaded_class_tokens = weakref.WeakKeyDictionary[type, str]()
@@ -70,7 +77,9 @@ def register_class(cls: type) -> str:
         if type(item) is types.FunctionType
     ]
     definition = repr((cls.__qualname__, describe_class_layout(cls), methods))
-    prefix = f"{cls.__name__}-{compute_digest(definition.encode()).hex()[:16]}"
+    is_local = get_module_kind(cls.__module__) is ModuleKind.LOCAL
+    class_name = f"{cls.__module__}:{cls.__qualname__}" if is_local else cls.__name__
+    prefix = f"{class_name}-{compute_digest(definition.encode()).hex()[:16]}"
     with _registration_lock:
         tokens = (f"{prefix}-{index}" for index in itertools.count())
         token = next(item for item in tokens if item not in _classes_by_token)
@@ -156,12 +165,33 @@ def has_base_class(cls: type, class_names: frozenset[tuple[str, str]]) -> bool:
 
 
 def resolve_class(token: str) -> type:
+    if token not in _classes_by_token and token in _definitions_by_token:
+        for item_token, item in _load_and_retain_classes(_definitions_by_token[token]).items():
+            _classes_by_token.setdefault(item_token, item)
+            _tokens_by_class.setdefault(item, item_token)
     cls = _classes_by_token.get(token)
     if cls is None:
         raise SerializationError(
-            f"class {token!r} is not defined; read the result in the script that defines it"
+            f"class {token!r} is not defined; read the result in a process that defines it"
         )
     return cls
+
+
+def resolve_global_class(token: str) -> type:
+    """Prefer the class of that name in an imported module. Stored pickles call this."""
+    name = token.rsplit("-", 2)[0]
+    module_name, separator, qualified_name = name.partition(":")
+    with contextlib.suppress(AttributeError):
+        first_name, *names = qualified_name.split(".")
+        outer_class = get_namespace(sys.modules.get(module_name)).get(first_name)
+        if isinstance(cls := functools.reduce(getattr, names, outer_class), type):
+            return cls
+    try:
+        return resolve_class(token)
+    except Exception:  # The run may lack the definition, or this process one of its packages.
+        if not separator:
+            raise
+        return pkgutil.resolve_name(name)  # type: ignore[no-any-return]
 
 
 def load_classes(definitions: bytes) -> dict[str, type]:
@@ -180,9 +210,7 @@ def import_classes(tokens: list[str], definitions: bytes) -> None:
         # Another process of the same script has an equal class of its own.
         if isinstance(cls := getattr(sys.modules["__main__"], token.partition("-")[0], None), type):
             register_class(cls)
-    if not all(token in _classes_by_token for token in tokens):
-        for token, cls in _load_and_retain_classes(definitions).items():
-            _classes_by_token.setdefault(token, cls)
+    _definitions_by_token.update(dict.fromkeys(tokens, definitions))
 
 
 _load_and_retain_classes = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(load_classes)

@@ -5,7 +5,7 @@ import enum
 import io
 import sys
 import types
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any, Protocol
 
 import cloudpickle
@@ -17,11 +17,16 @@ from caravel.serialization.classes import (
     create_empty_class,
     get_copied_class_token,
     get_task_class_token,
-    register_class,
     resolve_class,
+    resolve_global_class,
 )
 from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
-from caravel.serialization.modules.locations import SCRIPT_NAMES
+from caravel.serialization.modules.locations import (
+    SCRIPT_NAMES,
+    ModuleKind,
+    get_module_kind,
+)
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import (
     OUTPUT_REDUCERS_BY_TYPE_NAME,
     REDUCERS,
@@ -33,7 +38,6 @@ from caravel.serialization.reducers import (
 )
 from caravel.serialization.task_classes import fill_task_class, load_task_class
 from caravel.serialization.task_state.sentinels import loaded_sentinels, reduce_loaded_sentinel
-from caravel.serialization.task_state.state_reducers import find_state_reducer
 
 PICKLE_PROTOCOL = 5
 
@@ -98,8 +102,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_class(self, cls: type) -> Any:
         if (token := get_task_class_token(cls)) is None:
             if (token := get_copied_class_token(cls)) is not None:
-                return resolve_class, (token,)
-            if not is_class_pickled_by_value(cls):
+                return reduce_class_reference(cls, token)
+            if _is_importable_class(cls):
                 return cloudpickle.Pickler.reducer_override(None, cls)
             if (token := self._assign_class_token(cls)) is None:
                 return _reduce_by_value(cls)
@@ -112,17 +116,22 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return None
 
 
-def is_class_pickled_by_value(cls: type) -> bool:
+def _is_importable_class(cls: type) -> bool:
     if get_global_name(cls):
-        return cls.__module__ in SCRIPT_NAMES
-    return bool(cls.__flags__ & HEAP_TYPE_FLAG)
+        return cls.__module__ not in SCRIPT_NAMES
+    return not cls.__flags__ & HEAP_TYPE_FLAG
 
 
-def _reduce_with_cloudpickle(cls: type) -> Any:
-    """Reduce `cls` to its name if it is importable, and otherwise to its definition."""
-    if not is_class_pickled_by_value(cls):
-        return cloudpickle.Pickler.reducer_override(None, cls)
-    return _reduce_by_value(cls)
+def is_class_pickled_by_value(cls: type) -> bool:
+    """Return whether a client must send the definition of `cls`."""
+    is_local = get_module_kind(cls.__module__) is ModuleKind.LOCAL
+    return (is_local and cls.__module__ not in setups.module_names) or not _is_importable_class(cls)
+
+
+def reduce_class_reference(cls: type, token: str) -> Any:
+    """Only the token of a local module's class has a colon."""
+    is_global = ":" in token and get_global_name(cls)
+    return resolve_global_class if is_global else resolve_class, (token,)
 
 
 def _reduce_by_value(cls: type) -> Any:
@@ -146,29 +155,3 @@ def reduce_class_definition(cls: type) -> tuple[Any, ...]:
         namespace["__slots__"] = vars(cls)["__slots__"]
     state[0]["__annotations__"] = get_annotations(cls)
     return create_empty_class, arguments[:4], state, *remainder
-
-
-class _ClassDefinitionPickler(CodePickler):
-    def __init__(self, write: Callable[[bytes], object]) -> None:
-        super().__init__(write, None)
-        self.classes: dict[str, type] = {}
-
-    def reducer_override(self, value: Any) -> Any:
-        reducer = find_state_reducer(type(value))
-        return super().reducer_override(value) if reducer is None else reducer(value)
-
-    def _reduce_class(self, cls: type) -> Any:
-        if not is_class_pickled_by_value(cls):
-            return _reduce_with_cloudpickle(cls)
-        self.classes[register_class(cls)] = cls
-        return reduce_class_definition(cls)
-
-
-def serialize_classes(classes: Iterable[type]) -> bytes:
-    """Return definitions with which a process without the script can read results."""
-    chunks: list[bytes] = []
-    pickler = _ClassDefinitionPickler(chunks.append)
-    # The first pickle discovers the classes that these refer to. The second names them all.
-    pickler.dump(list(classes))
-    pickler.dump(pickler.classes)
-    return b"".join(chunks)

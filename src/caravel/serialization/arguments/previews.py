@@ -6,6 +6,7 @@ import io
 import itertools
 import pickle
 import posixpath
+import re
 import reprlib
 import struct
 from typing import Any
@@ -44,8 +45,8 @@ class _Stub:
     state: Any = None
 
     def __new__(cls, *arguments: Any, **keywords: Any) -> Any:
-        if cls.__name__ == "resolve_class":
-            return type(arguments[0].partition("-")[0], (_Stub,), {})
+        if cls.__name__ in ("resolve_class", "resolve_global_class"):
+            return type(re.split("[:.]", arguments[0].partition("-")[0])[-1], (_Stub,), {})
         stub = super().__new__(cls)
         stub.arguments = arguments
         return stub

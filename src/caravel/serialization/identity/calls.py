@@ -15,9 +15,13 @@ from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE
 from caravel.serialization.arguments.decoder import INDIRECT_FORMAT, Location
 from caravel.serialization.arguments.previews import load_without_code
 from caravel.serialization.context.record import ClientContext
-from caravel.serialization.identity.modules import hash_modules
 from caravel.serialization.identity.pickles import PickleHasher
-from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
+from caravel.serialization.modules.stored_environment import (
+    ENVIRONMENT_VERSION,
+    EnvironmentSpec,
+    StoredSetup,
+    decode_environment,
+)
 from caravel.serialization.task_state.stored_function import decode_function
 
 _MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
@@ -85,19 +89,17 @@ class CallHasher:
         if environment_id is None or (stored := decode_function(self._blobs[function_id])) is None:
             return function_id  # It is from before 0.3.0, and equals no later function.
         environment, environment_digest = self._load_environment(environment_id)
+        if environment.version != ENVIRONMENT_VERSION:
+            return function_id  # Its pickle lacks the classes of local modules.
         hasher = PickleHasher()
         buffers = [
             item if isinstance(item, bytes) else self._read_buffer(stored.literal_blob_ids, *item)
             for item in stored.buffers
         ]
         digest = hasher.hash_pickle(stored.pickle, buffers)
-        modules = {
-            key: item for key, item in environment.modules.items() if key in stored.source_names
-        }
-        code_names = hasher.code_names | argument_names
-        code = hash_modules(modules, stored.unimported_names, code_names, hasher.strings)
-        digest += code.digest
-        if not code.used_names.isdisjoint(_VARIABLE_ACCESS_NAMES):
+        if not _VARIABLE_ACCESS_NAMES.isdisjoint(
+            hasher.code_names | argument_names | hasher.strings
+        ):
             # It may compute the name of a variable that has been set since, and did not travel.
             names = environment.context.private_variable_names or ()
             digest += ascii([name for name in names if not _TOOL_VARIABLE.match(name)]).encode()
@@ -110,17 +112,28 @@ class CallHasher:
         return self._blobs[blob_ids[position]][start:stop]
 
     def _read_environment(self, blob_id: BlobId) -> tuple[EnvironmentSpec, bytes]:
-        """Return the environment, and the digest of all but its modules. New fields count."""
+        """Return the environment, and the digest of what can affect a task. New fields count."""
         spec = decode_environment(self._blobs[blob_id])
         remainder = msgspec.structs.replace(
             spec,
             context=normalize_context(spec.context),
-            modules={},
+            modules={
+                name: spec.modules[name] for item in spec.setups for name in item.module_names
+            },
+            setups=[self._normalize_setup(item) for item in spec.setups],
+            unsent_module_names=[],
             preloaded_modules=(),
             search_paths=[],
             computes_call_keys=False,
         )
         return spec, hashlib.sha256(msgspec.msgpack.encode(remainder)).digest()
+
+    def _normalize_setup(self, setup: StoredSetup) -> StoredSetup:
+        stored = decode_function(setup.function)
+        assert stored is not None
+        buffers = [item for item in stored.buffers if isinstance(item, bytes)]
+        digest = PickleHasher().hash_pickle(stored.pickle, buffers)
+        return msgspec.structs.replace(setup, function=digest)
 
 
 def normalize_context(context: ClientContext) -> ClientContext:

@@ -51,12 +51,16 @@ class CodePaths:
         self.closure_paths: dict[GlobalPath, None] = {}  # Those of functions that it may return.
         self.imported_names: dict[str, None] = {}  # `from a import b` gives `a` and `a.b`.
         self.stored_names: set[str] = set()
+        self.stored_globals: set[str] = set()
         # The attributes that the code assigns. A last name `ANY_ITEM` stands for items.
         self.assigned_paths: dict[GlobalPath, None] = {}
         self.names = set(code.co_names)
+        self.code = code
         self.nested_paths: dict[str, CodePaths] = {}  # By the name of a function or class.
         self._module_name = module_name
         self._package_name = package_name
+        # By the offset of an import instruction, the modules that it may import.
+        self.imports_by_offset: dict[int, list[str]] = {}
         self._scan_instructions(code)
         for constant in code.co_consts:
             if type(constant) is types.CodeType:
@@ -86,6 +90,7 @@ class CodePaths:
         )
         self.imported_names |= nested.imported_names
         self.stored_names |= nested.stored_names
+        self.stored_globals |= nested.stored_globals
         self.assigned_paths |= nested.assigned_paths
         self.names |= nested.names
 
@@ -102,9 +107,12 @@ class CodePaths:
                 self._add_global_load(items, index)
                 self._add_assignment(GlobalPath(self._module_name, (name,)), items, index)
             elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
+                self.stored_globals.add(name)
                 self._add_path(GlobalPath(self._module_name, (name,)))
             elif operation == "IMPORT_NAME":
-                self._add_import("." * items[index - 2].argval + name, items[index - 1].argval)
+                self.imports_by_offset[instruction.offset] = self._add_import(
+                    "." * items[index - 2].argval + name, items[index - 1].argval
+                )
             if operation in ("STORE_GLOBAL", "STORE_ATTR"):
                 self.stored_names.add(name)
             elif operation == "STORE_SUBSCR" or name == "setdefault":
@@ -112,7 +120,9 @@ class CodePaths:
             elif operation.startswith("LOAD_") and operation != "LOAD_CONST":
                 is_module_table = name == "modules" and items[index - 1].argval == "sys"
                 if is_module_table or name in _IMPORT_FUNCTION_NAMES:
-                    self._add_dynamic_import(items[index + 1 : index + 4])
+                    names = self._add_dynamic_import(items[index + 1 : index + 4])
+                    if name in ("import_module", "__import__"):
+                        self.imports_by_offset[instruction.offset] = names
                 elif name in _LOADING_FUNCTION_NAMES:
                     self._add_dynamic_import([])
 
@@ -156,23 +166,24 @@ class CodePaths:
             return
         self.assigned_paths[GlobalPath(root.module_name, tuple(names))] = None
 
-    def _add_import(self, relative_name: str, from_names: tuple[str, ...] | None) -> None:
+    def _add_import(self, relative_name: str, from_names: tuple[str, ...] | None) -> list[str]:
         try:
             module_name = importlib.util.resolve_name(relative_name, self._package_name)
         except ImportError:
-            return
-        self.imported_names[module_name] = None
+            return []
         if not from_names:
             self._add_path(GlobalPath(module_name.partition(".")[0]))
         for name in from_names or ("*",):
-            self.imported_names[f"{module_name}.{name}"] = None
             self._add_path(GlobalPath(module_name, () if name == "*" else (name,)))
+        names = [module_name, *(f"{module_name}.{name}" for name in from_names or ("*",))]
+        self.imported_names |= dict.fromkeys(names)
+        return names
 
-    def _add_dynamic_import(self, next_items: list[dis.Instruction]) -> None:
+    def _add_dynamic_import(self, next_items: list[dis.Instruction]) -> list[str]:
         operations = [(item.opname, item.argval) for item in next_items]
         match [item for item in operations if item[0] != "PUSH_NULL"]:
             case [("LOAD_CONST", str(name)), ("PRECALL" | "CALL" | "BINARY_SUBSCR", _), *_]:
-                self._add_import(name.partition(":")[0], None)
+                return self._add_import(name.partition(":")[0], None)
             case [
                 ("LOAD_GLOBAL" | "LOAD_NAME", "__name__"),
                 ("BINARY_SUBSCR" | "BINARY_OP", _),
@@ -184,6 +195,12 @@ class CodePaths:
             case _:
                 self._add_path(ANY_MODULE)
                 self.imported_names[ANY_MODULE.module_name] = None
+        return []
+
+
+def list_direct_imports(code_paths: CodePaths) -> list[str]:
+    """Return the modules that the code may import, without those of its nested functions."""
+    return [name for names in code_paths.imports_by_offset.values() for name in names]
 
 
 def _iterate_local_imports(items: list[dis.Instruction]) -> Iterator[tuple[str, GlobalPath]]:

@@ -26,8 +26,8 @@ Location = tuple[str | None, list[str] | None]
 
 
 class ModuleKind(enum.Enum):
-    SCRIPT = enum.auto()  # Workers never run its top level.
-    LOCAL = enum.auto()  # Its source travels.
+    SCRIPT = enum.auto()
+    LOCAL = enum.auto()  # Unlike a script, it has a name that other processes can import.
     INSTALLED = enum.auto()
     UNREGISTERED = enum.auto()  # Not in `sys.modules`, or an alias of a local module.
 

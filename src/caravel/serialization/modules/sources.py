@@ -1,22 +1,17 @@
-"""Reads the local modules that travel with a run."""
+"""Reads the source of local modules: for tracebacks, and for those that setup functions import."""
 
 import contextlib
 import functools
-import marshal
 import os
 import sys
+import warnings
 import zlib
 from pathlib import Path
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.annotations import get_annotations
-from caravel.serialization.modules.code_paths import scan_code
-from caravel.serialization.modules.locations import (
-    get_namespace,
-    locate_local_module,
-)
+from caravel.serialization.modules.code_paths import CodePaths, scan_code
+from caravel.serialization.modules.locations import get_namespace, locate_local_module
 from caravel.serialization.modules.stored_environment import ShippedModule
-from caravel.serialization.modules.top_level import TopLevel
 
 
 class ModuleSource:
@@ -25,27 +20,29 @@ class ModuleSource:
     ) -> None:
         self.name = name
         self.text = text
-        try:
-            top_level = TopLevel(text, file_path or name)
-        except (SyntaxError, ValueError) as error:
-            # If it was edited after its import, its functions and values still travel.
-            statement = "" if name in sys.modules else f"raise SyntaxError({str(error)!r})"
-            top_level = TopLevel(b"", name)
-            top_level.code = compile(statement, name, "exec")
-        self.registered_names = list(top_level.registered_names)
-        self.class_outlines = top_level.class_outlines
-        package_name = name.rpartition(".")[0] if search_paths is None else name
-        self.code_paths = scan_code(top_level.code, name, package_name)
-        self.module = ShippedModule(
-            None if file_path is None else os.fsencode(file_path),
-            None if search_paths is None else list(map(os.fsencode, search_paths)),
-            # The format records reference counts, which a fresh copy makes reproducible.
-            zlib.compress(marshal.dumps(marshal.loads(marshal.dumps(top_level.code)))),
-            zlib.compress(text),
+        self.file_path = file_path
+        self.search_paths = search_paths
+
+    @functools.cached_property
+    def code_paths(self) -> CodePaths:
+        """If the file no longer compiles, its imported functions and values are still sent."""
+        code = compile("", self.name, "exec")
+        with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+            code = compile(self.text, self.file_path or self.name, "exec", dont_inherit=True)
+        package_name = self.name.rpartition(".")[0] if self.search_paths is None else self.name
+        return scan_code(code, self.name, package_name)
+
+    @functools.cached_property
+    def module(self) -> ShippedModule:
+        return ShippedModule(
+            None if self.file_path is None else os.fsencode(self.file_path),
+            None if self.search_paths is None else list(map(os.fsencode, self.search_paths)),
+            b"",
+            zlib.compress(self.text),
         )
 
 
-_compile_source = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(ModuleSource)
+_create_source = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(ModuleSource)
 # An imported module's file is read once. `importlib.reload` replaces the module's `__spec__`.
 _imported_sources: dict[str, tuple[object, object, ModuleSource | None]] = {}
 
@@ -74,13 +71,6 @@ def _read_source(name: str) -> ModuleSource | None:
         read = getattr(get_namespace(sys.modules.get(name)).get("__loader__"), "get_data", None)
         with contextlib.suppress(OSError):
             text = read(file_path) if read else Path(file_path).read_bytes()
-    return _compile_source(
+    return _create_source(
         name, file_path, None if search_paths is None else tuple(search_paths), text
     )
-
-
-def matches_source(cls: type) -> bool:
-    """Return whether the module's file has a class with the name, bases and fields of `cls`."""
-    source = get_source(cls.__module__)
-    outline = cls.__name__, len(set(cls.__bases__) - {object}), *get_annotations(cls)
-    return source is not None and outline in source.class_outlines

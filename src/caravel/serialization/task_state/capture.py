@@ -1,19 +1,19 @@
 """Serializes a function and its state at `bind`. Binds share the result while nothing changes."""
 
 import functools
+import pickle
 import sys
 import types
 import weakref
 from collections.abc import Hashable, Iterable
-from fnmatch import fnmatchcase
 from typing import Any
 
 from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
 from caravel.serialization.context.capture import register_shipped_code
-from caravel.serialization.modules.import_graph import order_imports
-from caravel.serialization.modules.sources import ModuleSource
+from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.task_imports import import_task_modules
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.collector import StateCollector
@@ -45,7 +45,9 @@ def intern_roots(roots: Iterable[Root]) -> RootSet | None:
 class FunctionCapture:
     """A function, and the state that it and the code in `root_sets` can reach."""
 
-    def __init__(self, function: object, root_sets: tuple[RootSet, ...]) -> None:
+    def __init__(
+        self, function: object, root_sets: tuple[RootSet, ...], imports_modules: bool = True
+    ) -> None:
         self.function = function
         self.root_sets = root_sets
         self.data = b""
@@ -58,7 +60,10 @@ class FunctionCapture:
         self._error: Exception | None = None
         self._shares_collections = True
         self._copies: list[CollectionCopy] = []
+        self._is_shallow = False
         try:
+            if imports_modules:
+                import_task_modules(function)
             self._serialize_state()
         except Exception as error:
             self._error = error
@@ -104,18 +109,11 @@ class FunctionCapture:
         data = b"".join(pickler.chunks)
         small_buffers = [item for item in pickler.buffers if len(item) <= MAX_PACKED_LITERAL_SIZE]
         register_shipped_code(b"".join([data, *small_buffers]), module_names)
-        for source in collector.sources.values():
-            _register_source(source)
         buffers = self._store_buffers(pickler.buffers)
         blob_ids = [item.blob_id for item in self.literals]
-        stored = StoredFunction(order_imports(module_names), data, buffers, blob_ids)
+        stored = StoredFunction(sorted(collector.sources), data, buffers, blob_ids)
         stored.submodule_names = list(collector.submodule_names)
-        stored.source_names = sorted(collector.sources)
-        stored.unimported_names = [
-            name
-            for name in stored.source_names
-            if name not in sys.modules and any(fnmatchcase(name, item) for item in module_names)
-        ]
+        stored.unimported_names = sorted(collector.unimported_names)
         self.data = encode_function(stored)
         self.arrays_by_owner = group_by_owner(pickler.arrays)
         self.output_roots = intern_roots(collector.output_roots)
@@ -123,10 +121,16 @@ class FunctionCapture:
 
     def _pickle_state(self, search: ResourceSearch | None, aliases: Any = None) -> StatePickler:
         roots = [root for root_set in self.root_sets for root in root_set.roots]
-        self.collector = StateCollector(roots, search)
+        self.collector = StateCollector(roots, search, self._is_shallow)
         pickler = StatePickler(self.collector, self._shares_collections)
         pickler.aliases = aliases
-        pickler.dump(self.collector.build_payload(self.function))
+        try:
+            pickler.dump(self.collector.build_payload(self.function))
+        except (RecursionError, pickle.PicklingError) as error:
+            if self._is_shallow or RecursionError not in map(type, (error, error.__cause__)):
+                raise
+            self._is_shallow = True
+            return self._pickle_state(search)
         if aliases := pickler.find_aliases():
             return self._pickle_state(search, aliases)
         return pickler
@@ -154,7 +158,11 @@ class FunctionCapture:
             collector.values,
             collector.lookups,
             collector.namespaces,
-            [*search.replacements, *(id(copy.collection) for copy in self._copies)],
+            [
+                *search.replacements,
+                *(id(copy.collection) for copy in self._copies),
+                *setups.list_value_ids(),
+            ],
         )
         snapshot.add_length(sys.modules)
         for function in snapshot.cached_functions:
@@ -165,9 +173,6 @@ class FunctionCapture:
             snapshot.add_fingerprint(functools.partial(describe_resource, value))
         for copy in self._copies:
             snapshot.add_fingerprint(copy.monitor.is_current)
-        for closure in collector.closures:
-            if closure.may_change:
-                snapshot.add_fingerprint(closure.list_sources)
         snapshot.record_references()
         return snapshot
 
@@ -183,8 +188,3 @@ def capture_function(function: Any, root_sets: tuple[RootSet, ...]) -> FunctionC
     if capture is None or not capture.is_current():
         capture = _captures[key] = FunctionCapture(function, root_sets)
     return capture
-
-
-@functools.lru_cache(1024)
-def _register_source(source: ModuleSource) -> None:
-    register_shipped_code(source.text, source.code_paths.imported_names)

@@ -32,7 +32,7 @@ _CONSTRUCTOR_NAMES = "__init__", "__new__"
 def resolve_module_class(
     module_name: str, qualified_name: str, layout: str, copy_arguments: Any = None
 ) -> Any:
-    """Return the class that this process's import of the module has defined."""
+    """Return the class of a module that this executor has imported, as for a setup function."""
     namespace = types.SimpleNamespace(**resolve_namespace(module_name))
     try:
         cls = operator.attrgetter(qualified_name)(namespace)
@@ -44,7 +44,7 @@ def resolve_module_class(
         raise SerializationError(
             f"the top level of module {module_name!r} does not define the client's class "
             f"{qualified_name}{layout:.300} on this worker; if the file was edited after its "
-            "import, restart the client, and otherwise see the task's log for failed statements"
+            "import, restart the client"
         )
     return cls
 
@@ -69,15 +69,6 @@ def select_attributes(cls: type) -> dict[str, Any]:
         if is_selected:
             attributes[name] = value
     return attributes
-
-
-def can_copy_class(cls: type) -> bool:
-    """Return whether no framework takes part in the definition of `cls`."""
-    return all(
-        get_module_kind(item.__module__) in USER_KINDS
-        or item.__module__ in ("abc", "builtins", "enum")
-        for item in (type(cls), *cls.__mro__)
-    )
 
 
 def list_virtual_subclasses(cls: type) -> list[type]:
@@ -120,6 +111,10 @@ def _read_field(field: Any) -> dict[str, Any]:
 
 def _is_constraint(item: object) -> bool:
     return type(item).__module__ == "annotated_types" and not hasattr(item, "func")
+
+
+def ignore_state(value: object, state: object) -> None:
+    """Loading `state` has already applied it."""
 
 
 def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:

@@ -13,9 +13,10 @@ import re
 import sys
 import types
 import typing
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from caravel.protocol.errors import SerializationError
 from caravel.serialization.annotations import get_annotations
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
@@ -26,11 +27,7 @@ from caravel.serialization.modules.code_paths import (
     GlobalPath,
     scan_function,
 )
-from caravel.serialization.modules.import_graph import (
-    ImportClosure,
-    get_import_closure,
-    list_configuring_imports,
-)
+from caravel.serialization.modules.import_graph import list_unimported_modules
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
     USER_KINDS,
@@ -41,7 +38,8 @@ from caravel.serialization.modules.locations import (
     get_registered_name,
     list_local_modules,
 )
-from caravel.serialization.modules.sources import ModuleSource, get_source, matches_source
+from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.sources import ModuleSource, get_source
 from caravel.serialization.pickler import is_class_pickled_by_value, reduce_class_definition
 from caravel.serialization.reducers import (
     CACHED_FUNCTION_TYPE,
@@ -60,6 +58,7 @@ from caravel.serialization.task_state.live_state import (
     read_value,
     remove_other_names,
     resolve_namespace,
+    resolve_original,
 )
 from caravel.serialization.task_state.references import (
     ReferenceCollector,
@@ -93,8 +92,11 @@ _UNPICKLING_FUNCTION = re.compile(r"(_pickle|dill|joblib|torch)[\w.]*:loads?|hyd
 _IDENTIFIER = re.compile(r"[^\W\d]\w*")
 
 
-class _Remainder:
-    """Pickles as the roots that are pending by then."""
+class _Deferred:
+    """Pickles as the result of `reduce`, which is called when the pickler gets here."""
+
+    def __init__(self, reduce: Callable[[], Any]) -> None:
+        self.reduce = reduce
 
 
 def _is_user_root(root: Root) -> bool:
@@ -102,20 +104,43 @@ def _is_user_root(root: Root) -> bool:
     return isinstance(name, type) or root == ANY_MODULE or get_module_kind(name) in USER_KINDS
 
 
+def _describe_class_error(cls: type, user_attributes: dict[str, Any]) -> str | None:
+    """Return a message if a framework has given `cls` state that cannot be pickled."""
+    _, _, (content, _), *_ = reduce_class_definition(cls)
+    for name, value in content.items():
+        is_derived = name not in user_attributes and not class_state.get_plain_function(value)
+        if is_derived and (error := find_pickling_error(value, False)):
+            return (
+                f"the class {cls.__module__}.{cls.__qualname__} cannot be sent to workers "
+                f"({name}: {error}); define it in a local module, and import that module in a "
+                "caravel.setup function"
+            )
+    return None
+
+
 class StateCollector(ReferenceCollector):
-    def __init__(self, other_roots: Iterable[Root], search: ResourceSearch | None) -> None:
-        """With `search`, the objects that cannot be pickled are replaced."""
+    def __init__(
+        self, other_roots: Iterable[Root], search: ResourceSearch | None, is_shallow: bool = False
+    ) -> None:
+        """With `search`, the objects that cannot be pickled are replaced.
+
+        If `is_shallow`, most globals load after their functions, which bounds the recursion.
+        """
         super().__init__()
         self.values: list[object] = []  # With `lookups` and `namespaces`, all that was read.
         self.namespaces: list[dict[str, Any]] = []
         self.fingerprints: list[Callable[[], object]] = []  # They read all other state.
         self.output_roots: dict[Root, None] = {}  # The code that the function may return.
         self.sources: dict[str, ModuleSource] = {}
-        self.closures: list[ImportClosure] = []
+        self.unimported_names: dict[str, None] = {}  # Local modules that a call may import.
         self.module_names: dict[str, None] = {}  # The modules that it uses, of any kind.
         self.submodule_names: dict[str, None] = {}  # See `StoredFunction`.
         self.code_paths: dict[CodePaths, None] = {}
         self._search = search
+        self._is_shallow = is_shallow
+        self._is_complete = False
+        # The classes that are being pickled, with the methods whose globals must wait for them.
+        self._open_classes: list[tuple[type, list[types.FunctionType]]] = []
         self._pending_roots = collections.deque[Root]()
         self._pending_items: list[object] = []
         self._optional_roots = list(other_roots)
@@ -128,16 +153,22 @@ class StateCollector(ReferenceCollector):
         """Return the object to pickle. `instances` and `generators` are complete when it ends."""
         self.values.append(function)
         self._called_ids.add(id(function))
-        for name in list_configuring_imports():
-            self._add_root(name)
-        # No worker runs the script's `register_dataarray_accessor`.
-        self._pending_items += [Call(setattr, *item) for item in list_accessors(SCRIPT_NAMES)]
+        self.fingerprints.append(setups.get_version)
+        # No worker runs the user's `register_dataarray_accessor`.
+        accessors = list_accessors({*SCRIPT_NAMES, *list_local_modules()} - setups.module_names)
+        self._pending_items += [Call(setattr, *item) for item in accessors]
         if self._search is not None:
             self._search.search_value(function, None)
         for target in installed_changes.list_targets():
             self._pending_items += self._read_target(target)
         self.fingerprints += installed_changes.list_version_getters()
-        return [function, _Remainder(), self.instances.values(), self.generators]
+        remainder = _Deferred(lambda: (list, (), None, self._iterate_rounds()))
+        return [function, remainder, self.instances.values(), self.generators]
+
+    def _iterate_rounds(self) -> Iterator[_Deferred]:
+        """Each round pickles the roots that the previous one has found."""
+        while not self._is_complete:
+            yield _Deferred(self._reduce_remainder)
 
     def _add_root(self, root: Root) -> None:
         if root not in self.roots:
@@ -161,8 +192,8 @@ class StateCollector(ReferenceCollector):
                 self._add_module(root)
             else:
                 items.append(root)
-        is_complete = is_idle and not (items or self._pending_items or self._optional_roots)
-        return (tuple, ()) if is_complete else (len, ([*items, _Remainder()],))
+        self._is_complete = is_idle and not (items or self._pending_items or self._optional_roots)
+        return len, (items,)
 
     def _list_subclasses(self) -> list[type]:
         if not any("__subclasses__" in item.names for item in self.code_paths):
@@ -180,21 +211,16 @@ class StateCollector(ReferenceCollector):
             self._pending_items.append(Call(assign_global, modules, name, replacement))
             self.lookups.append((sys.modules, name))
             return
-        self.closures.append(closure := get_import_closure(name))
-        for source in closure.list_sources():
-            if source.name in self.sources:
-                continue
-            self.sources[source.name] = source
-            self.lookups.append((sys.modules, source.name))
-            self.lookups.append((get_namespace(sys.modules.get(source.name)), "__spec__"))
-            if source.name in sys.modules:
-                self._optional_roots += [
-                    GlobalPath(source.name, (item,)) for item in source.registered_names
-                ]
-        if name in self.sources and name not in sys.modules:
+        if (module := sys.modules.get(name)) is None:
+            self.unimported_names |= dict.fromkeys(list_unimported_modules(name))
+        elif get_module_kind(name) is ModuleKind.LOCAL and (source := get_source(name)):
+            self.sources[name] = source
+            self.lookups += (sys.modules, name), (get_namespace(module), "__spec__")
+            if type(module) is not types.ModuleType and _is_user_root(type(module).__module__):
+                reference = Call(importlib.import_module, name)
+                self._pending_items.append(Call(setattr, reference, "__class__", type(module)))
+        if name in self.sources or name in self.unimported_names:
             self._add_root(name.rpartition(".")[0])
-            # The task runs its top level.
-            self._pending_items += self._read_code(self.sources[name].code_paths, {})
 
     def _read_code(self, code_paths: CodePaths, namespace: dict[str, Any]) -> list[object]:
         """Return the assignments that code with the globals `namespace` needs."""
@@ -334,7 +360,9 @@ class StateCollector(ReferenceCollector):
             return []
         reference = self._get_reference(namespace)
         imported_name = get_registered_name(get_namespace(value))
-        if is_optional and get_module_kind(imported_name) is ModuleKind.INSTALLED:
+        if (key := setups.get_key(value, (module_name or "", name))) is not None:
+            value = self._refer_to_setup_value(key)
+        elif is_optional and get_module_kind(imported_name) is ModuleKind.INSTALLED:
             value = Call(resolve_optional_import, imported_name)
         elif is_optional and callable(value) and is_installed(value):
             value = Call(resolve_optional_import, f"{value.__module__}:{value.__qualname__}")
@@ -345,6 +373,10 @@ class StateCollector(ReferenceCollector):
             self._add_value(reference, module_name, name, value)
             value = self._search.replacements.get(id(value), value) if self._search else value
         return [Call(assign_global, reference, name, value)]
+
+    def _refer_to_setup_value(self, key: tuple[str, str]) -> Call:
+        self._add_root(key[0])
+        return Call(resolve_original, *key)
 
     def _add_value(self, owner: Any, module_name: str | None, name: str, value: object) -> None:
         self.values.append(value)
@@ -374,25 +406,43 @@ class StateCollector(ReferenceCollector):
         return types.ModuleType, (module.__name__,), state
 
     def _reduce_user_function(self, function: types.FunctionType) -> Any:
-        namespace = function.__globals__
-        module_name = get_registered_name(namespace)
-        kind = get_module_kind(module_name)
         items = self._read_own_name(function)
         if function.__code__ is SINGLE_DISPATCH_CODE:
             self._pending_items += items
             return reduce_single_dispatch(function)
-        if kind is not ModuleKind.INSTALLED:
-            items += self._read_code(scan_function(function, module_name or ""), namespace)
-        if kind is ModuleKind.LOCAL:
-            # Its import has bound its globals, so they can wait, which bounds the recursion.
+        cls, methods = self._open_classes[-1] if self._open_classes else (None, [])
+        if cls and function.__qualname__.startswith(f"{cls.__qualname__}."):
+            methods.append(function)
+        else:
+            items += self._read_function_globals(function)
+        if self._is_shallow:
             self._pending_items += items
             items = []
-        return reduce_function(function, self._get_reference(namespace), items)
+        return reduce_function(function, self._get_reference(function.__globals__), items)
+
+    def _read_function_globals(self, function: types.FunctionType) -> list[object]:
+        module_name = get_registered_name(function.__globals__)
+        if get_module_kind(module_name) is ModuleKind.INSTALLED:
+            return []
+        return self._read_code(scan_function(function, module_name or ""), function.__globals__)
+
+    def _close_class(self) -> Any:
+        """The globals of methods may hold instances, which need the complete class to load."""
+        _, methods = self._open_classes.pop()
+        items: list[object] = []
+        for method in methods:
+            # Unpickling calls special methods, so their globals cannot wait.
+            may_wait = self._is_shallow and not method.__name__.startswith("__")
+            (self._pending_items if may_wait else items).extend(self._read_function_globals(method))
+        return len, (items,)
 
     def _read_own_name(self, value: object) -> list[object]:
         """A function must be the one of its name, or a task could not pickle it."""
         name = get_global_name(value)
-        if name is None or "." in name[1] or get_module_kind(name[0]) not in USER_KINDS:
+        if name is None or get_module_kind(name[0]) not in USER_KINDS:
+            return []
+        if "." in name[1]:
+            self._add_root(GlobalPath(name[0], (name[1].partition(".")[0],)))
             return []
         return self._read_path(GlobalPath(name[0], name[1:]), id(value) not in self._called_ids)
 
@@ -400,9 +450,13 @@ class StateCollector(ReferenceCollector):
         is_copied = is_class_pickled_by_value(cls)
         if not is_copied and get_module_kind(cls.__module__) is not ModuleKind.LOCAL:
             return super()._reduce_class(cls)
+        attributes = class_state.select_attributes(cls)
+        if is_copied and self._search and (message := _describe_class_error(cls, attributes)):
+            if not self._search.is_optional or cls in self.roots:
+                raise SerializationError(message)
+            return UnavailableValue, (message,)
         self.roots[cls] = self.output_roots[cls] = None
         self.namespaces.append(get_class_namespace(cls))
-        attributes = class_state.select_attributes(cls)
         for name, value in attributes.items():
             self._add_value(cls, None if is_copied else cls.__module__, name, value)
         if isinstance(cls, abc.ABCMeta):
@@ -418,38 +472,32 @@ class StateCollector(ReferenceCollector):
         )
         arguments: Any = None
         definition = defaults = None
-        # A worker's import may define another class if it computes an enum, or after an edit.
-        may_differ = not is_copied and (members or not matches_source(cls))
-        if is_copied or (may_differ and class_state.can_copy_class(cls)):
+        if is_copied:
             constructor, arguments, content, _, _, set_content = reduce_class_definition(cls)
             arguments = register_class(cls), constructor, arguments
             definition = set_content, content
             self._pending_items += self._read_own_name(cls)
-        if is_copied:
             self._add_annotation_names(cls)
         else:
             for root in (cls.__module__, *cls.__bases__, type(cls)):
                 self._add_root(root)  # type: ignore[arg-type]
-            self._read_class_body(cls, attributes)
+            self._read_class_body(cls)
             defaults = class_state.collect_defaults(cls, attributes)
-            arguments = cls.__module__, cls.__qualname__, describe_class_layout(cls), arguments
+            arguments = cls.__module__, cls.__qualname__, describe_class_layout(cls)
         resolve_class = copy_class if is_copied else class_state.resolve_module_class
-        state = attributes, names, members, definition, defaults
-        return resolve_class, arguments, state, None, None, class_state.set_class_state
+        content = attributes, names, members, definition, defaults
+        self._open_classes.append((cls, []))
+        state = Call(class_state.set_class_state, cls, content), _Deferred(self._close_class)
+        return resolve_class, arguments, state, None, None, class_state.ignore_state
 
     def _add_annotation_names(self, cls: type) -> None:
-        """`typing.get_type_hints` evaluates text in the script's namespace."""
+        """`typing.get_type_hints` evaluates text in the module's namespace."""
         for annotation in get_annotations(cls).values():
             for name in _IDENTIFIER.findall(annotation) if type(annotation) is str else ():
                 self._optional_roots.append(GlobalPath(cls.__module__, (name,)))
 
-    def _read_class_body(self, cls: type, attributes: dict[str, Any]) -> None:
+    def _read_class_body(self, cls: type) -> None:
         """A framework's attributes may hold the user's functions, such as default factories."""
-        has_other_names = any(not name.startswith("_") for name in vars(cls).keys() - attributes)
-        if class_state.can_copy_class(cls) and not (
-            has_other_names or "__attrs_attrs__" in vars(cls)
-        ):
-            return
         source = get_source(cls.__module__)
         if source and (code_paths := source.code_paths.nested_paths.get(cls.__name__)):
             self._pending_items += self._read_code(code_paths, {})
@@ -462,8 +510,10 @@ class StateCollector(ReferenceCollector):
         return is_plain_class(cls)
 
     def reduce_value(self, value: Any) -> Any:
-        if type(value) is _Remainder:
-            return self._reduce_remainder()
+        if type(value) is _Deferred:
+            return value.reduce()
+        if (key := setups.get_key(value)) is not None:
+            return self._refer_to_setup_value(key).reduction
         if type(value) is UnavailableValue:  # A task binds further tasks.
             return UnavailableValue, (object.__getattribute__(value, "message"),)
         if value is sys.stdout or value is sys.stderr:

@@ -59,6 +59,11 @@ class LiveState:
             if [read_value(owner, name)] != [value]:
                 self._write_value(owner, name, value)
 
+    def keep_assignments(self) -> None:
+        """Make the present values those to which later states return."""
+        self._originals.clear()
+        active.state = None
+
     def undo_assignments(self) -> None:
         for (_, name), (owner, value) in self._originals.items():
             _write_value(owner, name, value)
@@ -141,7 +146,7 @@ def resolve_global(module_name: str, name: str) -> object:
 
 
 def resolve_original(module_name: str, name: str) -> object:
-    """Return a global of an installed module as it is without the client's assignment."""
+    """Return a global as it is without the client's assignment."""
     original = get_active_state().get_original(resolve_namespace(module_name), name)
     return replaced_functions.get((module_name, name), original)
 

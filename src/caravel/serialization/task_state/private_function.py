@@ -9,6 +9,7 @@ from typing import Any
 
 from caravel.serialization.classes import list_copied_classes
 from caravel.serialization.generators import call_and_check_generators, generator_tracker
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import cached_function_hook
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
 from caravel.serialization.task_state.resources import (
@@ -32,6 +33,7 @@ class PrivateFunction:
         self._stored = decode_function(data)
         self._value_data = b"" if self._stored else data
         self.literal_blob_ids = self._stored.literal_blob_ids if self._stored else []
+        self.unimported_names = self._stored.unimported_names if self._stored else []
         self._state = LiveState()
         self._function: Any = None
         self._generators: list[object] = []
@@ -41,7 +43,7 @@ class PrivateFunction:
         self._miss_counts: list[tuple[Any, int]] = []
 
     def import_modules(self) -> None:
-        """A top level must neither see nor change the client's values."""
+        """Call this first: a submodule's import would replace the parent's global of its name."""
         deactivate_state()
         if self._stored is None:
             self._load_function()  # Its pickle imports them.
@@ -105,7 +107,7 @@ class PrivateFunction:
     def _take_snapshot(self, roots: list[object]) -> None:
         state = self._state
         lookups = [(owner, name) for owner, name, _ in state.assignments if isinstance(owner, dict)]
-        skipped_ids = [id(value) for _, value in state.resources]
+        skipped_ids = [id(value) for _, value in state.resources] + setups.list_value_ids()
         self._snapshot = StateSnapshot(
             [*roots, *state.cached_results], lookups, state.namespaces, skipped_ids
         )

@@ -10,7 +10,7 @@ import typing
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.classes import is_native_class, register_class, resolve_class
+from caravel.serialization.classes import is_native_class, register_class
 from caravel.serialization.generators import compute_generator_key, is_generator, reduce_generator
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
@@ -20,7 +20,11 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     get_registered_name,
 )
-from caravel.serialization.pickler import PICKLE_PROTOCOL, is_class_pickled_by_value
+from caravel.serialization.pickler import (
+    PICKLE_PROTOCOL,
+    is_class_pickled_by_value,
+    reduce_class_reference,
+)
 from caravel.serialization.reducers import get_global_name, is_installed, is_process_singleton
 from caravel.serialization.task_state.live_state import (
     resolve_global,
@@ -97,7 +101,7 @@ class ReferenceCollector:
     def _reduce_class(self, cls: type) -> Any:
         if is_class_pickled_by_value(cls):
             self._add_root(cls)
-            return resolve_class, (register_class(cls),)
+            return reduce_class_reference(cls, register_class(cls))
         is_local = get_module_kind(cls.__module__) is ModuleKind.LOCAL
         if is_local or cls.__module__.partition(".")[0] not in sys.stdlib_module_names:
             self._add_root(cls if is_local else cls.__module__)

@@ -14,6 +14,7 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     list_local_modules,
 )
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.pickler import CodePickler
 from caravel.serialization.reducers import is_installed
 from caravel.serialization.task_state.live_state import (
@@ -75,6 +76,8 @@ class ResourceSearch:
     ) -> None:
         cls = type(value)
         if cls in SCALAR_TYPES or issubclass(cls, type | types.ModuleType):
+            return
+        if setups.get_key(value) is not None:
             return
         if id(value) in self._visited_objects or (callable(value) and is_installed(value)):
             return

@@ -239,6 +239,7 @@ _STATE_REDUCERS: dict[type, Callable[[Any], Any]] = {
 # By package and class name.
 _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     **{("builtins", f"dict_{name}"): _reduce_dict_view for name in ("keys", "values", "items")},
+    ("_struct", "Struct"): lambda value: (type(value), (value.format,)),
     ("concurrent", "ThreadPoolExecutor"): _reduce_thread_pool,
     ("numpy", "NpzFile"): _reduce_array_archive,
     ("shapely", "PreparedGeometry"): lambda value: (type(value), (value.context,)),

@@ -10,7 +10,7 @@ _HEADER = b"F\x01"
 
 
 class StoredFunction(Record):
-    module_names: list[str]  # The local modules to import first, in order.
+    module_names: list[str]  # The local modules that it uses.
     pickle: bytes  # Of `StateCollector.build_payload`.
     # Its out-of-band buffers. A tuple is an index into `literal_blob_ids`, a start and a stop.
     buffers: list[bytes | tuple[int, int, int]]
@@ -21,8 +21,8 @@ class StoredFunction(Record):
     # Installed submodules to import, such as "numpy.random". The pickle omits them, so that it
     # does not change once the client has imported one lazily.
     submodule_names: list[str] = []
-    source_names: list[str] = []  # The local modules in the import closure.
-    unimported_names: list[str] = []  # Those that a call may import, and the client had not.
+    source_names: list[str] = []  # Only 0.3.0 wrote these, and nothing reads them.
+    unimported_names: list[str] = []  # Local modules that only a call would import.
 
 
 _decode_function = msgspec.msgpack.Decoder(StoredFunction).decode

@@ -1,0 +1,120 @@
+"""The `setup` decorator: the one way to run code in each executor."""
+
+import inspect
+import sys
+import types
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from caravel.graph.signatures import check_signature
+from caravel.graph.traversal import build_serialization_error
+from caravel.protocol.errors import GraphError
+from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.context.capture import register_shipped_code
+from caravel.serialization.modules.code_paths import scan_function
+from caravel.serialization.modules.import_graph import list_import_closure
+from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace, list_local_modules
+from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.sources import get_source
+from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
+from caravel.serialization.task_state.capture import FunctionCapture
+from caravel.serialization.task_state.live_state import ABSENT
+from caravel.serialization.task_state.resource_search import find_pickling_error
+
+F = TypeVar("F", bound=Callable[[], object])
+
+
+def setup(function: F, /) -> F:
+    """Call `function` now, and once in each executor before its first task.
+
+    Use it for connections and for the state of installed packages. The globals that it assigns
+    keep each executor's own values. Executors run the top level of local modules that it imports.
+    """
+    body = inspect.unwrap(function)
+    is_deferred = inspect.iscoroutinefunction(body) or inspect.isgeneratorfunction(body)
+    if type(body) is not types.FunctionType or is_deferred:
+        raise GraphError(f"{function=!r:.80} must be a plain function without parameters")
+    check_signature(body.__name__, function, 0, ())
+    name = body.__module__, body.__qualname__
+    if running_task.capture_context is not None:  # An executor imports the function's module.
+        function()
+        setups.called_names.add(name)
+        return function
+    previous_module_names = setups.module_names.copy()
+    try:
+        entry = _call_and_record(function, body)
+    except BaseException:
+        setups.module_names = previous_module_names
+        setups.version += 1
+        raise
+    if body.__name__ != "<lambda>":  # An edited definition replaces the earlier one.
+        for key in [key for key in setups.entries if _is_redefined(key, body)]:
+            del setups.entries[key]
+    setups.entries[body] = entry
+    return function
+
+
+def _is_redefined(previous: object, body: types.FunctionType) -> bool:
+    """The closures of one definition are different functions."""
+    assert type(previous) is types.FunctionType
+    names = {(item.__module__, item.__qualname__) for item in (previous, body)}
+    return len(names) == 1 and previous.__code__ is not body.__code__
+
+
+def _call_and_record(
+    function: Callable[[], object], body: types.FunctionType
+) -> StoredSetup | Exception:
+    """Return the error that `submit` must raise, if the function cannot be sent."""
+    code_paths = scan_function(body, body.__module__)
+    setups.codes.add(body.__code__)
+    module_names = list_import_closure(code_paths.imported_names)
+    setups.module_names.update(module_names)
+    setups.record_values(_find_unpicklable_globals(module_names))
+    # Executors repeat the call, so they need the values from before it.
+    capture = FunctionCapture(function, (), imports_modules=False)
+    previous_globals, previous_modules = _read_globals(), set(list_local_modules())
+    function()
+    module_names += [name for name in list_local_modules() if name not in previous_modules]
+    setups.module_names.update(module_names)
+    assigned_names = {
+        key: find_pickling_error(value, True) is None
+        for key, value in _read_globals().items()
+        if (key[0] in previous_modules or key[0] in SCRIPT_NAMES)
+        and (
+            previous_globals.get(key, ABSENT) is not value
+            or (key[0] == body.__module__ and key[1] in code_paths.stored_globals)
+        )
+    } | _find_unpicklable_globals(module_names)
+    setups.record_values(assigned_names)
+    setups.code_paths.update(capture.collector.code_paths)
+    for source in filter(None, map(get_source, module_names)):
+        setups.code_paths.add(source.code_paths)
+        register_shipped_code(source.text, source.code_paths.imported_names)
+    try:
+        capture.verify_content()
+    except Exception as error:
+        subject = f"the setup function {body.__qualname__}, or a variable that it uses"
+        return build_serialization_error(subject, error)
+    return StoredSetup(
+        (body.__module__, body.__qualname__),
+        capture.data,
+        [item.data for item in capture.literals],
+        sorted({*module_names}),
+        sorted(assigned_names.items()),
+    )
+
+
+def _read_globals(module_names: Iterable[str] | None = None) -> dict[GlobalName, object]:
+    names = (*SCRIPT_NAMES, *list_local_modules()) if module_names is None else module_names
+    return {
+        (module_name, name): value
+        for module_name in names
+        for name, value in list(get_namespace(sys.modules.get(module_name)).items())
+        if not (name.startswith("__") or issubclass(type(value), types.ModuleType))
+    }
+
+
+def _find_unpicklable_globals(module_names: Iterable[str]) -> dict[GlobalName, bool]:
+    """An executor's import of these modules creates its own equivalents."""
+    items = _read_globals(module_names).items()
+    return {key: False for key, value in items if find_pickling_error(value, True)}
