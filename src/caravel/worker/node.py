@@ -157,9 +157,8 @@ class WorkerNode:
             "worker_runs": len(state.runs),
             "worker_memory_bytes": self._runner.get_memory_size(),
             "worker_tasks_executed_total": dispatcher.executed_task_count,
-            "worker_executors_started_total": self._runner.count_started_executors(),
             "worker_delegations_total": self._scheduler.placer.delegation_count,
-            **self._runner.data_plane.get_metrics(),
+            **self._runner.get_metrics(),
         }
         unhealthy_reason = None if self._network.is_connected() else "no shard is reachable"
         return NodeMetrics(values, unhealthy_reason, histograms=self._network.commit_latencies)

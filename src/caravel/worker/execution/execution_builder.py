@@ -16,6 +16,7 @@ class PinnedExecution(Execution):
 
     pinned_objects: Sequence[StoredObject] = ()
     output_buffer: Buffer | None = None
+    submitted_at: float = 0.0
 
     def release_output_buffer(self) -> None:
         if self.output_buffer is not None:

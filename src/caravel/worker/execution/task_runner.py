@@ -79,6 +79,7 @@ class TaskRunner:
         self._packages = InstalledPackages()
         self._coroutines = CoroutineGroups()
         self._fetch_durations: defaultdict[RunId, dict[int, float]] = defaultdict(dict)
+        self._slot_held_s = self._function_s = 0.0  # Of the successful tasks outside batches.
 
     async def start(self) -> None:
         await self._pool.start()
@@ -115,9 +116,9 @@ class TaskRunner:
         execution = self._builder.build_heap_execution(spec) or self._builder.pin_execution(spec)
         if execution is None:
             self._start_coroutine(spec, self._report_interruption(spec))
-        elif execution.pinned_objects and any(
-            stored.is_spilled for stored in execution.pinned_objects
-        ):
+            return
+        execution.submitted_at = time.monotonic()
+        if execution.pinned_objects and any(item.is_spilled for item in execution.pinned_objects):
             self._verify_and_submit(execution)
         else:
             if spec.estimate.output_size > MAX_HEAP_OBJECT_SIZE:
@@ -201,8 +202,13 @@ class TaskRunner:
     def get_link_rate(self) -> float:
         return self.data_plane.fetcher.meter.rate
 
-    def count_started_executors(self) -> int:
-        return self._pool.started_executor_count
+    def get_metrics(self) -> dict[str, float]:
+        return {
+            "worker_executors_started_total": self._pool.started_executor_count,
+            "worker_slot_held_seconds_total": self._slot_held_s,
+            "worker_function_seconds_total": self._function_s,
+            **self.data_plane.get_metrics(),
+        }
 
     def get_memory_size(self) -> int:
         return self._store.memory.used_size
@@ -219,6 +225,9 @@ class TaskRunner:
     ) -> None:
         if execution.pinned_objects:
             self._store.unpin_objects(execution.pinned_objects)
+        if execution.submitted_at:
+            self._slot_held_s += time.monotonic() - execution.submitted_at
+            self._function_s += reply.duration_s
         spec, data = execution.spec, reply.data
         if (buffer := execution.output_buffer) is not None:
             if data is not None:
