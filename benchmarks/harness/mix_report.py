@@ -8,7 +8,7 @@ from typing import Any
 from benchmarks.harness.load import RunOutcome
 from benchmarks.harness.slot_usage import summarize_slot_usage
 from benchmarks.harness.statistics import summarize_samples
-from benchmarks.workloads.options import FLOOD_USER
+from benchmarks.workloads.scenarios import FLOOD_USER
 
 SMALL_RUN_SIZE = 100
 # A run that is active in this period after a fault counts as exposed to it.

@@ -9,12 +9,12 @@ from collections import Counter
 from benchmarks.workloads.arrivals import MAX_RUN_SIZE, USER_COUNT, Arrival, generate_arrivals
 from benchmarks.workloads.code_versions import assign_code_versions
 from benchmarks.workloads.mixes import MIXES
-
-FLOOD_USER = "flooder"
+from benchmarks.workloads.scenarios import FLOOD_USER, SCENARIOS
 
 
 def add_mix_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--mix", choices=MIXES, default="caldera")
+    parser.add_argument("--scenario", choices=SCENARIOS, help="instead of the mix and its rate")
     parser.add_argument("--rate", type=float, default=15_000, help="offered tasks per second")
     parser.add_argument("--flood-rate", type=float, help="further tasks per second from one user")
     parser.add_argument(
@@ -55,6 +55,9 @@ def prepare_arrivals(
         max_run_size=options.max_run_size,
     )
     arrivals = generate(options.seed, options.rate, options.duration)
+    if options.scenario:
+        arguments = options.workers * options.slots, options.duration, options.scale, options.seed
+        arrivals = list(SCENARIOS[options.scenario](*arguments))
     if options.overload:
         factor, overload_s = options.overload
         arrivals += generate(options.seed + 2 * 10**6, (factor - 1) * options.rate, overload_s)
