@@ -12,6 +12,7 @@ from tests.programs.generator import generate_program
 
 PROGRAMS = read_programs("configuration.txt") | read_programs("installed_state.txt")
 PROGRAMS |= read_programs("local_modules.txt")
+PROGRAMS |= read_programs("resources.txt") | read_programs("package_options.txt")
 
 
 @pytest.fixture(scope="module")

@@ -33,8 +33,10 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.classes import register_class
 from caravel.serialization.context.capture import get_extended_context, override_variables
+from caravel.serialization.context.configuration_calls import check_configuration_calls
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.stored_environment import serialize_environment
 from caravel.serialization.pickler import is_class_pickled_by_value
@@ -97,6 +99,9 @@ def compile_outputs(
 
     blobs = BlobTable()
     functions = FunctionTable(graph, references)
+    module_names = _list_module_names(graph, functions)
+    if running_task.capture_context is None:  # Otherwise the client has checked its code.
+        check_configuration_calls(module_names, functions.list_reachable_names)
     spec = build_environment(functions.data)
     spec.computes_call_keys = computes_call_keys
 
@@ -117,7 +122,7 @@ def compile_outputs(
     return CompiledGraph(
         plan,
         blobs.stored_blobs,
-        module_names=_list_module_names(graph, functions),
+        module_names=module_names,
         referenced_outputs={index: source.output for index, source in sources.items()},
         recompile=functools.partial(compile_outputs, outputs, variables),
     )

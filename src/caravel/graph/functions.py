@@ -30,6 +30,11 @@ class FunctionTable:
         if graph.generators or any(capture.collector.generators for capture in self.data):
             self._add_generator_checks()
 
+    def list_reachable_names(self) -> set[str]:
+        """Return the names of the tasks' functions, and all the names in the code that is sent."""
+        names = {getattr(capture.function, "__name__", "") for capture in self.data}
+        return names.union(*(item.names for key in self.data for item in key.collector.code_paths))
+
     def _bind_remaining_nodes(self, references: ReferenceCollector) -> list[Binding | None]:
         """Each gets the code of all arguments and of all results, since any may reach it."""
         nodes = self._graph.nodes

@@ -77,7 +77,7 @@ def _call_and_record(
     module_names += [name for name in list_local_modules() if name not in previous_modules]
     setups.module_names.update(module_names)
     assigned_names = {
-        key: find_pickling_error(value, True) is None
+        key: find_pickling_error(value) is None
         for key, value in _read_globals().items()
         if (key[0] in previous_modules or key[0] in SCRIPT_NAMES)
         and (
@@ -117,4 +117,4 @@ def _read_globals(module_names: Iterable[str] | None = None) -> dict[GlobalName,
 def _find_unpicklable_globals(module_names: Iterable[str]) -> dict[GlobalName, bool]:
     """An executor's import of these modules creates its own equivalents."""
     items = _read_globals(module_names).items()
-    return {key: False for key, value in items if find_pickling_error(value, True)}
+    return {key: False for key, value in items if find_pickling_error(value)}

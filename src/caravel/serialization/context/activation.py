@@ -50,8 +50,8 @@ class ActiveContext:
         """Undo the changes of earlier tasks. Call this in the task's `contextvars.Context`."""
         self.working_directory.enter_directory()
         os.umask(self._umask)
+        self._options.snapshot.restore_options()  # Polars detects its changes by its variables.
         self._variables.restore_variables()
-        self._options.snapshot.restore_options()
         self._bound_options = None
 
     def capture_context(self) -> ClientContext:

@@ -2,6 +2,7 @@
 
 import operator
 import os
+import re
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
@@ -172,6 +173,30 @@ def _write_torch_options(torch: Any, options: tuple[Any, bool, bool]) -> None:
         torch.use_deterministic_algorithms(is_deterministic)  # This imports the compiler.
 
 
+# These select the devices and the directories of a machine.
+_JAX_MACHINE_OPTION = re.compile(r"platform|device|backend|address|_dir|_to$|_path")
+
+
+def _export_jax_options(jax: Any) -> Options:
+    return {k: v for k, v in jax.config.values.items() if not _JAX_MACHINE_OPTION.search(k)}
+
+
+def _write_jax_options(jax: Any, options: Options) -> None:
+    for name, value in _select_changes(jax.config.values, options).items():
+        jax.config.update(name, value)
+
+
+def _probe_polars_options(polars: Any) -> list[object]:
+    variables, names = vars(os.environ)["_data"], polars.config._POLARS_CFG_ENV_VARS
+    values = map(operator.call, polars.config._POLARS_CFG_DIRECT_VARS.values())
+    return [*values, *map(variables.get, map(os.environ.encodekey, names))]
+
+
+def _write_color_codes(colors: Any, codes: Options) -> None:
+    for code, color in codes.items():
+        colors.get_named_colors_mapping()[code] = color
+
+
 def _access_attribute(name: str) -> OptionAccess:
     return OptionAccess(
         operator.attrgetter(name), lambda module, value: setattr(module, name, value)
@@ -248,6 +273,16 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         _write_plot_options,
         _export_plot_options,
         probe=lambda matplotlib: list(dict.values(matplotlib.rcParams)),
+    ),
+    "matplotlib.colors": OptionAccess(  # Seaborn's themes redefine these codes.
+        lambda colors: {code: colors.get_named_colors_mapping()[code] for code in "bgrmyck"},
+        _write_color_codes,
+    ),
+    "jax": OptionAccess(lambda jax: jax.config.values, _write_jax_options, _export_jax_options),
+    "polars": OptionAccess(
+        lambda polars: polars.Config.save(),
+        lambda polars, text: polars.Config.load(text),
+        probe=_probe_polars_options,
     ),
     "PIL.Image": _access_attribute("MAX_IMAGE_PIXELS"),
     "PIL.ImageFile": _access_attribute("LOAD_TRUNCATED_IMAGES"),

@@ -8,7 +8,6 @@ import weakref
 from collections.abc import Hashable, Iterable
 from typing import Any
 
-from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
 from caravel.serialization.context.capture import register_shipped_code
@@ -88,15 +87,6 @@ class FunctionCapture:
             pickler = self._pickle_state(None)
         except Exception:
             pickler = self._pickle_state(search)
-            stored_names = set().union(*(item.stored_names for item in self.collector.code_paths))
-            names = frozenset(resource.get_stored_name() for resource, _ in search.resources)
-            for resource, error in search.missing_resources:
-                if isinstance(error, GraphError):
-                    raise GraphError(resource.message) from None
-                if resource.get_stored_name() not in stored_names:
-                    raise SerializationError(resource.message) from None
-            if names & stored_names:
-                pickler = self._pickle_state(search := ResourceSearch(names & stored_names))
         collector, self._copies = self.collector, pickler.copies
         snapshot = self._take_snapshot(search)
         if self._copies and pickler.has_split_aliases(snapshot):
@@ -155,7 +145,7 @@ class FunctionCapture:
     def _take_snapshot(self, search: ResourceSearch) -> StateSnapshot:
         collector = self.collector
         snapshot = StateSnapshot(
-            collector.values,
+            [*collector.values, *search.settings],
             collector.lookups,
             collector.namespaces,
             [
@@ -169,7 +159,7 @@ class FunctionCapture:
             snapshot.add_cache(function)
         for get_fingerprint in dict.fromkeys(collector.fingerprints):
             snapshot.add_fingerprint(get_fingerprint)
-        for _, value in search.resources:
+        for value in search.resources:
             snapshot.add_fingerprint(functools.partial(describe_resource, value))
         for copy in self._copies:
             snapshot.add_fingerprint(copy.monitor.is_current)

@@ -8,6 +8,7 @@ import collections
 import functools
 import importlib
 import itertools
+import operator
 import pkgutil
 import re
 import sys
@@ -69,11 +70,16 @@ from caravel.serialization.task_state.references import (
     unwrap_function,
 )
 from caravel.serialization.task_state.resource_search import (
+    FUNCTION_PATH,
     ResourceSearch,
     find_pickling_error,
     require_portable_type,
 )
-from caravel.serialization.task_state.resources import UnavailableValue, resolve_optional_import
+from caravel.serialization.task_state.resources import (
+    UnavailableValue,
+    refuse_resource,
+    resolve_optional_import,
+)
 from caravel.serialization.task_state.state_reducers import (
     Call,
     create_filled_cache,
@@ -109,7 +115,7 @@ def _describe_class_error(cls: type, user_attributes: dict[str, Any]) -> str | N
     _, _, (content, _), *_ = reduce_class_definition(cls)
     for name, value in content.items():
         is_derived = name not in user_attributes and not class_state.get_plain_function(value)
-        if is_derived and (error := find_pickling_error(value, False)):
+        if is_derived and (error := find_pickling_error(value)):
             return (
                 f"the class {cls.__module__}.{cls.__qualname__} cannot be sent to workers "
                 f"({name}: {error}); define it in a local module, and import that module in a "
@@ -158,7 +164,7 @@ class StateCollector(ReferenceCollector):
         accessors = list_accessors({*SCRIPT_NAMES, *list_local_modules()} - setups.module_names)
         self._pending_items += [Call(setattr, *item) for item in accessors]
         if self._search is not None:
-            self._search.search_value(function, None)
+            self._search.search_value(function, FUNCTION_PATH)
         for target in installed_changes.list_targets():
             self._pending_items += self._read_target(target)
         self.fingerprints += installed_changes.list_version_getters()
@@ -179,7 +185,6 @@ class StateCollector(ReferenceCollector):
         if is_idle := not (self._pending_roots or self._pending_items):
             if self._search is not None:
                 self._search.is_optional = True
-                self._optional_roots += self._search.module_names
             for root in (*self._optional_roots, *self._list_subclasses()):
                 self._add_root(root)
             self._optional_roots.clear()
@@ -306,7 +311,7 @@ class StateCollector(ReferenceCollector):
         if name == ANY_ITEM and isinstance(owner, dict):
             self.namespaces.append(owner)
             items = installed_changes.select_items(owner, target)
-            items = [item for item in items if not find_pickling_error(item, False)]
+            items = [item for item in items if not find_pickling_error(item)]
             self.values += items
             return [Call(installed_changes.assign_items, target, items)]
         if name == ANY_ITEM or owner is ABSENT:
@@ -319,10 +324,7 @@ class StateCollector(ReferenceCollector):
         value = read_value(owner, name)
         if value is ABSENT or installed_changes.is_original_definition(value, target):
             return []
-        missing_resources = self._search.missing_resources if self._search else []
-        missing_count = len(missing_resources)
-        self._add_value(Call(target.resolve_owner), target.module_name, name, value)
-        del missing_resources[missing_count:]  # Only a task that uses such a value fails.
+        self._add_value(target.module_name, name, value)
         return [Call(installed_changes.assign_attribute, target, value)]
 
     def _check_library_function(self, value: Any) -> None:
@@ -370,7 +372,7 @@ class StateCollector(ReferenceCollector):
             self._add_root(imported_name)
             value = Call(importlib.import_module, imported_name)
         else:
-            self._add_value(reference, module_name, name, value)
+            self._add_value(module_name, name, value)
             value = self._search.replacements.get(id(value), value) if self._search else value
         return [Call(assign_global, reference, name, value)]
 
@@ -378,10 +380,10 @@ class StateCollector(ReferenceCollector):
         self._add_root(key[0])
         return Call(resolve_original, *key)
 
-    def _add_value(self, owner: Any, module_name: str | None, name: str, value: object) -> None:
+    def _add_value(self, owner_name: str | None, name: str, value: object) -> None:
         self.values.append(value)
         if self._search is not None:
-            self._search.search_value(value, (owner, module_name, name))
+            self._search.search_value(value, f"{owner_name}.{name}" if owner_name else name)
         else:
             require_portable_type(value)  # The pickler would copy a `numpy.memmap` by itself.
 
@@ -458,7 +460,7 @@ class StateCollector(ReferenceCollector):
         self.roots[cls] = self.output_roots[cls] = None
         self.namespaces.append(get_class_namespace(cls))
         for name, value in attributes.items():
-            self._add_value(cls, None if is_copied else cls.__module__, name, value)
+            self._add_value(cls.__qualname__, name, value)
         if isinstance(cls, abc.ABCMeta):
             self.fingerprints.append(abc.get_cache_token)
             for subclass in class_state.list_virtual_subclasses(cls):
@@ -515,13 +517,13 @@ class StateCollector(ReferenceCollector):
         if (key := setups.get_key(value)) is not None:
             return self._refer_to_setup_value(key).reduction
         if type(value) is UnavailableValue:  # A task binds further tasks.
-            return UnavailableValue, (object.__getattribute__(value, "message"),)
+            return refuse_resource, (object.__getattribute__(value, "message"),)
         if value is sys.stdout or value is sys.stderr:
             return pkgutil.resolve_name, ("sys:stdout" if value is sys.stdout else "sys:stderr",)
         if self._search is None:
             require_portable_type(value)
         elif (replacement := self._search.replacements.get(id(value))) is not None:
-            return replacement.reduction
+            return operator.getitem, ([replacement], 0)  # Globals refer to that `Call` directly.
         return super().reduce_value(value)
 
     def _reduce_library_object(self, value: Any) -> Any:
@@ -551,8 +553,8 @@ class StateCollector(ReferenceCollector):
         return reduce_proxy(value)
 
     def _reduce_cached_function(self, function: Any) -> Any:
-        replacements = self._search.replacements if self._search else {}
-        entries = [item for item in list_cache_entries(function) if id(item[2]) not in replacements]
+        unlisted_ids = self._search.unlisted_ids if self._search else ()
+        entries = [item for item in list_cache_entries(function) if id(item[2]) not in unlisted_ids]
         self.values += [result for _, _, result in entries]
         arguments = function.__wrapped__, function.cache_parameters()
         if not entries:

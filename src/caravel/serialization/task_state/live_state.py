@@ -33,7 +33,7 @@ class LiveState:
         self.cached_results: list[object] = []
         self.instances: list[object] = []  # Arguments refer to these by index.
         self.task_classes: dict[str, type] = {}  # Those that a task has defined, by token.
-        self.resources: list[tuple[Any, object]] = []  # Each `Resource` and its value here.
+        self.resources: list[tuple[Any, object]] = []  # A `RebuiltResource` or None, and its value.
         self.errors: list[Exception] = []  # Of the unavailable resources that a task has used.
         self._object_assignments: list[tuple[Owner, str, object]] = []  # No snapshot has them.
         self._originals: dict[tuple[int, str], tuple[Owner, object]] = {}

@@ -12,11 +12,7 @@ from caravel.serialization.generators import call_and_check_generators, generato
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import cached_function_hook
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
-from caravel.serialization.task_state.resources import (
-    UnavailableValue,
-    check_resources,
-    remove_absent_resources,
-)
+from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
@@ -76,18 +72,13 @@ class PrivateFunction:
             function = self._deserialize_function()
         finally:
             cached_function_hook.reset(token)
-        remove_absent_resources(state)
         _register_dask_tokens()
         self._take_snapshot([function, *(value for _, _, value in state.assignments)])
         if self._stored and (shared_ids := self._stored.shared_generator_keys) is not None:
             function = functools.partial(
                 call_and_check_generators, function, frozenset(shared_ids), ()
             )
-        self._function = (
-            functools.partial(_call_with_resources, function, state)
-            if state.resources
-            else function
-        )
+        self._function = guard_resources(function, state)
 
     def _deserialize_function(self) -> Any:
         if self._stored is None:
@@ -111,6 +102,9 @@ class PrivateFunction:
         self._snapshot = StateSnapshot(
             [*roots, *state.cached_results], lookups, state.namespaces, skipped_ids
         )
+        for resource, _ in state.resources:
+            if resource is not None:
+                self._snapshot.add_fingerprint(resource.is_unchanged)
         shared_ids = set(map(id, self._shared_caches.values()))
         self._miss_counts = [
             (function, 0 if id(function) in shared_ids else function.cache_info().misses)
@@ -126,18 +120,3 @@ def _register_dask_tokens() -> None:
                 tokenize.normalize_token.register(
                     cls, lambda value: b"".join(serialize_value(value))
                 )
-
-
-def _call_with_resources(
-    function: Callable[..., Any], state: LiveState, /, *args: Any, **kwargs: Any
-) -> Any:
-    state.errors.clear()
-    try:
-        result = function(*args, **kwargs)
-    except Exception as error:
-        for resource, value in [] if error in state.errors else state.resources[:8]:
-            if type(value) is UnavailableValue or value is None:
-                error.add_note(f"A possible cause: {resource.message}")
-        raise
-    check_resources(state)
-    return result

@@ -1,0 +1,253 @@
+"""Refuses a run whose client has configured an installed package in a way that is not sent.
+
+Native state cannot be observed, so this reads the source. See journal/client-context.md.
+"""
+
+import ast
+import functools
+import re
+import sys
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import NamedTuple
+
+from caravel.protocol.errors import SerializationError
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.context.distributions import list_required_packages
+from caravel.serialization.context.listed_calls import is_listed_call
+from caravel.serialization.context.user_code import is_user_file
+from caravel.serialization.context.user_sources import (
+    UserSource,
+    iterate_user_sources,
+    parse_source,
+)
+from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
+from caravel.serialization.modules.setup_registry import setups
+
+_CONFIGURATION_NAME = re.compile(r"(?i:config|option|register|enable)|(?<![a-zA-Z])set_")
+# A call whose result is used is a query or a constructor, unless it has such a name.
+_COMMAND_NAME = re.compile(r"\.(set_|enable|register)\w*$")
+_BINDING_NAMES = frozenset({"bind", "map", "submit", "submit_graph", "compute", "get", "persist"})
+_WRAPPER_NAMES = frozenset({"delayed", "setup", "task"})  # Workers run the functions of these.
+_CONSTRUCTOR_NAMES = frozenset({"__init__", "__new__", "__post_init__"})
+
+_Function = ast.FunctionDef | ast.AsyncFunctionDef
+
+
+class _Call(NamedTuple):
+    name: str  # With the imports resolved, as in "jax.config.update".
+    line_number: int
+    is_configuration: bool
+
+
+class _Scope(NamedTuple):
+    """A top level, with its class bodies, or a function."""
+
+    name: str  # That of its class for a constructor, and "" for a top level.
+    node: ast.Module | _Function
+    calls: list[_Call]
+
+
+def check_configuration_calls(
+    module_names: frozenset[str], list_task_names: Callable[[], set[str]]
+) -> None:
+    """Tasks use `module_names`. `list_task_names` gives the functions that they can call."""
+    sources = [x for x in iterate_user_sources() if x.module_name not in setups.module_names]
+    if not (names := {name for source in sources for name in _list_unlisted_calls(source)}):
+        return
+    used_names = {name.partition(".")[0].lower() for name in module_names}
+    used_names |= list_required_packages(module_names)
+    names = {
+        name
+        for name in names
+        if (package_name := name.partition(".")[0]).lower() in used_names
+        and get_module_kind(package_name) is ModuleKind.INSTALLED
+    }
+    for source, call in _iterate_client_calls(sources, list_task_names()) if names else ():
+        if call.is_configuration and call.name in names:
+            raise SerializationError(
+                f"{source.file_name}, line {call.line_number}: {call.name}(...) may change state "
+                f"of the package {call.name.partition('.')[0]!r} that cannot be sent to workers, "
+                "and the tasks use that package; make the call in a function with "
+                "@caravel.setup, or inside the task"
+            )
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _list_unlisted_calls(source: UserSource) -> list[str]:
+    if not _CONFIGURATION_NAME.search(source.text):  # Most sources need no parsing.
+        return []
+    calls = (call for scope in _list_scopes(source) for call in scope.calls)
+    return [call.name for call in calls if call.is_configuration and not is_listed_call(call.name)]
+
+
+def _iterate_client_calls(
+    sources: list[UserSource], task_names: set[str]
+) -> Iterator[tuple[UserSource, _Call]]:
+    """Yield the calls that the client may have made, following calls of functions by name."""
+    functions: dict[str, list[tuple[UserSource, _Scope]]] = {}
+    pending: list[tuple[UserSource, _Scope, int]] = []
+    running_lines = _collect_running_lines()
+    for source in sources:
+        task_names |= _collect_wrapped_names(source.text)
+        for scope in _list_scopes(source):
+            line_number = running_lines.get(_get_frame_key(source, scope.node))
+            if line_number is not None or not scope.name:
+                pending.append((source, scope, _find_last_line(scope.node, line_number)))
+            else:
+                functions.setdefault(scope.name, []).append((source, scope))
+    for source, scope, last_line_number in pending:
+        for call in scope.calls:
+            if call.line_number <= last_line_number:
+                yield source, call
+                if (name := call.name.rpartition(".")[2]) not in task_names:
+                    pending += [(*item, sys.maxsize) for item in functions.pop(name, ())]
+
+
+def _collect_running_lines() -> dict[tuple[str, int], int]:
+    """Return the current line of each running scope, by its file and first line (0: top level)."""
+    lines = {}
+    frame: FrameType | None = sys._getframe()
+    while frame is not None:
+        if is_user_file((code := frame.f_code).co_filename):
+            first_line_number = 0 if code.co_name == "<module>" else code.co_firstlineno
+            lines[code.co_filename, first_line_number] = frame.f_lineno
+        frame = frame.f_back
+    return lines
+
+
+def _get_frame_key(source: UserSource, node: ast.Module | _Function) -> tuple[str, int]:
+    first_nodes = () if isinstance(node, ast.Module) else (*node.decorator_list, node)
+    return source.file_name, first_nodes[0].lineno if first_nodes else 0
+
+
+def _find_last_line(node: ast.AST, line_number: int | None) -> int:
+    """Return the last line that can have run: `line_number`, or the end of a loop around it."""
+    if line_number is None:
+        return sys.maxsize
+    loops = (item for item in ast.walk(node) if isinstance(item, ast.For | ast.While))
+    return max([line_number, *(x.end_lineno or 0 for x in loops if x.lineno <= line_number)])
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _collect_wrapped_names(text: str) -> set[str]:
+    names = set()
+    for node in ast.walk(parse_source(text)):
+        if isinstance(node, _Function) and any(map(_is_wrapper, node.decorator_list)):
+            names.add(node.name)
+        elif isinstance(node, ast.Call) and _is_wrapper(node):
+            names.update(map(_get_last_name, node.args))
+    return names
+
+
+def _is_wrapper(node: ast.expr) -> bool:
+    return _get_last_name(node.func if isinstance(node, ast.Call) else node) in _WRAPPER_NAMES
+
+
+def _get_last_name(node: ast.AST) -> str:
+    return node.id if isinstance(node, ast.Name) else getattr(node, "attr", "")
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _list_scopes(source: UserSource) -> list[_Scope]:
+    # The cells of a notebook share their imports, and a cell is read once, after earlier ones.
+    aliases = _cell_aliases if source.file_name.startswith("In[") else {}
+    visitor = _CallVisitor(aliases, is_script=source.module_name in SCRIPT_NAMES)
+    visitor.visit(parse_source(source.text))
+    return visitor.scopes
+
+
+_cell_aliases: dict[str, str] = {}
+
+
+class _CallVisitor(ast.NodeVisitor):
+    def __init__(self, aliases: dict[str, str], is_script: bool) -> None:
+        self.scopes: list[_Scope] = []
+        self._aliases = aliases  # The dotted name that each imported name stands for.
+        self._is_script = is_script
+        self._calls: list[_Call] = []
+        self._class_name = ""
+        self._effect_nodes: set[ast.expr] = set()  # The calls that are made for their effect.
+
+    def visit_Module(self, node: ast.Module) -> None:
+        self.scopes.append(_Scope("", node, self._calls))
+        for statement in node.body:  # A function may precede the imports that it uses.
+            if isinstance(statement, ast.Import | ast.ImportFrom):
+                self.visit(statement)
+        self.generic_visit(node)
+
+    def visit_Import(self, node: ast.Import) -> None:
+        for item in node.names:
+            root_name = item.name.partition(".")[0]
+            self._aliases[item.asname or root_name] = item.name if item.asname else root_name
+
+    def visit_ImportFrom(self, node: ast.ImportFrom) -> None:
+        for item in () if node.level else node.names:
+            self._aliases[item.asname or item.name] = f"{node.module}.{item.name}"
+
+    def visit_Assign(self, node: ast.Assign) -> None:
+        self.generic_visit(node)
+        for target in node.targets:
+            if isinstance(target, ast.Name) and (name := self._resolve_name(node.value)):
+                self._aliases[target.id] = name
+            elif isinstance(target, ast.Name) and not isinstance(node.value, ast.Constant):
+                self._aliases.pop(target.id, None)  # A constant stands in for a missing package.
+
+    def visit_If(self, node: ast.If) -> None:
+        if self._is_script or ast.unparse(node.test) != "__name__ == '__main__'":
+            self.generic_visit(node)
+
+    def visit_Expr(self, node: ast.Expr) -> None:
+        self._effect_nodes.add(node.value)
+        self.generic_visit(node)
+
+    def visit_With(self, node: ast.With) -> None:
+        if not _BINDING_NAMES.isdisjoint(map(_get_last_name, ast.walk(node))):
+            self._effect_nodes.update(item.context_expr for item in node.items)
+        self.generic_visit(node)
+
+    def visit_Lambda(self, node: ast.Lambda) -> None:
+        """No name leads to its calls."""
+
+    def visit_ClassDef(self, node: ast.ClassDef) -> None:
+        self._visit_decorators(node)
+        outer_name, self._class_name = self._class_name, node.name
+        for statement in node.body:
+            self.visit(statement)
+        self._class_name = outer_name
+
+    def visit_FunctionDef(self, node: _Function) -> None:
+        self._visit_decorators(node)
+        outer_state = self._calls, self._aliases
+        parameter_names = {item.arg for item in ast.walk(node.args) if isinstance(item, ast.arg)}
+        self._aliases = {k: v for k, v in self._aliases.items() if k not in parameter_names}
+        self._calls = []
+        name = self._class_name if node.name in _CONSTRUCTOR_NAMES else node.name
+        self.scopes.append(_Scope(name or node.name, node, self._calls))
+        for statement in node.body:
+            self.visit(statement)
+        self._calls, self._aliases = outer_state
+
+    def visit_AsyncFunctionDef(self, node: ast.AsyncFunctionDef) -> None:
+        self.visit_FunctionDef(node)
+
+    def _visit_decorators(self, node: _Function | ast.ClassDef) -> None:
+        for item in node.decorator_list:
+            self._add_call(item.func if isinstance(item, ast.Call) else item, has_effect=False)
+
+    def visit_Call(self, node: ast.Call) -> None:
+        self._add_call(node.func, node in self._effect_nodes)
+        self.generic_visit(node)
+
+    def _add_call(self, function: ast.expr, has_effect: bool) -> None:
+        name = self._resolve_name(function)
+        pattern = _CONFIGURATION_NAME if has_effect else _COMMAND_NAME
+        is_configuration = bool(name and pattern.search(name, name.find(".")))
+        name = name or _get_last_name(function)
+        self._calls.append(_Call(name, function.lineno, is_configuration))
+
+    def _resolve_name(self, node: ast.expr) -> str | None:
+        """Return None unless `node` is an imported name or an attribute of one."""
+        if isinstance(node, ast.Attribute):
+            return (owner_name := self._resolve_name(node.value)) and f"{owner_name}.{node.attr}"
+        return self._aliases.get(node.id) if isinstance(node, ast.Name) else None

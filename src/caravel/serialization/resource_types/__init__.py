@@ -1,0 +1,1 @@
+"""The types of connections, clients and open files that a worker rebuilds from settings."""
