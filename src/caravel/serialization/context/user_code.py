@@ -10,7 +10,11 @@ from caravel.serialization.modules.locations import is_local_path
 
 _CARAVEL_DIRECTORY = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _SCRIPTS_DIRECTORY = os.path.join(sys.prefix, "bin", "")
-_TASK_CALLER_NAME = "caravel.executor.process"  # A task's function can be `os.getenv` itself.
+# These call a task's function, which can be `os.getenv` itself.
+_TASK_CALLER_NAMES = frozenset(
+    {"caravel.executor.process", "caravel.serialization.generators"}
+    | {"caravel.serialization.shared_state", "caravel.serialization.task_state.resources"}
+)
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -26,7 +30,7 @@ def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
     frame: FrameType | None = sys._getframe(1)
     while frame is not None:
         module_name = frame.f_globals.get("__name__") or ""
-        if module_name == _TASK_CALLER_NAME or is_user_file(frame.f_code.co_filename):
+        if module_name in _TASK_CALLER_NAMES or is_user_file(frame.f_code.co_filename):
             return True
         if (
             module_name.partition(".")[0] not in transparent_packages
