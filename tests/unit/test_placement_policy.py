@@ -8,20 +8,20 @@ from caravel.worker.scheduling.assignment import assign_handles, defragment_hand
 from caravel.worker.scheduling.policy import Candidate, build_cost_model
 
 LINK_RATE = 1e9
-DEADLINE_S = 1.0
+URGENCY_KEY = 1.0
 
 
-def build_load(worker_id, queued_s=None, deadline_s=DEADLINE_S, slot_count=8):
+def build_load(worker_id, queued_s=None, urgency_key=URGENCY_KEY, slot_count=8):
     """Return an idle worker, or a full one whose queue takes `queued_s`."""
     if queued_s is None:
         return Load(worker_id, slot_count, GIB, [0.0] * slot_count)
-    backlog = Backlog(deadline_s, slot_count, queued_s * slot_count)
+    backlog = Backlog(urgency_key, slot_count, queued_s * slot_count)
     return Load(worker_id, slot_count, GIB, [0.02] * slot_count, [backlog])
 
 
 def count_assignments(profile, loads, task_count=1, link_rate=LINK_RATE, tasks_per_slot=0.0):
     """Return the task count of each of `loads`. The first is the owner's."""
-    candidates = [Candidate(load, DEADLINE_S, is_owner=load is loads[0]) for load in loads]
+    candidates = [Candidate(load, URGENCY_KEY, is_owner=load is loads[0]) for load in loads]
     handles = [TaskHandle(index, 1) for index in range(task_count)]
     assign_handles(
         handles,
@@ -87,7 +87,7 @@ def test_short_readers_of_a_large_input_use_few_copies():
 
 
 def test_only_a_more_urgent_backlog_delays_a_task():
-    loads = [build_load("a", 1.0), build_load("b", 9.0, deadline_s=100.0)]
+    loads = [build_load("a", 1.0), build_load("b", 9.0, urgency_key=100.0)]
     assert count_assignments(TaskProfile(0.4, 0, []), loads) == [0, 1]
 
 
@@ -126,8 +126,8 @@ def build_leaf_handles(leaf_count):
 
 def test_wide_reduction_is_divided_into_whole_subtrees():
     handles = build_leaf_handles(1024)
-    owner = Candidate(build_load("a", slot_count=2), DEADLINE_S, is_owner=True)
-    peer = Candidate(build_load("b", slot_count=2), DEADLINE_S)
+    owner = Candidate(build_load("a", slot_count=2), URGENCY_KEY, is_owner=True)
+    peer = Candidate(build_load("b", slot_count=2), URGENCY_KEY)
     cost_model = build_cost_model(LINK_RATE, 256, 0.0)
     assign_handles(handles, [TaskProfile(0.4, 0, [])], [owner, peer], owner, cost_model)
     assert len(owner.handles) == pytest.approx(512, abs=8)
@@ -140,7 +140,7 @@ def test_wide_reduction_is_divided_into_whole_subtrees():
 )
 def test_interleaved_handles_become_contiguous_subtrees(leaf_count, expected_counts):
     handles = build_leaf_handles(leaf_count)
-    candidates = [Candidate(build_load(name), DEADLINE_S) for name in "abc"]
+    candidates = [Candidate(build_load(name), URGENCY_KEY) for name in "abc"]
     for index, candidate in enumerate(candidates):
         candidate.handles = handles[index::3]
     defragment_handles(handles, candidates)

@@ -6,6 +6,8 @@ from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.structs import Message, Record
 
 MAX_AVERAGED_SAMPLE_COUNT = 16
+# A run is clearly more urgent than another if its `urgency_key` is lower by more than this.
+URGENCY_MARGIN = 0.4
 
 
 class TaskEstimate(Record):
@@ -31,8 +33,7 @@ class RunSummary(Record):
     run_id: RunId
     user: str
     priority: int  # Orders the runs of `user` only.
-    # Seconds from now, so that shards need no common clock. Queues serve the lowest first.
-    deadline_s: float
+    urgency_key: float  # A natural logarithm. Queues serve the lowest first.
     tasks_per_slot: float = 0.0  # The run's uncommitted tasks per slot of its pool.
     mean_duration_s: float = 0.0  # Of those tasks.
     remaining_task_count: int = 0
@@ -74,7 +75,7 @@ class TaskHandle(Record):
 class Backlog(Record):
     """The queued tasks of one or more runs on one worker."""
 
-    deadline_s: float
+    urgency_key: float
     slot_count: int
     work_s: float  # Slot time.
 

@@ -77,7 +77,7 @@ class WorkerSession:
         if self.is_idle():  # It had no reason to send anything, unless it holds outputs.
             self.silent_tick_count = min(self.silent_tick_count, self.overdue_tick_count)
             self.taskless_tick_count = 0
-        self.incoming.deadline_s = backlog.deadline_s
+        self.incoming.urgency_key = backlog.urgency_key
         self.incoming.slot_count += backlog.slot_count
         self.incoming.work_s += backlog.work_s
         self._extend_load(backlog)
@@ -89,7 +89,7 @@ class WorkerSession:
     def _extend_load(self, backlog: Backlog) -> None:
         backlogs = self.load.backlogs
         if len(backlogs) < 2 * MAX_REPORTED_BACKLOG_COUNT:
-            backlogs.append(Backlog(backlog.deadline_s, 0, 0.0))
+            backlogs.append(Backlog(backlog.urgency_key, 0, 0.0))
         backlogs[-1].slot_count += backlog.slot_count
         backlogs[-1].work_s += backlog.work_s
 

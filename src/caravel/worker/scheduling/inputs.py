@@ -39,7 +39,7 @@ class InputRequests:
         state, run, spec = self._state, task.run, task.spec
         if run.moved_outputs:
             task.update_input_locations()
-        if self._runner.fetch_inputs(spec, run.deadline_s):
+        if self._runner.fetch_inputs(spec, run.transfer_deadline_s):
             state.set_task_state(task, RUNNABLE)
         else:
             transfer_s = self._record_requests(run, self._list_unrequested(run, spec.inputs))
@@ -66,7 +66,7 @@ class InputRequests:
         if run is None or self._state.is_draining:
             return
         if message.last_input_index is None:
-            self._prefetch_outputs(run, message.outputs, run.deadline_s)
+            self._prefetch_outputs(run, message.outputs, run.transfer_deadline_s)
         elif task := run.tasks.get(message.last_input_index):
             task.spec.successor_probability = 1.0
             task.spec.sibling_outputs += message.outputs
@@ -78,7 +78,7 @@ class InputRequests:
     ) -> None:
         if outputs := self._list_unrequested(run, outputs):
             self._record_requests(run, outputs)
-            self._runner.prefetch_outputs(run.run_id, outputs, run.deadline_s + slack_s)
+            self._runner.prefetch_outputs(run.run_id, outputs, run.transfer_deadline_s + slack_s)
 
     def _list_unrequested(
         self, run: LocalRun, outputs: list[OutputReference]

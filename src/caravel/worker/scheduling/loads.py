@@ -46,7 +46,7 @@ def _list_backlogs(state: WorkerState) -> list[Backlog]:
     backlogs, unlisted_count = [], state.queue.task_count
     for run in itertools.islice(state.queue.iterate_runs(), MAX_REPORTED_BACKLOG_COUNT):
         backlogs.append(
-            Backlog(run.deadline_s, run.queued_slot_count, run.estimate_queued_work_s())
+            Backlog(run.urgency_key, run.queued_slot_count, run.estimate_queued_work_s())
         )
         unlisted_count -= len(run.queued_tasks)
     last = backlogs[-1]

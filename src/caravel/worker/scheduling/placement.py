@@ -5,7 +5,13 @@ from collections.abc import Sequence
 
 from caravel.protocol.identifiers import get_cpu_type
 from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT, MAX_REPORTED_BACKLOG_COUNT
-from caravel.protocol.placement import Load, TaskHandle, TaskProfile, list_task_epochs
+from caravel.protocol.placement import (
+    URGENCY_MARGIN,
+    Load,
+    TaskHandle,
+    TaskProfile,
+    list_task_epochs,
+)
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
 from caravel.worker.scheduling.assignment import (
@@ -24,7 +30,6 @@ from caravel.worker.scheduling.policy import (
     is_expedited,
 )
 from caravel.worker.scheduling.runner import Runner
-from caravel.worker.scheduling.slot_times import DEADLINE_TOLERANCE
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import (
     ABSENT,
@@ -62,11 +67,13 @@ class Placer:
         run = state.update_run(result.summary)
         specs = result.specs
         if result.loads and (specs := [spec for spec in specs if spec.task_index not in run.tasks]):
-            deadline_s = run.deadline_s
+            urgency_key = run.urgency_key
             if all(map(is_expedited, specs)):  # They do not wait for their own run's backlogs.
-                deadline_s /= DEADLINE_TOLERANCE**2
-            peers = self._list_candidates(run, result.loads, deadline_s)
-            moved_indices = self._place_specs(run, specs, peers, self._build_owner(run, deadline_s))
+                urgency_key -= 2 * URGENCY_MARGIN
+            peers = self._list_candidates(run, result.loads, urgency_key)
+            moved_indices = self._place_specs(
+                run, specs, peers, self._build_owner(run, urgency_key)
+            )
             specs = [spec for spec in specs if spec.task_index not in moved_indices]
         self._add_tasks(run, specs, is_pinned=False)
 
@@ -79,7 +86,7 @@ class Placer:
         run, profiles = self._state.update_run(offer.summary), offer.profiles
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
-        owner = self._build_owner(run, run.deadline_s)
+        owner = self._build_owner(run, run.urgency_key)
         # These tasks have not settled here, so the owner's wait counts in full.
         cost_model = build_cost_model(self._runner.get_link_rate(), run.tasks_per_slot, 0.0)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
@@ -96,7 +103,7 @@ class Placer:
                 else:
                     movable_handles.append(handle)
             handles = movable_handles
-        candidates = self._list_candidates(run, offer.loads, run.deadline_s) + (
+        candidates = self._list_candidates(run, offer.loads, run.urgency_key) + (
             [owner] if owner else []
         )
         self._exclude_other_cpu_types(profiles, candidates)
@@ -146,12 +153,15 @@ class Placer:
         elif run.tasks_per_slot < 1:  # Successors of more urgent runs may keep taking the slots.
             delay_s = PAST_WAIT_SHARE * (now - run.first_task_seen_at)
             load.slot_times_s = [time_s and time_s + delay_s for time_s in load.slot_times_s]
-        owner = Candidate(load, run.deadline_s, is_owner=True)
+        owner = Candidate(load, run.urgency_key, is_owner=True)
         if owner.estimate_wait_s() < 2 * MOVE_COST_S:
             return
-        peers, task_count = self._list_candidates(run, loads, run.deadline_s), len(run.queued_tasks)
+        peers, task_count = (
+            self._list_candidates(run, loads, run.urgency_key),
+            len(run.queued_tasks),
+        )
         if run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT:
-            peers = [peer for peer in peers if not _has_long_queue(peer.load, run.deadline_s)]
+            peers = [peer for peer in peers if not _has_long_queue(peer.load, run.urgency_key)]
         task_work_s = run.estimate_queued_work_s() / task_count
         surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s)
         if not (surplus_count := min(surplus_count, MAX_CLAIM_HANDLE_COUNT)):
@@ -165,10 +175,10 @@ class Placer:
         if not tasks:
             return
         # The policy sees this worker without the tasks, and may assign them to it again.
-        backlog = min(load.backlogs, key=lambda item: abs(item.deadline_s - run.deadline_s))
+        backlog = min(load.backlogs, key=lambda item: abs(item.urgency_key - run.urgency_key))
         backlog.slot_count -= sum([task.slot_count for task in tasks])
         backlog.work_s -= len(tasks) * task_work_s
-        owner = Candidate(load, run.deadline_s, run.fetched_indices, is_owner=True)
+        owner = Candidate(load, run.urgency_key, run.fetched_indices, is_owner=True)
         specs = [task.spec for task in reversed(tasks)]
         for task_index in self._place_specs(run, specs, peers, owner):
             self.remove_task(run.tasks[task_index])
@@ -184,7 +194,7 @@ class Placer:
         )
 
     def _move_deferred_tasks(self, run: LocalRun, loads: list[Load]) -> None:
-        for peer in self._list_candidates(run, loads, run.deadline_s):
+        for peer in self._list_candidates(run, loads, run.urgency_key):
             free_size = BUDGET_SHARE * peer.load.memory_limit - peer.load.stored_size
             specs: list[TaskSpec] = []
             for task in self._state.deferred_tasks.get(run, ()):
@@ -195,17 +205,17 @@ class Placer:
             for task_index in self._place_specs(run, specs, [peer], None):
                 self.remove_task(run.tasks[task_index])
 
-    def _build_owner(self, run: LocalRun, deadline_s: float) -> Candidate | None:
+    def _build_owner(self, run: LocalRun, urgency_key: float) -> Candidate | None:
         if self._state.is_draining:
             return None
         load = measure_load(self._state, self._host.get_time())
-        return Candidate(load, deadline_s, run.fetched_indices, is_owner=True)
+        return Candidate(load, urgency_key, run.fetched_indices, is_owner=True)
 
     def _list_candidates(
-        self, run: LocalRun, loads: list[Load], deadline_s: float
+        self, run: LocalRun, loads: list[Load], urgency_key: float
     ) -> list[Candidate]:
         get_indices = run.peer_indices.get
-        return [Candidate(load, deadline_s, get_indices(load.worker_id, ())) for load in loads]
+        return [Candidate(load, urgency_key, get_indices(load.worker_id, ())) for load in loads]
 
     def _place_specs(
         self,
@@ -258,9 +268,9 @@ class Placer:
             self._host.send_to_store(run.shard_index, Delegate(run.run_id, delegations, is_pinned))
 
 
-def _has_long_queue(load: Load, deadline_s: float) -> bool:
-    max_deadline_s = deadline_s * DEADLINE_TOLERANCE
-    slot_count = sum(item.slot_count for item in load.backlogs if item.deadline_s <= max_deadline_s)
+def _has_long_queue(load: Load, urgency_key: float) -> bool:
+    max_key = urgency_key + URGENCY_MARGIN
+    slot_count = sum(item.slot_count for item in load.backlogs if item.urgency_key <= max_key)
     return slot_count > MAX_RECIPIENT_TASKS_PER_SLOT * load.slot_count
 
 

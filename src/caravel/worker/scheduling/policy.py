@@ -62,7 +62,7 @@ def is_expedited(spec: TaskSpec) -> bool:
 
 
 class Candidate:
-    """A worker as a run with `deadline_s` sees it, and the handles that it has been assigned."""
+    """A worker as a run with `urgency_key` sees it, and the handles that it has been assigned."""
 
     __slots__ = (
         "backlog",
@@ -79,7 +79,7 @@ class Candidate:
     def __init__(
         self,
         load: Load,
-        deadline_s: float,
+        urgency_key: float,
         stored_indices: Container[int] = (),
         is_owner: bool = False,
     ) -> None:
@@ -88,8 +88,8 @@ class Candidate:
         self.stored_indices = stored_indices  # Outputs of the run of which it has a copy.
         self.handles: list[TaskHandle] = []
         self.input_indices: set[int] = set()  # Those that it must fetch for `handles`.
-        self.backlog = Backlog(deadline_s, 0, 0.0)  # Of `handles`.
-        self.slot_times_s = estimate_slot_times(load, deadline_s, is_owner)
+        self.backlog = Backlog(urgency_key, 0, 0.0)  # Of `handles`.
+        self.slot_times_s = estimate_slot_times(load, urgency_key, is_owner)
         self.transfer_s = max(load.transfer_s - load.age_s, 0.0)
         self.upload_s = 0.0  # To send one copy of the output of each fan-out in `handles`.
 

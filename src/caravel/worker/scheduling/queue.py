@@ -12,11 +12,11 @@ from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 T = TypeVar("T")
 
 get_task_order = attrgetter("order")
-_get_deadline_order = attrgetter("deadline_s", "sequence_number")
+_get_urgency_order = attrgetter("urgency_key", "sequence_number")
 
 
 def _get_priority_order(run: LocalRun) -> tuple[int, float, int]:
-    return -run.priority, run.deadline_s, run.sequence_number
+    return -run.priority, run.urgency_key, run.sequence_number
 
 
 def insert_sorted(items: deque[T] | list[T], item: T, key: Callable[[T], Any]) -> None:
@@ -31,11 +31,11 @@ def remove_sorted(items: deque[T] | list[T], item: T, key: Callable[[T], Any]) -
 
 
 class TaskQueue:
-    """Runs in deadline order, except that a user's own runs follow their priorities first."""
+    """Runs in order of urgency, except that a user's own runs follow their priorities first."""
 
     def __init__(self) -> None:
         self.task_count = 0
-        self.first_runs: list[LocalRun] = []  # Of each user, in deadline order.
+        self.first_runs: list[LocalRun] = []  # Of each user, in order of urgency.
         self._runs_by_user: dict[str, list[LocalRun]] = {}
 
     def add_task(self, task: LocalTask) -> None:
@@ -64,8 +64,8 @@ class TaskQueue:
         insert_sorted(runs, run, _get_priority_order)
         if runs[0] is run:
             if len(runs) > 1:
-                remove_sorted(self.first_runs, runs[1], _get_deadline_order)
-            insert_sorted(self.first_runs, run, _get_deadline_order)
+                remove_sorted(self.first_runs, runs[1], _get_urgency_order)
+            insert_sorted(self.first_runs, run, _get_urgency_order)
 
     def detach_run(self, run: LocalRun) -> None:
         """Take `run` out of the order, so that the fields that order it can change."""
@@ -73,9 +73,9 @@ class TaskQueue:
             return
         runs = self._runs_by_user[run.user]
         if runs[0] is run:
-            remove_sorted(self.first_runs, run, _get_deadline_order)
+            remove_sorted(self.first_runs, run, _get_urgency_order)
             if len(runs) > 1:
-                insert_sorted(self.first_runs, runs[1], _get_deadline_order)
+                insert_sorted(self.first_runs, runs[1], _get_urgency_order)
         remove_sorted(runs, run, _get_priority_order)
         if not runs:
             del self._runs_by_user[run.user]
@@ -89,7 +89,7 @@ class TaskQueue:
         first_runs, first_index = self.first_runs, 0
         while next_runs or first_index < len(first_runs):
             if first_index < len(first_runs) and not (
-                next_runs and next_runs[0] < (_get_deadline_order(first_runs[first_index]),)
+                next_runs and next_runs[0] < (_get_urgency_order(first_runs[first_index]),)
             ):
                 position, run = 0, first_runs[first_index]
                 first_index += 1
@@ -97,7 +97,7 @@ class TaskQueue:
                 _, position, run = heapq.heappop(next_runs)
             yield run
             for next_run in self._runs_by_user[run.user][position + 1 : position + 2]:
-                heapq.heappush(next_runs, (_get_deadline_order(next_run), position + 1, next_run))
+                heapq.heappush(next_runs, (_get_urgency_order(next_run), position + 1, next_run))
 
     def iterate_tasks(self) -> Iterator[LocalTask]:
         for run in self.iterate_runs():

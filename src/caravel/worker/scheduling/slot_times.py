@@ -2,10 +2,8 @@
 
 from bisect import insort
 
-from caravel.protocol.placement import Load
+from caravel.protocol.placement import URGENCY_MARGIN, Load
 
-# A run's deadline shrinks between two reports, so a backlog up to this much later still precedes.
-DEADLINE_TOLERANCE = 1.5
 # From a decision until the recipient has the task.
 MOVE_LATENCY_S = 0.01
 
@@ -25,8 +23,8 @@ def add_tasks(slot_times_s: list[float], slot_count: int, work_s: float) -> None
         insort(slot_times_s, slot_times_s.pop(0) + duration_s)
 
 
-def estimate_slot_times(load: Load, deadline_s: float, is_owner: bool) -> list[float]:
-    """Return when the worker's slots are free for a further task of a run with `deadline_s`."""
+def estimate_slot_times(load: Load, urgency_key: float, is_owner: bool) -> list[float]:
+    """Return when the worker's slots are free for a further task of a run with `urgency_key`."""
     slot_times_s = load.slot_times_s.copy()
     if age_s := load.age_s:
         # A task that had ended would have caused a newer report.
@@ -34,7 +32,7 @@ def estimate_slot_times(load: Load, deadline_s: float, is_owner: bool) -> list[f
     for backlog in load.backlogs:
         if not backlog.slot_count:
             continue
-        if backlog.deadline_s <= DEADLINE_TOLERANCE * deadline_s:
+        if backlog.urgency_key <= urgency_key + URGENCY_MARGIN:
             add_tasks(slot_times_s, backlog.slot_count, backlog.work_s)
         elif not is_owner:
             for _ in range(min(backlog.slot_count, load.slot_count)):

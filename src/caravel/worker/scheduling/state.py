@@ -60,10 +60,10 @@ class WorkerState:
 
     def update_run(self, summary: RunSummary) -> LocalRun:
         run = self.track_run(summary.run_id)
-        if run.deadline_s != summary.deadline_s or run.user != summary.user:
+        if run.urgency_key != summary.urgency_key or run.user != summary.user:
             self.queue.detach_run(run)
             run.user, run.priority = summary.user, summary.priority
-            run.deadline_s = summary.deadline_s
+            run.urgency_key = summary.urgency_key
             run.tasks_per_slot, run.mean_duration_s = (
                 summary.tasks_per_slot,
                 summary.mean_duration_s,

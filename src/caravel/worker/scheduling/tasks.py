@@ -1,6 +1,7 @@
 """The tasks that a worker holds, and their legal transitions."""
 
 import enum
+import math
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -70,7 +71,7 @@ class LocalRun:
     sequence_number: int
     user: str = ""
     priority: int = 0
-    deadline_s: float = 0.0
+    urgency_key: float = 0.0
     tasks_per_slot: float = 0.0
     mean_duration_s: float = 0.0
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
@@ -100,13 +101,17 @@ class LocalRun:
     )
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
 
+    @property
+    def transfer_deadline_s(self) -> float:
+        return math.exp(self.urgency_key)
+
     def list_waiting_tasks(self) -> list["LocalTask"]:
         return [task for task in self.tasks.values() if task.state in WAITING_STATES]
 
     def precedes(self, other: "LocalRun") -> bool:
         if self.user == other.user and self.priority != other.priority:
             return self.priority > other.priority
-        return self.deadline_s < other.deadline_s
+        return self.urgency_key < other.urgency_key
 
     def estimate_queued_work_s(self) -> float:
         first, last = self.queued_tasks[0].estimate, self.queued_tasks[-1].estimate

@@ -8,13 +8,13 @@ from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.placement import RunSummary, TaskEstimate
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import MemoryNeed
-from caravel.store.leader.hints.deadlines import (
+from caravel.store.leader.hints.joins import MAX_SIBLING_READER_COUNT, JoinNotices
+from caravel.store.leader.hints.urgency import (
     MIN_DEADLINE_S,
     UserBacklog,
-    compute_deadline_s,
     compute_fair_work_s,
+    compute_urgency_key,
 )
-from caravel.store.leader.hints.joins import MAX_SIBLING_READER_COUNT, JoinNotices
 from caravel.store.runs.run import ActiveRun
 
 # Longer paths go first, so that a run ends evenly. A task yields one level per this many earlier
@@ -146,7 +146,7 @@ class RunHints:
         remaining_s = max(len(counts) * mean_duration_s, cluster_time_s)
         self._bound_s = max(self._bound_s, remaining_s)
         self._total_time_s = max(self._total_time_s, cluster_time_s)
-        deadline_s = compute_deadline_s(
+        urgency_key = compute_urgency_key(
             cluster_time_s,
             self._total_time_s,
             (time.time() - record.submitted_at + remaining_s) / self._bound_s,
@@ -154,7 +154,12 @@ class RunHints:
         )
         header, tasks_per_slot = record.header, task_count / slot_count
         return RunSummary(
-            header.run_id, header.user, header.priority, deadline_s, tasks_per_slot, mean_duration_s
+            header.run_id,
+            header.user,
+            header.priority,
+            urgency_key,
+            tasks_per_slot,
+            mean_duration_s,
         )
 
     def build_memory_need(self, worker_count: int) -> MemoryNeed:

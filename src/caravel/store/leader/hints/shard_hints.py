@@ -9,9 +9,9 @@ from caravel.protocol.placement import Load, TaskEstimate, TaskHandle, TaskProfi
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Offer
-from caravel.store.leader.hints.deadlines import UserBacklog
 from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
+from caravel.store.leader.hints.urgency import UserBacklog
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.table import RunTable
 

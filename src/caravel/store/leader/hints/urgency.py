@@ -1,5 +1,6 @@
 """The order of runs: least remaining work first, with each user's runs counted together."""
 
+import math
 from dataclasses import dataclass
 
 # A run's deadline falls with its expected slowdown, so that no run starves: steeply at first, and
@@ -30,7 +31,7 @@ def compute_fair_work_s(run_work_s: float, backlog: UserBacklog) -> float:
     return min(run_work_s * backlog.run_count, backlog.work_s)
 
 
-def compute_deadline_s(
+def compute_urgency_key(
     cluster_time_s: float, total_time_s: float, expected_slowdown: float, slot_share: float
 ) -> float:
     """`cluster_time_s` is the run's fair work over its pool's slots, and `total_time_s` its peak.
@@ -41,4 +42,4 @@ def compute_deadline_s(
     aging_factor = min(slowdown**AGING_EXPONENT, MAX_AGING_FACTOR * slowdown)
     cluster_time_s += TOTAL_WORK_SHARE * (total_time_s - cluster_time_s)
     cluster_time_s *= min(slot_share / NARROW_SLOT_SHARE, 1.0)
-    return float(max(cluster_time_s, MIN_DEADLINE_S) / aging_factor)
+    return math.log(max(cluster_time_s, MIN_DEADLINE_S) / aging_factor)
