@@ -106,22 +106,38 @@ def draw_from_model(model):
 
 
 @pytest.mark.parametrize("create_generator", GENERATOR_TYPES)
-@pytest.mark.parametrize("route", ["direct", "item", "passed_on", "returned_graph", "argument"])
+@pytest.mark.parametrize(
+    "route",
+    ["direct", "item", "passed_on", "returned_graph", "closure", "graph_result", "argument"],
+)
 def test_draw_from_a_generator_in_a_shared_output_is_refused(
     compute_outputs, create_generator, route
 ):
     model = caravel.task(lambda: {"generator": create_generator(1)}).bind()
     wrapper = caravel.task(lambda model: {"model": model}).bind(model)
+    graph_result = caravel.task(lambda x: caravel.task(dict).bind(x)).bind(model)
     copy_model, local_model = caravel.task(dict), {"generator": create_generator(1)}
     bind_draw = {
         "direct": lambda: draw_from_model.bind(model),
         "item": lambda: draw_from_model.bind(wrapper["model"]),
         "passed_on": lambda: draw_from_model.bind(copy_model.bind(model)),
         "returned_graph": lambda: caravel.task(lambda x: draw_from_model.bind(x)).bind(model),
+        "closure": lambda: caravel.task(
+            lambda x: caravel.task(lambda: draw_from_model(x)).bind()
+        ).bind(model),
+        "graph_result": lambda: draw_from_model.bind(graph_result),
         "argument": lambda: draw_from_model.bind(copy_model.bind(local_model)),
     }[route]
     with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
         compute_outputs([bind_draw(), bind_draw()])
+
+
+def test_draw_from_a_generator_of_an_earlier_run_is_refused(client):
+    model = caravel.task(lambda: {"generator": random.Random(1)}).bind()
+    (run := client.submit(model)).wait(60)
+    for source, reused_run in (run.get_output(), None), (model, run):
+        with pytest.raises(caravel.RunFailedError, match="would draw the same numbers"):
+            client.submit(draw_from_model.map([source] * 2), reuse=reused_run).result(60)
 
 
 def test_generator_of_one_reader_keeps_its_stream(compute_outputs):

@@ -67,13 +67,14 @@ def test_dataframes_that_share_memory_stay_independent(compute_outputs):
 @pytest.mark.parametrize("holder", ["arguments", "parts", "masked", "closure", "sparse"])
 def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder):
     image = np.ones((100, 100))
+    row = image[0]
 
     def bind_call(use_array):
         function, *arguments = {
             "arguments": (lambda first, _: use_array(first), image, image[0]),
             "parts": (lambda item, _: use_array(item.row), types.SimpleNamespace(row=image), image),
             "masked": (lambda items: use_array(items[0]), [np.ma.MaskedArray(image), image[0]]),
-            "closure": (lambda row: use_array(row) * image[0, 0], image[0]),
+            "closure": (lambda array: use_array(array) * row[0], image),
             "sparse": (lambda items: use_array(items[0]), [image[:, 0], image[1:, 0]]),
         }[holder]
         return caravel.task(function).bind(*arguments)
@@ -81,6 +82,20 @@ def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder
     assert compute_outputs(bind_call(np.max)) == 1
     with pytest.raises(caravel.CaravelError, match="shares its memory"):
         compute_outputs(bind_call(lambda array: array.fill(0)))
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_argument_that_views_a_global_stays_a_view(compute_outputs, order):
+    image = np.array(create_image(), order=order)
+
+    def write_both(views, whole):
+        image[1] = -1
+        views[0][0] = -2
+        return whole is image, [item.tolist() for item in (image, *views)]
+
+    arguments = [image[:, 1], image[1:, ::-2], np.broadcast_to(image[1], (2, 6))], image
+    actual = compute_outputs([caravel.task(write_both).bind(*arguments) for _ in range(12)])
+    assert actual == [write_both(*arguments)] * 12
 
 
 def test_separate_views_in_two_arguments_are_writable(compute_outputs):

@@ -4,6 +4,7 @@ import collections
 
 from caravel.graph.nodes import Binding
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
+from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.capture import FunctionCapture, intern_roots
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.stored_function import decode_function, encode_function
@@ -57,7 +58,11 @@ class FunctionTable:
         for capture, generators in argument_generators.items():
             keys = sorted({key for item_id, key in generators if task_counts[item_id] > 1})
             items = capture.collector.generators
-            indices = [index for index, item in items if task_counts[id(item)] > 1]
+            indices = [
+                index
+                for index, item in items
+                if task_counts[id(item)] > 1 or id(item) in shared_state.generators
+            ]
             if (keys or indices) and (stored := decode_function(capture.data)):
                 stored.shared_generator_keys, stored.shared_generator_indices = keys, indices
                 self.data[capture] = encode_function(stored)

@@ -7,7 +7,7 @@ import gc
 import itertools
 import mmap
 import operator
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -20,6 +20,8 @@ from caravel.serialization.task_state.buffers import (
 )
 
 Array = np.ndarray[Any, np.dtype[Any]]
+Override = tuple[Array, tuple[Any, ...]]
+"""An array, and the reduction to use for it."""
 
 _MAX_PAIRWISE_ARRAY_COUNT = 128
 _MAX_OVERLAP_CANDIDATE_COUNT = 10_000
@@ -59,12 +61,32 @@ def build_read_only_view(array: Any) -> Any:
     return view
 
 
-def build_view(base: Array, offset: int, dtype: Any, shape: Any, strides: Any, flag: bool) -> Array:
-    """Return a view of the memory of the contiguous `base`. `flag` is whether it is writable."""
+def build_view(
+    base: Array, offset: int, dtype: Any, shape: Any, strides: Any, is_writable: bool
+) -> Array:
+    """Return a view of the memory of the contiguous `base`."""
     view: Array = np.ndarray(shape, dtype, base.ravel("K").view(np.uint8), offset, strides)
-    if not flag:
+    if not is_writable:
         view.flags.writeable = False
     return view
+
+
+def describe_view(view: Array, base: Array) -> tuple[Any, ...] | None:
+    """Return the other arguments of `build_view`, or None if `base` cannot be its first one."""
+    if not (_can_be_base(base) and view.nbytes) or view.dtype.hasobject:
+        return None
+    (start, stop), (base_start, base_stop) = _get_bounds(view), _get_bounds(base)
+    return _describe_layout(view, base_start) if base_start <= start <= stop <= base_stop else None
+
+
+def _can_be_base(array: Array) -> bool:
+    is_plain = array.dtype.names is None and array.dtype.kind not in "OT"  # A copy has every byte.
+    return bool(is_plain and array.flags.forc and array.flags.writeable)
+
+
+def _describe_layout(view: Array, base_address: int) -> tuple[Any, ...]:
+    offset = view.ctypes.data - base_address
+    return offset, view.dtype, view.shape, view.strides, view.flags.writeable
 
 
 class AliasTable:
@@ -77,12 +99,12 @@ class AliasTable:
         self,
         arrays: Iterable[Array],
         pandas_objects: Iterable[object] = (),
-        read_only_arrays: Iterable[Array] = (),
+        overrides: Collection[Override] = (),
         wrap_array: Callable[[Array], object] = operator.methodcaller("view"),
     ) -> None:
         """`wrap_array` returns another object that loads as a copy of an array."""
         self._wrap_array = wrap_array
-        self._read_only_ids = set(map(id, read_only_arrays))
+        self._overridden_ids = {id(array) for array, _ in overrides}
         self._reductions: dict[object, tuple[Any, ...]] = {}
         self._arrays = list(arrays)  # Keeps their addresses in use.
         self._independent_ids: set[int] = set()
@@ -92,8 +114,7 @@ class AliasTable:
             members = [item for item in group if id(item) not in self._independent_ids]
             for subgroup in find_overlapping_groups(members):
                 self._add_group(subgroup)
-        for array in read_only_arrays:
-            self._add_read_only_array(array)
+        self._reductions |= {_get_layout(array): reduction for array, reduction in overrides}
 
     def __bool__(self) -> bool:
         return bool(self._reductions)
@@ -112,25 +133,21 @@ class AliasTable:
         start, stop = min(bounds)[0], max(item[1] for item in bounds)
         is_sparse = sum(item.nbytes for item in group) < (stop - start) * _MIN_FILLED_FRACTION
         if is_sparse or any(
-            type(item) is not np.ndarray or id(item) in self._read_only_ids for item in group
+            type(item) is not np.ndarray or id(item) in self._overridden_ids for item in group
         ):
             for item in group:
                 self._add_read_only_array(item)
             return
-        bases = (
-            item
-            for item in group
-            if item.nbytes == stop - start and item.flags.forc and item.dtype.names is None
-        )
-        existing_base = next((item for item in bases if item.flags.writeable), None)
+        bases = (item for item in group if item.nbytes == stop - start and _can_be_base(item))
+        existing_base = next(bases, None)
         # A new base has zeros in its gaps, where the original may have unrelated data.
         base = np.zeros(stop - start, np.uint8) if existing_base is None else existing_base
         self._independent_ids.add(id(base))
         for item in group:
-            layout = item.ctypes.data - start, item.dtype, item.shape, item.strides
+            layout = _describe_layout(item, start)
             if existing_base is None:
-                build_view(base, *layout, True)[...] = item
-            self._reductions[_get_layout(item)] = build_view, (base, *layout, item.flags.writeable)
+                np.ndarray(item.shape, item.dtype, base, layout[0], item.strides)[...] = item
+            self._reductions[_get_layout(item)] = build_view, (base, *layout)
 
 
 def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:

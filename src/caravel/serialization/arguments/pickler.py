@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import pickle
 import types
+import weakref
 from collections.abc import Collection
 from typing import Any
 
@@ -39,19 +40,22 @@ class ArgumentPickler(CodePickler):
         self._parts: list[Any] = []
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
+        self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
         # Each entry holds its object, so that the `id` is not reused.
         self.checked_collections: dict[int, tuple[bool, object]] = {}
 
     def pickle_argument(
-        self, value: object, read_only_arrays: Collection[Any] = ()
+        self, value: object, overrides: Collection[Any] = ()
     ) -> tuple[bytes, list[Any]]:
         """Return a pickle, and the parts of which its persistent IDs are the indices."""
         data, parts = self._pickle_parts(value)
-        if not read_only_arrays and (len(parts) < 2 or sum(map(is_array, parts)) < 2):
+        arrays = parts and list(filter(is_array, parts))
+        self.arrays = arrays and list(map(weakref.ref, arrays))
+        if len(arrays) < 2 and not overrides:
             return data, parts
         from caravel.serialization.array_memory import AliasTable
 
-        self._aliases = AliasTable(filter(is_array, parts), (), read_only_arrays, SharedValue)
+        self._aliases = AliasTable(arrays, (), overrides, SharedValue)
         try:
             return self._pickle_parts(value) if self._aliases else (data, parts)
         finally:

@@ -110,14 +110,14 @@ _idle_picklers: list[_SnapshotPickler] = []
 def snapshot_argument(
     value: object,
     instance_indices: dict[int, int] | None = None,
-    read_only_arrays: Collection[Any] = (),
+    overrides: Collection[Any] = (),
 ) -> ArgumentSnapshot:
     """`instance_indices` are those of a `FunctionCapture` that shares objects with `value`."""
     try:
         if instance_indices is None:
             return _take_snapshot(value)
         pickler = _SnapshotPickler(ReferenceCollector(instance_indices))
-        return _serialize_argument(value, [pickler], read_only_arrays)
+        return _serialize_argument(value, [pickler], overrides)
     except Exception as error:
         snapshot = ArgumentSnapshot(b"", None)
         snapshot.error = error  # Submission raises it, and names the task.
@@ -138,13 +138,14 @@ def reconcile_arguments(
                 arrays = map(operator.call, argument.arrays)
                 arrays_by_id[id(values[index])] = [item for item in arrays if item is not None]
     if len(arrays_by_id) + bool(capture.arrays_by_owner) > 1:
-        from caravel.serialization.arguments.aliases import find_aliased_arrays
+        from caravel.serialization.arguments.aliases import reduce_aliased_arrays
 
-        aliased_arrays = find_aliased_arrays(arrays_by_id, capture.arrays_by_owner)
-        for index, value in enumerate(values) if aliased_arrays else ():
-            if id(value) in aliased_arrays:
-                read_only_arrays = aliased_arrays[id(value)]
-                arguments[index] = snapshot_argument(value, instance_indices, read_only_arrays)
+        overrides: dict[int, list[Any]] = {}
+        for value_id, *override in reduce_aliased_arrays(arrays_by_id, capture):
+            overrides.setdefault(value_id, []).append(override)
+        for index, value in enumerate(values) if overrides else ():
+            if id(value) in overrides:
+                arguments[index] = snapshot_argument(value, instance_indices, overrides[id(value)])
 
 
 def _take_snapshot(value: object) -> ArgumentSnapshot:
@@ -189,7 +190,7 @@ def _refuse_writable_map(array: Any) -> None:
 
 
 def _serialize_argument(
-    value: object, picklers: list[_SnapshotPickler], read_only_arrays: Collection[Any] = ()
+    value: object, picklers: list[_SnapshotPickler], overrides: Collection[Any] = ()
 ) -> ArgumentSnapshot:
     try:
         pickler = picklers.pop()
@@ -198,14 +199,14 @@ def _serialize_argument(
     pickler.argument_id = id(value)
     references = pickler.references
     references.argument_type_name = type(value).__name__
-    if not read_only_arrays and pickler.is_shareable(value):
+    if not overrides and pickler.is_shareable(value):
         if is_whole_array := is_array(value):
             _refuse_writable_map(value)
         snapshot = _serialize_whole_value(value, references)
         snapshot.arrays = [weakref.ref(value)] if is_whole_array else ()
     else:
-        snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, read_only_arrays))
-        snapshot.arrays = [weakref.ref(item) for item in snapshot.parts or () if is_array(item)]
+        snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, overrides))
+        snapshot.arrays = pickler.arrays
     root_sets: list[RootSet | None] = []
     if not references.is_empty():
         snapshot.references, pickler.references = references, ReferenceCollector()
@@ -221,7 +222,7 @@ def _serialize_argument(
             elif type(part) not in DEFERRED_TYPES:
                 parts[index] = _take_snapshot(part)
                 if parts[index].parts is not None:  # It is no longer plain.
-                    return _serialize_argument(value, picklers, read_only_arrays)
+                    return _serialize_argument(value, picklers, overrides)
                 root_sets += parts[index].root_sets
     if root_sets:
         snapshot.root_sets = tuple(filter(None, dict.fromkeys(root_sets)))

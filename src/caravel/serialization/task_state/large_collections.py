@@ -6,7 +6,7 @@ import weakref
 from typing import Any
 
 from caravel.serialization.canonical import ValuePickler
-from caravel.serialization.task_state.buffers import copy_buffer
+from caravel.serialization.task_state.buffers import copy_buffer, is_array
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
@@ -40,6 +40,7 @@ _copies = weakref.WeakValueDictionary[int, CollectionCopy]()
 class StatePickler(ValuePickler):
     def __init__(self, references: ReferenceCollector, shares_collections: bool) -> None:
         super().__init__(references, flattens_mutable_items=False)
+        self._instances = references.instances
         self.copies: list[CollectionCopy] = []
         self._shared_types = _COLLECTION_TYPES if shares_collections else frozenset()
         self._calls: dict[int, tuple[Call | None, object]] = {}
@@ -61,6 +62,8 @@ class StatePickler(ValuePickler):
             and value.__globals__.get("__package__") == __package__
         ):
             return NotImplemented
+        if is_array(value):  # An argument may be a view of it.
+            self._instances[id(value)] = value
         return super().reducer_override(value)
 
     def _share_collection(self, collection: object) -> Call | None:
