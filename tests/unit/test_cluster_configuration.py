@@ -8,7 +8,6 @@ import typer
 
 from caravel.cli.node_options import parse_byte_size
 from caravel.cluster.resources import (
-    get_memory_capacity,
     resolve_worker_host,
     resolve_worker_resources,
 )
@@ -20,6 +19,7 @@ from caravel.configuration.cluster_file import (
     load_object_storage_config,
     save_cluster_config,
 )
+from caravel.configuration.machine_capacity import get_memory_capacity
 from caravel.protocol.errors import CaravelError, ConfigurationError
 from caravel.transport.credentials import create_node_credentials, issue_credentials
 

@@ -3,6 +3,8 @@
 import asyncio
 import os
 import sys
+import time
+from unittest import mock
 
 import msgspec
 import psutil
@@ -10,8 +12,10 @@ import pytest
 import uvloop
 
 from caravel.executor.fork_server import ForkServer
+from caravel.executor.templates.handles import TemplateHandle
+from caravel.executor.templates.registry import TemplateRegistry
 from caravel.protocol import limits
-from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest
+from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest, TemplateReady
 from caravel.serialization.values import deserialize_value
 from caravel.worker.execution.executor_launcher import ExecutorLauncher
 from caravel.worker.execution.spawner_requests import SpawnerRequests
@@ -164,6 +168,24 @@ def test_cpu_count_sets_the_thread_count(run_function, cpu_count):
         return len(os.listdir("/proc/self/task")), int(os.environ["OMP_NUM_THREADS"])
 
     assert run_function(multiply_matrices, "numpy", cpu_count=cpu_count) == (cpu_count, cpu_count)
+
+
+@pytest.mark.parametrize(("size", "expected_count"), [(limits.MIB, 24), (100 * limits.MIB, 3)])
+def test_only_recent_templates_outlast_their_use(size, expected_count):
+    def build_template(idle_s, parent=None):
+        writer = mock.Mock()
+        writer.is_closing = lambda: writer.close.called
+        reader = mock.Mock(at_eof=lambda: False)
+        description = TemplateReady(frozenset(), frozenset(), size)
+        used_at = time.monotonic() - idle_s
+        return TemplateHandle("", 0, reader, writer, description, parent=parent, used_at=used_at)
+
+    root = build_template(0)
+    idle_durations_s = [10] * 30 + list(range(1000, 1040))
+    root.children = [build_template(idle_s, root) for idle_s in idle_durations_s]
+    expected = root.children[: 30 + expected_count]
+    TemplateRegistry(root, 100 * limits.GIB).evict_templates()
+    assert root.children == expected
 
 
 def test_templates_are_bounded(fork_server):

@@ -14,6 +14,7 @@ import pytest
 import caravel
 from caravel.cluster import resources
 from caravel.configuration.certificates import add_certificates
+from caravel.configuration.machine_capacity import get_cpu_capacity
 from caravel.protocol.errors import ConfigurationError
 from caravel.store.history.run_history import RunHistory
 from caravel.transport.credentials import create_node_credentials
@@ -85,7 +86,7 @@ def test_cpu_capacity_respects_cgroup_quotas(
     for name, text in {"proc/self/cgroup": membership, **texts}.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(f"{text}\n")
-    assert resources.get_cpu_capacity(tmp_path) == expected_count
+    assert get_cpu_capacity(tmp_path) == expected_count
 
 
 def test_history_works_with_999_sqlite_parameters(tmp_path, monkeypatch):

@@ -1,14 +1,13 @@
 """Defaults and limits that depend on this machine."""
 
 import itertools
-import math
 import os
 import resource
 import socket
-from collections.abc import Iterator
 from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
+from caravel.configuration.machine_capacity import get_cpu_capacity, get_memory_capacity
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MAX_DIRECTORY_PATH_SIZE, MIB
 from caravel.transport.addresses import are_loopback_shards, is_loopback_host, split_address
@@ -36,40 +35,6 @@ def validate_open_file_limit(worker_count: int, slots: int) -> None:
             f"{open_file_limit=} is below the {required_count=} open files of a node; "
             "raise the hard limit of `ulimit -n`, or LimitNOFILE in a systemd unit"
         )
-
-
-def _list_cgroup_directories(root: Path, controller: str) -> Iterator[Path]:
-    """Yield this process's cgroups, of version 1 and 2, and their ancestors."""
-    for line in (root / "proc/self/cgroup").read_text().splitlines():
-        _, controllers, cgroup = line.split(":", 2)
-        if not controllers or controller in controllers.split(","):
-            mount_point = root / "sys/fs/cgroup" / controllers
-            cgroup_path = Path(cgroup.lstrip("/"))
-            yield from (mount_point / path for path in (cgroup_path, *cgroup_path.parents))
-
-
-def _read_integers(directory: Path, *file_names: str) -> list[int]:
-    """Return the values in those files that exist, without the "max" or -1 of an absent limit."""
-    paths = [directory / name for name in file_names if os.access(directory / name, os.R_OK)]
-    return [int(word) for path in paths for word in path.read_text().split() if word.isdecimal()]
-
-
-def get_memory_capacity(root: Path = Path("/")) -> int:
-    """Return the smallest of the physical memory and the limits of this process's cgroups."""
-    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
-    for directory in _list_cgroup_directories(root, "memory"):
-        limits += _read_integers(directory, "memory.max", "memory.limit_in_bytes")
-    return min(limits)
-
-
-def get_cpu_capacity(root: Path = Path("/")) -> int:
-    """Return the smallest of the usable cores and the CPU quotas of this process's cgroups."""
-    limits = [len(os.sched_getaffinity(0))]
-    for directory in _list_cgroup_directories(root, "cpu"):
-        match _read_integers(directory, "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"):
-            case [quota_us, period_us]:
-                limits.append(math.ceil(quota_us / period_us))
-    return min(limits)
 
 
 def resolve_worker_resources(

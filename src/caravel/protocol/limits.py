@@ -183,13 +183,20 @@ MAX_IDLE_EXECUTOR_COUNT = 64
 IDLE_EXECUTOR_MEMORY_FRACTION = 1 / 8  # Of the worker's memory limit.
 MIN_EXECUTOR_SIZE = 6 * MIB  # The pages that a fork copies, and its page tables.
 EXECUTOR_IDLE_TIMEOUT_S = 60.0
+# A spawner exits when it has had no child for this long. That of a template is slower to replace.
+SPAWNER_IDLE_TIMEOUT_S = 30.0
+TEMPLATE_SPAWNER_IDLE_TIMEOUT_S = 120.0
 MAX_SPARE_EXECUTOR_COUNT = 4  # Per worker, and one per template.
 MAX_CACHED_ENVIRONMENT_COUNT = 256  # Those whose module names and variables a worker keeps.
 
 # --- Executor templates ---
 
 MAX_TEMPLATE_COUNT = 128  # Per fork server.
-TEMPLATE_MEMORY_FRACTION = 1 / 8  # Of the machine's memory.
+TEMPLATE_MEMORY_FRACTION = 1 / 8  # Of the machine's memory, or of its cgroup's.
+# Templates that no new executor has needed for this long have lower limits.
+TEMPLATE_ACTIVE_DURATION_S = 120.0
+MAX_IDLE_TEMPLATE_COUNT = 24
+MAX_IDLE_TEMPLATE_SIZE = 384 * MIB  # In all.
 TEMPLATE_IDLE_TIMEOUT_S = 86_400.0
 PRIVATE_TEMPLATE_IDLE_TIMEOUT_S = 300.0
 # Executors import the modules beyond these limits themselves.

@@ -48,7 +48,8 @@ class TemplateHandle:
         return not self.reader.at_eof() and not self.writer.is_closing()
 
     def get_size(self) -> int:
-        return self.description.added_size + (self.spawner.get_size() if self.spawner else 0)
+        spawner_size = self.spawner.get_size() if self.spawner else 0
+        return spawner_size + (self.description.added_size if self.is_running() else 0)
 
     def list_descendants(self) -> list["TemplateHandle"]:
         """Each template comes before its parent."""

@@ -93,22 +93,21 @@ class TemplateRegistry:
     def evict_templates(self) -> None:
         now = time.monotonic()
         self._retry_times = {key: end for key, end in self._retry_times.items() if end > now}
+        for template in self._root.list_descendants():
+            is_private = template.private_key is not None
+            timeout_s = (
+                limits.PRIVATE_TEMPLATE_IDLE_TIMEOUT_S
+                if is_private
+                else limits.TEMPLATE_IDLE_TIMEOUT_S
+            )
+            if now - template.used_at > timeout_s or not template.is_running():
+                template.close()
         # A template is used whenever its descendants are, so it follows them in this order.
         templates = sorted(self._root.list_descendants(), key=lambda template: template.used_at)
-        total_size = sum(template.get_size() for template in templates)
-        count = len(templates)
-        for template in templates:
-            is_over_limit = count > limits.MAX_TEMPLATE_COUNT or total_size > self._max_size
-            if is_over_limit:
-                timeout_s = _MIN_LIFETIME_S
-            elif template.private_key is not None:
-                timeout_s = limits.PRIVATE_TEMPLATE_IDLE_TIMEOUT_S
-            else:
-                timeout_s = limits.TEMPLATE_IDLE_TIMEOUT_S
-            if now - template.used_at > timeout_s or not template.is_running():
-                count -= 1
-                total_size -= template.get_size()
-                template.close()
+        _close_excess(templates, limits.MAX_TEMPLATE_COUNT, self._max_size, now)
+        idle_time = now - limits.TEMPLATE_ACTIVE_DURATION_S
+        templates = [item for item in templates if item.used_at < idle_time and item.is_running()]
+        _close_excess(templates, limits.MAX_IDLE_TEMPLATE_COUNT, limits.MAX_IDLE_TEMPLATE_SIZE, now)
 
     async def _extend_template(
         self, parent: TemplateHandle, requirements: _Requirements, module_names: list[str]
@@ -149,6 +148,19 @@ class TemplateRegistry:
         fork = self._forks[key]
         await asyncio.wait([fork])
         fork.result()
+
+
+def _close_excess(
+    templates: list[TemplateHandle], max_count: int, max_size: int, now: float
+) -> None:
+    """Close a prefix of `templates`, so that the others are within the limits."""
+    total_size = sum(template.get_size() for template in templates)
+    for index, template in enumerate(templates):
+        is_within_limits = len(templates) - index <= max_count and total_size <= max_size
+        if is_within_limits or now - template.used_at <= _MIN_LIFETIME_S:
+            return
+        total_size -= template.get_size()
+        template.close()
 
 
 async def _add_spawner(template: TemplateHandle) -> None:

@@ -9,8 +9,8 @@ import socket
 import sys
 
 import msgspec
-import psutil
 
+from caravel.configuration.machine_capacity import get_memory_capacity
 from caravel.executor.templates.handles import TemplateHandle
 from caravel.executor.templates.registry import TemplateRegistry
 from caravel.protocol.limits import MAX_FRAME_SIZE, TEMPLATE_MEMORY_FRACTION
@@ -34,7 +34,7 @@ def run_registry(
         reader, writer = await asyncio.open_unix_connection(sock=root_connection)
         description = TemplateReady(frozenset(), frozenset(), 0)
         root = TemplateHandle(root_path, root_pid, reader, writer, description)
-        max_size = int(psutil.virtual_memory().total * TEMPLATE_MEMORY_FRACTION)
+        max_size = int(get_memory_capacity() * TEMPLATE_MEMORY_FRACTION)
         registry = TemplateRegistry(root, max_size)
         asyncio.get_running_loop().add_reader(sys.stdin, exit_process)
         answer_request = functools.partial(_answer_request, registry)

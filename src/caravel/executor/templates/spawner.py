@@ -29,6 +29,7 @@ from caravel.executor.templates.prepared_executor import PreparedExecutor
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
 from caravel.executor.templates.warm_up import warm_up_spawner
 from caravel.executor.thread_pools import track_thread_pools
+from caravel.protocol import limits
 from caravel.protocol.template_messages import ExecutorSettings, TemplateReady, encode_line
 
 # A fork takes 1 to 10 ms, so a spawner with a backlog forks clones that share its socket.
@@ -64,10 +65,11 @@ class Spawner:
         core_count = len(os.sched_getaffinity(0))
         self._clone_budget = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1
         self._clone_time: float | None = None
+        self._idle_timeout_s = limits.TEMPLATE_SPAWNER_IDLE_TIMEOUT_S
         self._open_descriptors()
 
     def _open_descriptors(self) -> None:
-        self._executor_pids: set[int] = set()
+        self._child_pids: set[int] = set()
         self._exit_codes: dict[int, int] = {}
         directory = os.path.dirname(self._spawn_listener.getsockname())
         scratch_directories.parent_directory = directory
@@ -88,9 +90,12 @@ class Spawner:
             self._poller.register(descriptor, select.EPOLLIN | is_listener * _EPOLLEXCLUSIVE)
 
     def serve_requests(self) -> None:
-        """Return when the registry has closed its connection, and all executors have exited."""
-        while self._executor_pids or self._spawn_listener.fileno() >= 0:
-            for descriptor, _ in self._poller.poll(None, 1):
+        """Return once no child is left, if idle or if the registry has closed its connection."""
+        while self._child_pids or self._spawn_listener.fileno() >= 0:
+            events = self._poller.poll(None if self._child_pids else self._idle_timeout_s, 1)
+            if not events:
+                self._stop_spawning(0)
+            for descriptor, _ in events:
                 try:
                     self._handlers[descriptor](descriptor)
                 except (OSError, ValueError):
@@ -109,7 +114,7 @@ class Spawner:
         try:
             if (pid := os.fork()) == 0:
                 self._become_executor(descriptor)
-            self._executor_pids.add(pid)
+            self._child_pids.add(pid)
         finally:
             os.close(descriptor)
         if self._clone_budget <= 0 or not self._backlog_poller.poll(0):
@@ -123,8 +128,10 @@ class Spawner:
         """Clones have no clones, because each further ancestor makes a fork more expensive."""
         while self._clone_budget > 0 and self._backlog_poller.poll(0):
             self._clone_budget -= 1
-            if os.fork() == 0:
-                self._clone_budget = 0
+            if pid := os.fork():
+                self._child_pids.add(pid)
+            else:
+                self._clone_budget, self._idle_timeout_s = 0, limits.SPAWNER_IDLE_TIMEOUT_S
                 self._close_descriptors()
                 self._open_descriptors()
 
@@ -157,7 +164,7 @@ class Spawner:
         with connection:
             connection.settimeout(_QUERY_TIMEOUT_S)
             pid = int(connection.recv(32))
-            if pid in self._executor_pids:
+            if pid in self._child_pids:
                 self._reap_child(pid)
             if pid in self._exit_codes:
                 connection.sendall(b"%d" % self._exit_codes.pop(pid))
@@ -173,7 +180,7 @@ class Spawner:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
             os.killpg(pid, signal.SIGKILL)
-        self._executor_pids.discard(pid)
+        self._child_pids.discard(pid)
         scratch_directories.remove_directories(pid)
         self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         if len(self._exit_codes) > _MAX_EXIT_CODE_COUNT:

@@ -1,0 +1,40 @@
+"""The memory and the cores that this process may use."""
+
+import math
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+
+def _list_cgroup_directories(root: Path, controller: str) -> Iterator[Path]:
+    """Yield this process's cgroups, of version 1 and 2, and their ancestors."""
+    for line in (root / "proc/self/cgroup").read_text().splitlines():
+        _, controllers, cgroup = line.split(":", 2)
+        if not controllers or controller in controllers.split(","):
+            mount_point = root / "sys/fs/cgroup" / controllers
+            cgroup_path = Path(cgroup.lstrip("/"))
+            yield from (mount_point / path for path in (cgroup_path, *cgroup_path.parents))
+
+
+def _read_integers(directory: Path, *file_names: str) -> list[int]:
+    """Return the values in those files that exist, without the "max" or -1 of an absent limit."""
+    paths = [directory / name for name in file_names if os.access(directory / name, os.R_OK)]
+    return [int(word) for path in paths for word in path.read_text().split() if word.isdecimal()]
+
+
+def get_memory_capacity(root: Path = Path("/")) -> int:
+    """Return the smallest of the physical memory and the limits of this process's cgroups."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    for directory in _list_cgroup_directories(root, "memory"):
+        limits += _read_integers(directory, "memory.max", "memory.limit_in_bytes")
+    return min(limits)
+
+
+def get_cpu_capacity(root: Path = Path("/")) -> int:
+    """Return the smallest of the usable cores and the CPU quotas of this process's cgroups."""
+    limits = [len(os.sched_getaffinity(0))]
+    for directory in _list_cgroup_directories(root, "cpu"):
+        match _read_integers(directory, "cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"):
+            case [quota_us, period_us]:
+                limits.append(math.ceil(quota_us / period_us))
+    return min(limits)
