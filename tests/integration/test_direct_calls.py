@@ -11,7 +11,7 @@ from tests.programs import read_programs, run_program, run_python, write_program
 from tests.programs.generator import generate_program
 
 PROGRAMS = read_programs("configuration.txt") | read_programs("installed_state.txt")
-PROGRAMS |= read_programs("local_modules.txt")
+PROGRAMS |= read_programs("local_modules.txt") | read_programs("library_definitions.txt")
 PROGRAMS |= read_programs("resources.txt") | read_programs("package_options.txt")
 
 

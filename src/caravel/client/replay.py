@@ -17,10 +17,10 @@ from caravel.protocol.identifiers import compute_digest, is_content_blob
 from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.arguments.decoder import load_arguments
+from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
-from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector

@@ -6,6 +6,8 @@ import traceback
 from caravel.protocol.errors import SerializationError, SharedGeneratorError
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.tasks import FailureKind, TaskFailure
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
+from caravel.serialization.task_state.live_state import active
 from caravel.serialization.values import serialize_value
 
 _MAX_TYPE_NAME_SIZE = 256
@@ -36,6 +38,7 @@ def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) 
     if isinstance(error, ModuleNotFoundError) and error.name:
         package_name = error.name.partition(".")[0]
         message += f"; install the package that provides {package_name!r} on every worker"
+    message += _describe_unsent_global(error)
     # The first frame is the executor's own.
     frames = error.__traceback__.tb_next if error.__traceback__ else None
     try:
@@ -48,6 +51,24 @@ def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) 
         _truncate_text(message, _MAX_MESSAGE_SIZE),
         _truncate_text("".join(lines), _MAX_TRACEBACK_SIZE),
         pickled_exception=_pickle_exception(error),
+    )
+
+
+def _describe_unsent_global(error: BaseException) -> str:
+    """Return the remedy if the user's module lacks a name that `bind` never looked up."""
+    if isinstance(error, AttributeError):
+        module_name = get_namespace(error.obj).get("__name__")
+        if get_module_kind(module_name) not in USER_KINDS:
+            return ""
+    elif not isinstance(error, NameError):
+        return ""
+    if active.state is None:
+        return ""
+    if any(name == error.name for _, name, _ in active.state.assignments):
+        return ""
+    return (
+        "; if the client has that global and only a library reads it, "
+        "mention it in the task's code, so that bind sends it"
     )
 
 

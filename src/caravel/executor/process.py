@@ -38,11 +38,11 @@ from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.classes import release_defined_classes
 from caravel.serialization.generators import call_task_function
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
-from caravel.serialization.task_classes import ClassScope
 from caravel.serialization.values import deserialize_value, serialize_output
 
 

@@ -12,6 +12,7 @@ import weakref
 from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
+from caravel.graph.autoreload import register_autoreload_rule
 from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
 from caravel.graph.signatures import check_signature
 from caravel.protocol.errors import GraphError
@@ -131,6 +132,7 @@ class Task(Generic[P, R_co]):
         functools.update_wrapper(self, function, updated=())
         self.function = function
         self._cache = _BindingCache()
+        register_autoreload_rule(Task)
         self.task_options = task_options
         self.name = convert_to_exact_str(task_options.name or _get_function_name(function))
 

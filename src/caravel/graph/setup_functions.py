@@ -18,7 +18,9 @@ from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.sources import get_source
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
 from caravel.serialization.task_state.capture import FunctionCapture
+from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.live_state import ABSENT
+from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import find_pickling_error
 
 F = TypeVar("F", bound=Callable[[], object])
@@ -49,7 +51,7 @@ def setup(function: F, /) -> F:
         raise
     if body.__name__ != "<lambda>":  # An edited definition replaces the earlier one.
         for key in [key for key in setups.entries if _is_redefined(key, body)]:
-            del setups.entries[key]
+            del setups.entries[key], setups.callback_roots[key]
     setups.entries[body] = entry
     return function
 
@@ -87,6 +89,7 @@ def _call_and_record(
     } | _find_unpicklable_globals(module_names)
     setups.record_values(assigned_names)
     setups.code_paths.update(capture.collector.code_paths)
+    setups.callback_roots[body] = _list_callback_roots(capture.collector)
     for source in filter(None, map(get_source, module_names)):
         setups.code_paths.add(source.code_paths)
         register_shipped_code(source.text, source.code_paths.imported_names)
@@ -102,6 +105,20 @@ def _call_and_record(
         sorted({*module_names}),
         sorted(assigned_names.items()),
     )
+
+
+def _list_callback_roots(collector: StateCollector) -> list[Root]:
+    paths = [
+        path
+        for code_paths in collector.code_paths
+        for path, is_value in code_paths.paths.items()
+        if is_value and path.module_name in SCRIPT_NAMES and path.names
+    ]
+    script_globals = _read_globals(SCRIPT_NAMES)
+    return [
+        *collector.output_roots,
+        *(path for path in paths if callable(script_globals.get((path[0], path.names[0])))),
+    ]
 
 
 def _read_globals(module_names: Iterable[str] | None = None) -> dict[GlobalName, object]:

@@ -1,4 +1,4 @@
-"""Finds the accessors that the user's code has registered on the classes of xarray and pandas."""
+"""Finds the accessors that the user's code has registered on the classes of libraries."""
 
 import sys
 from collections.abc import Collection, Iterator
@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterator
 _CLASS_NAMES = {
     "xarray": ("DataArray", "Dataset", "DataTree"),
     "pandas": ("DataFrame", "Series", "Index"),
+    "polars": ("DataFrame", "Expr", "LazyFrame", "Series"),
 }
 
 
@@ -16,7 +17,7 @@ def list_accessors(module_names: Collection[str]) -> Iterator[tuple[type, str, o
             if (cls := getattr(sys.modules.get(package_name), class_name, None)) is None:
                 continue
             for name, descriptor in vars(cls).items():
-                if type(descriptor).__name__.endswith("Accessor"):
-                    accessor = getattr(descriptor, "_accessor", None)
+                if type(descriptor).__name__.endswith(("Accessor", "NameSpace")):
+                    accessor = getattr(descriptor, "_ns", getattr(descriptor, "_accessor", None))
                     if getattr(accessor, "__module__", None) in module_names:
                         yield cls, name, descriptor

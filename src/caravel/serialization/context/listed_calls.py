@@ -18,7 +18,7 @@ _SENT_CALLS = {
     "os": r"environ\.\w+",
     "osgeo": r"gdal\.SetConfigOption",
     "pandas": r"(re)?set_option|option_context|set_eng_float_format|.*register_\w+_accessor",
-    "polars": r"Config(\.\w+)?",
+    "polars": r"Config(\.\w+)?|api\.register_\w+_namespace",
     "pyproj": r"network\.set_network_enabled",
     "rasterio": r"env\.(set|del)_gdal_config",
     "seaborn": r"(re)?set_(theme|style|context|palette|color_codes|defaults|orig)",

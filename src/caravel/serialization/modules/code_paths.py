@@ -34,6 +34,9 @@ _IMPORT_FUNCTION_NAMES = frozenset(
 # Their argument is not a module's name, or the code that they run may import any module.
 _LOADING_FUNCTION_NAMES = frozenset({"exec_module", "locate", "run_module", "run_path"})
 _COMPREHENSION_NAMES = frozenset({"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"})
+# These, and formulas such as "y ~ np.log(x)", read their caller's globals by the names in a string.
+_EVALUATING_FUNCTION_NAMES = frozenset({"eval", "evaluate", "sql"})
+IDENTIFIER = re.compile(r"[^\W\d]\w*")
 _QUERY_VARIABLE = re.compile(r"@([^\W\d]\w*)")  # `DataFrame.query` reads its caller's globals.
 _MUTATING_METHOD_NAMES = frozenset({"add", "append", "extend", "insert", "setdefault", "update"})
 _PATCHING_FUNCTION_NAMES = frozenset({"delattr", "patch", "setattr"})
@@ -49,6 +52,7 @@ class CodePaths:
         # The value is False if the code only calls the path, so that it cannot return its value.
         self.paths: dict[GlobalPath, bool] = {}
         self.closure_paths: dict[GlobalPath, None] = {}  # Those of functions that it may return.
+        self.quoted_names: dict[str, None] = {}  # The globals that its strings may name.
         self.imported_names: dict[str, None] = {}  # `from a import b` gives `a` and `a.b`.
         self.stored_names: set[str] = set()
         self.stored_globals: set[str] = set()
@@ -68,6 +72,10 @@ class CodePaths:
             elif type(constant) is str and not self.names.isdisjoint(("query", "eval")):
                 for name in _QUERY_VARIABLE.findall(constant):
                     self._add_path(GlobalPath(module_name, (name,)))
+            if type(constant) is str and (
+                not self.names.isdisjoint(_EVALUATING_FUNCTION_NAMES) or {"~", "("} <= set(constant)
+            ):
+                self.quoted_names |= dict.fromkeys(IDENTIFIER.findall(constant))
             if type(constant) is str and constant.partition("://")[0] == "memory":
                 self.names.add("memory://")
             if type(constant) is str and "patch" in self.names and _DOTTED_NAME.fullmatch(constant):
@@ -89,6 +97,7 @@ class CodePaths:
             nested.closure_paths if is_comprehension else nested.paths
         )
         self.imported_names |= nested.imported_names
+        self.quoted_names |= nested.quoted_names
         self.stored_names |= nested.stored_names
         self.stored_globals |= nested.stored_globals
         self.assigned_paths |= nested.assigned_paths

@@ -3,7 +3,7 @@
 import sys
 import types
 
-from caravel.serialization.modules.code_paths import CodePaths
+from caravel.serialization.modules.code_paths import CodePaths, GlobalPath
 from caravel.serialization.modules.locations import get_namespace
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
 
@@ -16,6 +16,8 @@ class SetupRegistry:
         self.entries: dict[object, StoredSetup | Exception] = {}  # In the order of their calls.
         self.codes: set[types.CodeType] = set()
         self.code_paths: set[CodePaths] = set()  # Of the code that they can reach.
+        # By the key of an entry, the code that it may have given to a library, which tasks call.
+        self.callback_roots: dict[object, list[GlobalPath | type | str]] = {}
         self.module_names: set[str] = set()  # The local modules whose top level executors run.
         self.called_names: set[GlobalName] = set()  # Of the functions, if an executor's import did.
         self._values: dict[GlobalName, object] = {}

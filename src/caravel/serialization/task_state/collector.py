@@ -19,11 +19,17 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.annotations import get_annotations
-from caravel.serialization.classes import copy_class, describe_class_layout, register_class
+from caravel.serialization.classes import (
+    copy_class,
+    describe_class_layout,
+    has_base_class,
+    register_class,
+)
 from caravel.serialization.context.accessors import list_accessors
 from caravel.serialization.modules.code_paths import (
     ANY_ITEM,
     ANY_MODULE,
+    IDENTIFIER,
     CodePaths,
     GlobalPath,
     scan_function,
@@ -87,6 +93,7 @@ from caravel.serialization.task_state.state_reducers import (
     find_state_reducer,
     list_cache_entries,
     reduce_function,
+    reduce_instance,
 )
 
 # The import system, `warnings`, pytest and IPython bind these.
@@ -94,8 +101,9 @@ _SYSTEM_NAME = re.compile(
     r"__(\w*annotat\w+|builtins?|cached|loader|name|package|path|spec|warningregistry)__"
     r"|@.*|_+|_i*\d*|_[iod]h|In|Out|exit|quit|get_ipython"
 )
+_TYPE_PARAMETER_CLASSES = typing.TypeVar, typing.ParamSpec, typing.TypeVarTuple
+_TYPE_PARAMETER_OPTIONS = "bound", "covariant", "contravariant"
 _UNPICKLING_FUNCTION = re.compile(r"(_pickle|dill|joblib|torch)[\w.]*:loads?|hydra.*:instantiate")
-_IDENTIFIER = re.compile(r"[^\W\d]\w*")
 
 
 class _Deferred:
@@ -110,18 +118,34 @@ def _is_user_root(root: Root) -> bool:
     return isinstance(name, type) or root == ANY_MODULE or get_module_kind(name) in USER_KINDS
 
 
+def _reduce_type_parameter(value: Any) -> Any:
+    """Pickle would name it, and cloudpickle would add a random ID."""
+    options = {name: getattr(value, f"__{name}__", None) for name in _TYPE_PARAMETER_OPTIONS}
+    cls: Any = type(value)
+    constructor = functools.partial(cls, **{k: v for k, v in options.items() if v})
+    return constructor, (value.__name__, *getattr(value, "__constraints__", ()))
+
+
 def _describe_class_error(cls: type, user_attributes: dict[str, Any]) -> str | None:
     """Return a message if a framework has given `cls` state that cannot be pickled."""
     _, _, (content, _), *_ = reduce_class_definition(cls)
-    for name, value in content.items():
-        is_derived = name not in user_attributes and not class_state.get_plain_function(value)
-        if is_derived and (error := find_pickling_error(value)):
-            return (
-                f"the class {cls.__module__}.{cls.__qualname__} cannot be sent to workers "
-                f"({name}: {error}); define it in a local module, and import that module in a "
-                "caravel.setup function"
-            )
-    return None
+    reasons = (
+        f"{name}: {error}"
+        for name, value in content.items()
+        if name not in user_attributes
+        and not class_state.get_plain_function(value)
+        and (error := find_pickling_error(value))
+    )
+    reason = "it is a msgspec.Struct" if _is_msgspec_struct(cls) else next(reasons, None)
+    return reason and (
+        f"the class {cls.__module__}.{cls.__qualname__} cannot be sent to workers ({reason}); "
+        "define it in a local module, and import that module in a caravel.setup function"
+    )
+
+
+def _is_msgspec_struct(cls: type) -> bool:
+    """Its metaclass derives hidden state from the class body, which a copy does not run."""
+    return has_base_class(type(cls), frozenset({("msgspec", "StructMeta")}))
 
 
 class StateCollector(ReferenceCollector):
@@ -160,6 +184,7 @@ class StateCollector(ReferenceCollector):
         self.values.append(function)
         self._called_ids.add(id(function))
         self.fingerprints.append(setups.get_version)
+        self._optional_roots += itertools.chain.from_iterable(setups.callback_roots.values())
         # No worker runs the user's `register_dataarray_accessor`.
         accessors = list_accessors({*SCRIPT_NAMES, *list_local_modules()} - setups.module_names)
         self._pending_items += [Call(setattr, *item) for item in accessors]
@@ -426,7 +451,10 @@ class StateCollector(ReferenceCollector):
         module_name = get_registered_name(function.__globals__)
         if get_module_kind(module_name) is ModuleKind.INSTALLED:
             return []
-        return self._read_code(scan_function(function, module_name or ""), function.__globals__)
+        code_paths = scan_function(function, module_name or "")
+        self._add_quoted_names(module_name or "", code_paths.quoted_names)
+        self._add_annotation_names(function)
+        return self._read_code(code_paths, function.__globals__)
 
     def _close_class(self) -> Any:
         """The globals of methods may hold instances, which need the complete class to load."""
@@ -453,10 +481,11 @@ class StateCollector(ReferenceCollector):
         if not is_copied and get_module_kind(cls.__module__) is not ModuleKind.LOCAL:
             return super()._reduce_class(cls)
         attributes = class_state.select_attributes(cls)
-        if is_copied and self._search and (message := _describe_class_error(cls, attributes)):
-            if not self._search.is_optional or cls in self.roots:
+        may_fail = is_copied and (self._search or _is_msgspec_struct(cls))
+        if may_fail and (message := _describe_class_error(cls, attributes)):
+            if self._search is None or cls in self.roots:
                 raise SerializationError(message)
-            return UnavailableValue, (message,)
+            return refuse_resource, (message,)
         self.roots[cls] = self.output_roots[cls] = None
         self.namespaces.append(get_class_namespace(cls))
         for name, value in attributes.items():
@@ -492,11 +521,22 @@ class StateCollector(ReferenceCollector):
         state = Call(class_state.set_class_state, cls, content), _Deferred(self._close_class)
         return resolve_class, arguments, state, None, None, class_state.ignore_state
 
-    def _add_annotation_names(self, cls: type) -> None:
+    def _add_annotation_names(self, definition: Any) -> None:
         """`typing.get_type_hints` evaluates text in the module's namespace."""
-        for annotation in get_annotations(cls).values():
-            for name in _IDENTIFIER.findall(annotation) if type(annotation) is str else ():
-                self._optional_roots.append(GlobalPath(cls.__module__, (name,)))
+        for annotation in get_annotations(definition).values():
+            text = (
+                annotation.__forward_arg__ if type(annotation) is typing.ForwardRef else annotation
+            )
+            self._add_quoted_names(
+                definition.__module__, IDENTIFIER.findall(text) if type(text) is str else ()
+            )
+
+    def _add_quoted_names(self, module_name: str, names: Iterable[str]) -> None:
+        if get_module_kind(module_name) in USER_KINDS:
+            namespace = resolve_namespace(module_name)
+            self._optional_roots += [
+                GlobalPath(module_name, (name,)) for name in names if name in namespace
+            ]
 
     def _read_class_body(self, cls: type) -> None:
         """A framework's attributes may hold the user's functions, such as default factories."""
@@ -507,6 +547,18 @@ class StateCollector(ReferenceCollector):
     def _reduce_generator(self, generator: object) -> Any:
         self.generators.append((len(self.generators), generator))
         return NotImplemented
+
+    def _reduce_instance(self, value: Any) -> Any:
+        """A singleton's `__reduce__` may return its name, which an empty module lacks."""
+        cls = type(value)
+        if _is_msgspec_struct(cls) and is_class_pickled_by_value(cls):
+            raise SerializationError(_describe_class_error(cls, {}))
+        reduce_code = getattr(cls.__reduce__, "__code__", None)
+        if reduce_code and cls.__dictoffset__ and type(name := value.__reduce__()) is str:
+            self._add_root(GlobalPath(cls.__module__, (name,)))
+            self.output_roots[GlobalPath(cls.__module__, (name,))] = None
+            return reduce_instance(value)
+        return super()._reduce_instance(value)
 
     def _should_bypass_hooks(self, cls: type) -> bool:
         return is_plain_class(cls)
@@ -532,10 +584,11 @@ class StateCollector(ReferenceCollector):
             return reducer(value)
         if cls.__name__ == "CPUDispatcher":
             require_unchanged_globals(value)
-        if cls is typing.TypeVar and get_module_kind(value.__module__) is not ModuleKind.INSTALLED:
-            # cloudpickle would add a random ID.
-            constructor = functools.partial(typing.TypeVar, bound=value.__bound__)
-            return constructor, (value.__name__, *value.__constraints__)
+        if (
+            cls in _TYPE_PARAMETER_CLASSES
+            and get_module_kind(value.__module__) is not ModuleKind.INSTALLED
+        ):
+            return _reduce_type_parameter(value)
         name = get_global_name(value) if callable(value) else None
         if name is not None and get_module_kind(name[0]) not in USER_KINDS:
             return NotImplemented

@@ -2,9 +2,11 @@
 
 import abc
 import contextlib
+import copyreg
 import functools
 import inspect
 import sys
+import threading
 import types
 import typing
 from typing import Any
@@ -34,10 +36,12 @@ from caravel.serialization.task_state.live_state import (
 from caravel.serialization.task_state.sentinels import find_sentinel_name, resolve_sentinel
 from caravel.serialization.task_state.state_reducers import (
     Call,
+    find_state_reducer,
     has_default_pickling,
     reduce_cell,
     reduce_function,
     reduce_instance,
+    reduce_slots,
 )
 from caravel.serialization.values import deserialize_value, serialize_value
 
@@ -157,7 +161,9 @@ class ReferenceCollector:
             if (index := self._instance_indices.get(id(value))) is not None:
                 return resolve_instance, (index,)
             self.instances[id(value)] = value
-        return reduce_instance(value) if self._should_bypass_hooks(cls) else NotImplemented
+        if issubclass(cls, threading.local) and (reducer := find_state_reducer(cls)):
+            return reducer(value)
+        return reduce_instance(value) if self._should_bypass_hooks(cls) else reduce_proxy(value)
 
     def _should_bypass_hooks(self, cls: type) -> bool:
         bases = set(cls.__mro__) - _PLAIN_BASE_CLASSES
@@ -170,7 +176,7 @@ def is_plain_class(cls: type) -> bool:
     return (
         bool(cls.__dictoffset__)
         and has_default_pickling(cls)
-        and cls not in sys.modules["copyreg"].dispatch_table
+        and cls not in copyreg.dispatch_table
         and all(
             not is_native_class(base) and not vars(base).get("__slots__")
             for base in set(cls.__mro__) - _PLAIN_BASE_CLASSES
@@ -181,9 +187,14 @@ def is_plain_class(cls: type) -> bool:
 def reduce_proxy(value: object) -> Any:
     """Pickle would call the `__getattr__` of an empty instance, which often recurses endlessly."""
     cls: type = type(value)
+    if not hasattr(cls, "__getattr__"):
+        return NotImplemented
+    if is_plain_class(cls):
+        return reduce_instance(value)
+    has_only_slots = has_default_pickling(cls) and not any(map(is_native_class, cls.__mro__[:-1]))
     return (
-        reduce_instance(value)
-        if hasattr(cls, "__getattr__") and is_plain_class(cls)
+        reduce_slots(value)
+        if has_only_slots and cls not in copyreg.dispatch_table
         else NotImplemented
     )
 
@@ -197,8 +208,15 @@ def reduce_wrapper(value: Any) -> Any:
     has_only_dict = not any(
         is_native_class(base) or vars(base).get("__slots__") for base in cls.__mro__[:-1]
     )
-    is_named = has_only_dict and type(value.__reduce_ex__(PICKLE_PROTOCOL)) is str
-    return reduce_instance(value) if is_named else NotImplemented
+    return reduce_instance(value) if has_only_dict and is_pickled_by_name(value) else NotImplemented
+
+
+def is_pickled_by_name(value: Any) -> bool:
+    """Return whether the pickle of `value` only refers to the global that holds it."""
+    reduction = value.__reduce_ex__(PICKLE_PROTOCOL)
+    return type(reduction) is str or any(
+        type(item) is str and item.startswith(f"{value.__module__}:") for item in reduction[1]
+    )
 
 
 def unwrap_function(value: Any) -> types.FunctionType | None:

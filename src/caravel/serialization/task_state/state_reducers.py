@@ -3,6 +3,7 @@
 Stored pickles call the functions of this module by name.
 """
 
+import codecs
 import contextvars
 import functools
 import gc
@@ -94,6 +95,18 @@ def set_instance_state(value: Any, state: tuple[Any, Any]) -> None:
     object.__setattr__(value, "__dict__", attributes)
     if items:
         dict.update(value, items)
+
+
+def reduce_slots(value: Any) -> Any:
+    """Like `reduce_instance`, for a class with `__slots__`."""
+    state: Any = object.__getstate__(value)
+    attributes = {**(state[0] or {}), **state[1]} if type(state) is tuple else state or {}
+    return create_instance, (type(value),), attributes, None, None, set_slots
+
+
+def set_slots(value: Any, attributes: dict[str, Any]) -> None:
+    for name, item in attributes.items():
+        object.__setattr__(value, name, item)
 
 
 def list_cache_entries(function: Any) -> list[CacheEntry]:
@@ -203,6 +216,23 @@ def _reduce_array_archive(archive: Any) -> Any:
     return type(archive), (file, True, archive.allow_pickle, archive.pickle_kwargs)
 
 
+def _reduce_thread_local(value: Any) -> Any:
+    """A subclass's `__init__` has already run for this thread."""
+    return operator.call, (Call(getattr, threading.local, "__new__"), type(value)), vars(value)
+
+
+def _reduce_json_decoder(decoder: Any) -> Any:
+    names = "object_hook", "parse_float", "parse_int", "strict", "object_pairs_hook"
+    options = {name: getattr(decoder, name) for name in (*names, "parse_constant")}
+    return functools.partial(decoder.__class__, **options), ()
+
+
+def _reduce_function_wrapper(wrapper: Any) -> Any:
+    constructor = Call(pkgutil.resolve_name, "wrapt:FunctionWrapper")
+    arguments = wrapper.__wrapped__, wrapper._self_wrapper, wrapper._self_enabled
+    return operator.call, (constructor, *arguments)
+
+
 def _reduce_csv_dialect(dialect: Any) -> Any:
     options = {name: getattr(dialect, name) for name in dir(dialect) if not name.startswith("_")}
     return functools.partial(dialect.__class__, **options), ()
@@ -230,7 +260,6 @@ def _reduce_crs(crs: Any) -> Any:
 _STATE_REDUCERS: dict[type, Callable[[Any], Any]] = {
     type(threading.Lock()): lambda _: (create_lock, ()),
     type(threading.RLock()): lambda _: (threading.RLock, ()),
-    threading.local: lambda value: (threading.local, (), vars(value)),
     contextvars.ContextVar: _reduce_context_variable,
     weakref.WeakKeyDictionary: _reduce_weak_mapping,
     weakref.WeakValueDictionary: _reduce_weak_mapping,
@@ -241,6 +270,9 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     **{("builtins", f"dict_{name}"): _reduce_dict_view for name in ("keys", "values", "items")},
     ("_struct", "Struct"): lambda value: (type(value), (value.format,)),
     ("concurrent", "ThreadPoolExecutor"): _reduce_thread_pool,
+    ("json", "JSONDecoder"): _reduce_json_decoder,
+    ("codecs", "CodecInfo"): lambda value: (codecs.lookup, (value.name,)),
+    **{(name, "FunctionWrapper"): _reduce_function_wrapper for name in ("wrapt", "_wrappers")},
     ("numpy", "NpzFile"): _reduce_array_archive,
     ("shapely", "PreparedGeometry"): lambda value: (type(value), (value.context,)),
     ("rich", "ConsoleThreadLocals"): lambda value: (type(value), (value.theme_stack,)),
@@ -253,5 +285,7 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
 
 
 def find_state_reducer(cls: type) -> Callable[[Any], Any] | None:
+    if issubclass(cls, threading.local):
+        return _reduce_thread_local
     key = str(cls.__module__).partition(".")[0], cls.__name__
     return _STATE_REDUCERS.get(cls) or _LIBRARY_REDUCERS.get(key)
