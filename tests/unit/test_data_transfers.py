@@ -327,9 +327,8 @@ async def test_holder_replaces_relays_that_lost_their_copy(tmp_path):
 
 
 @run_in_event_loop
-async def test_relay_cycle_across_the_trees_of_two_holders_ends(tmp_path, monkeypatch, caplog):
+async def test_trees_of_two_holders_form_no_relay_cycle(tmp_path, caplog):
     caplog.set_level("INFO", sender.__name__)
-    monkeypatch.setattr(sender, "RELAY_STALL_TIMEOUT_S", 0.5)
     async with start_nodes(tmp_path, 5) as (old_holder, new_holder, *readers):
         original = await old_holder.add_output(0, MIB)
         key = build_key(original)
@@ -345,7 +344,7 @@ async def test_relay_cycle_across_the_trees_of_two_holders_ends(tmp_path, monkey
             readers[-1].fetch_and_verify([original]), readers[0].fetch_and_verify([restored])
         )
         assert "is idle" not in caplog.text
-        assert "is stalled" in caplog.text
+        assert readers[0].counters.redirects + readers[-1].counters.redirects >= 4
 
 
 @run_in_event_loop

@@ -39,6 +39,7 @@ def test_relay_tree_has_no_cycle_and_avoids_failed_relays(requests):
         parents[reader] = tree.select_relay(reader, failed_relays)
         assert parents[reader] not in failed_relays
         assert all(measure_depth(parents, item) for item in parents)
+        assert all(tree.get_depth(item) > tree.get_depth(parents[item]) for item in parents)
 
 
 @pytest.mark.parametrize("rate", [2e7, 1.2e9])

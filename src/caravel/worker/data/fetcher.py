@@ -178,7 +178,7 @@ class Fetcher:
         elif type(message) is wire.RedirectTransfer:
             self._counters.redirects += 1
             self._end_transfer(fetch, notifies_source=False)
-            self._ask_relay(fetch, message.relay)
+            self._ask_relay(fetch, message.relay, message.depth)
 
     def handle_data(self, transfer_id: int, size: int) -> None:
         """The download of the open transfer `transfer_id` has received `size` more bytes."""
@@ -229,7 +229,7 @@ class Fetcher:
             self._fetches.setdefault(key[0], {})[key] = fetch
             self.fetch_count += 1
             if relay and relay != self._worker_id and is_relayed_in_fan_out(reference):
-                self._ask_relay(fetch, relay)
+                self._ask_relay(fetch, relay, depth=1)
             else:
                 self._ask_holder(fetch)
         elif reference.generation > fetch.reference.generation:
@@ -244,8 +244,8 @@ class Fetcher:
         fetch.failed_sources.append(fetch.source)
         self._ask_holder(fetch)
 
-    def _ask_relay(self, fetch: ObjectFetch, relay: WorkerId) -> None:
-        self._set_source(fetch, relay)
+    def _ask_relay(self, fetch: ObjectFetch, relay: WorkerId, depth: int) -> None:
+        self._set_source(fetch, relay, 0 if relay == fetch.reference.holder else depth)
         if relay != fetch.reference.holder and self.sources.is_suspected(relay):
             self._replace_source(fetch)
 
@@ -273,12 +273,15 @@ class Fetcher:
         else:
             self._finish_fetch(fetch)
 
-    def _set_source(self, fetch: ObjectFetch, source: WorkerId | None) -> None:
+    def _set_source(self, fetch: ObjectFetch, source: WorkerId | None, depth: int = 0) -> None:
         if fetch.transfer_id is not None:
             self._end_transfer(fetch, notifies_source=True)
         if fetch.source is not None:
             self._window.remove_fetch(fetch)
         fetch.source, fetch.interruption_count = source, 0
+        is_deeper, fetch.depth = depth > fetch.depth, depth
+        if is_deeper and fetch.download is not None:
+            fetch.download.notify_relays()  # Readers that are no longer deeper must leave.
         if source is not None:
             self._window.add_fetch(fetch)
         self._schedule_update()
@@ -361,7 +364,7 @@ class Fetcher:
             fetch.start_offset,
             granted_size,
             fetch.due_at - now,
-            fetch.source != fetch.reference.holder,
+            fetch.depth,
             fetch.failed_sources,
         )
         self._outbox.setdefault(fetch.source, []).append(message)

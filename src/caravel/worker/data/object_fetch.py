@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference
-from caravel.protocol.transfer_limits import MIN_RELAYED_OBJECT_SIZE
 from caravel.worker.data.download import Download
 from caravel.worker.data.objects import ObjectKey
 
@@ -36,6 +35,7 @@ class ObjectFetch:
     cancel_stored_read: Callable[[], object] | None = None
 
     source: WorkerId | None = None  # Set exactly while the fetch is in the window.
+    depth: int = 0  # See `wire.OpenTransfer`. It changes only with `source`.
     failed_sources: list[WorkerId] = field(default_factory=list)
     interruption_count: int = 0  # Since the last byte.
 
@@ -43,11 +43,6 @@ class ObjectFetch:
     start_offset: int = 0
     granted_size: int = 0
     opened_at: float | None = None  # Until the source's first answer.
-
-    def get_relayable_download(self) -> Download | None:
-        """Outside a relay tree, only a direct reader relays, so that no transfers form a cycle."""
-        has_tree = self.reference.size >= MIN_RELAYED_OBJECT_SIZE
-        return self.download if has_tree or self.source == self.reference.holder else None
 
     def get_received_size(self) -> int:
         return self.reference.size - self.unreceived_size

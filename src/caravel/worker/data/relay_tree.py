@@ -21,13 +21,14 @@ def is_relayed_in_fan_out(output: OutputReference) -> bool:
 class RelayTree:
     """A balanced tree whose root, None, is the holder. A reader needs one redirect to join it.
 
-    Only a leaf moves to another subtree, so transfers never wait for each other in a cycle.
+    Only a leaf moves to another subtree, so a reader's depth exceeds that of its parent.
     """
 
-    __slots__ = ("_available_parents", "_child_counts", "_failed_relays", "_parents")
+    __slots__ = ("_available_parents", "_child_counts", "_depths", "_failed_relays", "_parents")
 
     def __init__(self) -> None:
         self._parents: dict[WorkerId, WorkerId | None] = {}
+        self._depths: dict[WorkerId | None, int] = {None: -1}
         self._child_counts: Counter[WorkerId | None] = Counter()
         self._available_parents: deque[WorkerId | None] = deque([None] * MAX_DIRECT_READER_COUNT)
         self._failed_relays: set[WorkerId] = set()
@@ -47,10 +48,14 @@ class RelayTree:
         while parent in self._failed_relays:
             parent = self._parents[parent]
         self._parents[reader] = parent
+        self._depths[reader] = self._depths[parent] + 1
         self._child_counts[parent] += 1
         if is_new:
             self._available_parents += [reader] * MAX_DIRECT_READER_COUNT
         return parent
+
+    def get_depth(self, reader: WorkerId) -> int:
+        return self._depths[reader]
 
     def _pop_available_parent(self, reader: WorkerId) -> WorkerId | None:
         available_parents = self._available_parents

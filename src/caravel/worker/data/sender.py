@@ -17,6 +17,7 @@ from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.download import Download
 from caravel.worker.data.fetcher import Fetcher
+from caravel.worker.data.object_fetch import ObjectFetch
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
 from caravel.worker.data.relay_tree import RelayTree
@@ -26,10 +27,6 @@ logger = logging.getLogger(__name__)
 
 # A reader that neither reads nor sends for this long stops retaining buffers. It may resume later.
 READER_TIMEOUT_S = 30.0
-# A relay with no byte to forward for this long fails the transfer, and its reader asks the holder.
-# The trees of two holders of one object can form a cycle, in which keepalives hide the deadlock.
-# It exceeds the timeout for a silent source, so that a relay first replaces its own source.
-RELAY_STALL_TIMEOUT_S = 8.0
 # A frame lasts about this long on the link, which bounds the wait of a more urgent transfer.
 _FRAME_DURATION_S = 0.002
 _MIN_FRAME_SIZE = 256 * KIB
@@ -72,10 +69,10 @@ class _Transfer:
     offset: int
     granted_size: int
     due_at: float
+    depth: int
     file_data: bytes = b""  # The bytes at `offset` of a spill file.
     is_scheduled: bool = False  # It is ready, or an awaited event will make it so.
     is_closed: bool = False
-    stalled_tick_count: int = 0  # Ticks spent waiting for `download` since the last frame.
 
 
 class Sender:
@@ -146,17 +143,15 @@ class Sender:
         key, transfer_id, download = request.key, request.transfer_id, None
         if stored := self._store.get_object(key):
             content, size, stored.is_cacheable = stored.content, stored.size, True
-            if size >= MIN_RELAYED_OBJECT_SIZE and not request.is_redirected:
+            if size >= MIN_RELAYED_OBJECT_SIZE and not request.depth:
                 trees = self.relay_trees.setdefault(key[0], {})
                 tree = trees.get(key) or trees.setdefault(key, RelayTree())
                 if relay := tree.select_relay(reader.worker_id, request.failed_relays):
-                    reader.link.send_messages([wire.RedirectTransfer(transfer_id, relay)])
+                    depth = tree.get_depth(reader.worker_id)
+                    reader.link.send_messages([wire.RedirectTransfer(transfer_id, relay, depth)])
                     return
-        elif (
-            request.is_redirected
-            and (fetch := self._fetcher.get_fetch(key))
-            and (download := fetch.get_relayable_download())
-        ):
+        elif (fetch := self._get_relayable_fetch(key, request.depth)) and fetch.download:
+            download = fetch.download
             content, size = download.buffer, download.buffer.size
             self._fetcher.expedite_fetch(fetch, due_at)
         else:
@@ -175,8 +170,13 @@ class Sender:
             request.offset,
             request.granted_size,
             due_at,
+            request.depth,
         )
         self._schedule_transfer(transfer)
+
+    def _get_relayable_fetch(self, key: ObjectKey, reader_depth: int) -> ObjectFetch | None:
+        fetch = self._fetcher.get_fetch(key)
+        return fetch if fetch is not None and fetch.depth < reader_depth else None
 
     def _schedule_transfer(self, transfer: _Transfer) -> None:
         """Make `transfer` ready if it has bytes to send, or else wait for them."""
@@ -187,7 +187,10 @@ class Sender:
         if download is not None and download.is_closed and not download.is_stored:
             self._fail_transfer(transfer)
         elif download is not None and download.readable_size <= transfer.offset:
-            download.relay_callbacks.append(functools.partial(self._resume_transfer, transfer))
+            if self._get_relayable_fetch(download.key, transfer.depth):
+                download.relay_callbacks.append(functools.partial(self._resume_transfer, transfer))
+            else:
+                self._fail_transfer(transfer)
         elif isinstance(content, Buffer) and content.path and not transfer.file_data:
             on_done = functools.partial(self._handle_file_data, transfer)
             size = self._get_sendable_size(transfer, MAX_BULK_BODY_SIZE)
@@ -258,7 +261,6 @@ class Sender:
             reader.link.send_data(transfer.transfer_id, transfer.content, transfer.offset, size)
         reader.has_sent, reader.idle_tick_count = True, 0
         transfer.offset += size
-        transfer.stalled_tick_count = 0
         self._counters.sent_bytes += size
         if wire.is_bulk_size(transfer.size):
             self._window.add_frame(reader.link, transfer.due_at, size)
@@ -280,21 +282,11 @@ class Sender:
         if isinstance(transfer.content, Buffer):
             transfer.content.release()
 
-    def _fail_stalled_transfers(self, reader: Reader) -> None:
-        for transfer in list(reader.transfers.values()):
-            download = transfer.download
-            if download and download.readable_size <= transfer.offset < transfer.granted_size:
-                transfer.stalled_tick_count += 1
-                if transfer.stalled_tick_count * wire.KEEPALIVE_INTERVAL_S > RELAY_STALL_TIMEOUT_S:
-                    logger.info("the relay transfer to reader=%s is stalled", reader.worker_id)
-                    self._fail_transfer(transfer)
-
     def _handle_tick(self) -> None:
         self._is_ticking = bool(self._busy_readers)
         if self._is_ticking:
             self._clock.call_later(wire.KEEPALIVE_INTERVAL_S, self._handle_tick)
         for reader in list(self._busy_readers):
-            self._fail_stalled_transfers(reader)
             reader.idle_tick_count += 1
             if reader.idle_tick_count * wire.KEEPALIVE_INTERVAL_S > READER_TIMEOUT_S:
                 logger.info("reader=%s is idle for %s s", reader.worker_id, READER_TIMEOUT_S)

@@ -2,6 +2,8 @@
 
 The reader grants each transfer its bytes, and the source sends granted bytes in deadline order.
 An empty list from the source is a keepalive.
+
+A reader waits only for a relay of smaller depth, so no transfers wait for each other in a cycle.
 """
 
 import math
@@ -23,7 +25,7 @@ class OpenTransfer(Message):
     offset: int
     granted_size: int  # The source may send up to this offset.
     slack_s: float  # The transfer is due after this time. Only the order of due times matters.
-    is_redirected: bool  # The source is a relay, not the holder.
+    depth: int  # The reader's depth among the relays. It is 0 if the source is the holder.
     failed_relays: list[WorkerId]
 
 
@@ -52,6 +54,7 @@ class ObjectMissing(Message):
 class RedirectTransfer(Message):
     transfer_id: int
     relay: WorkerId
+    depth: int
 
 
 ReaderMessage = OpenTransfer | ExtendGrant | CloseTransfer
