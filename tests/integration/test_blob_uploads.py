@@ -8,17 +8,16 @@ import pytest
 from caravel.protocol.blob_messages import WriteChunk
 from caravel.protocol.identifiers import build_output_blob_id, compute_digest, generate_run_id
 from caravel.protocol.limits import MIB
-from caravel.store.blobs import majority_upload
+from caravel.store.blobs import majority_upload, server
+from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.files import PartialFile
 from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
+from caravel.store.blobs.server import BlobServer
+from caravel.transport.addresses import split_address
 from tests.blob_shard import TIMEOUT_S, generate_blob, open_blob_shard, run_in_event_loop
 from tests.integration.test_blob_service import block_method
 from tests.support import wait_until_async
-
-
-def create_large_flow(delay_s):
-    return Flow(asyncio.get_running_loop().time() + delay_s, 100 * MIB, lambda _: None)
 
 
 @pytest.fixture
@@ -79,6 +78,26 @@ async def test_failing_disk_in_the_chain_stalls_no_upload(tmp_path, monkeypatch,
         assert await shard.read_blob(blob_id) == data
 
 
+@pytest.mark.parametrize("position", [0, 1])
+@run_in_event_loop
+async def test_silent_replica_is_passed_over_whatever_the_size(tmp_path, monkeypatch, position):
+    def handle_message(blob_server, session, message):
+        if session.connection.transport.get_extra_info("sockname")[1] != silent_port:
+            handle_normally(blob_server, session, message)
+
+    handle_normally, silent_port = BlobServer._handle_message, None
+    monkeypatch.setattr(BlobServer, "_handle_message", handle_message)
+    monkeypatch.setattr(majority_upload, "_MIN_EXPECTED_RATE", 1)
+    for module in majority_upload, server:
+        monkeypatch.setattr(module, "MAX_SILENCE_S", 2 * TIMEOUT_S)
+    monkeypatch.setattr(BlobClient, "_order_replicas", lambda *_: [0, 1, 2])
+    blob_id, data = generate_blob(9 * MIB)
+    async with open_blob_shard(tmp_path) as shard:
+        silent_port = split_address(shard.addresses[position])[1]
+        receipts = await shard.upload_blobs({blob_id: data})
+        assert {receipt.replica_index for receipt in receipts} == {1 - position, 2}
+
+
 @run_in_event_loop
 async def test_small_run_overtakes_the_tiles_of_a_large_run(tmp_path, monkeypatch, without_hedging):
     tiles = dict(generate_blob(2 * MIB) for _ in range(90))
@@ -99,14 +118,14 @@ async def test_small_run_overtakes_the_tiles_of_a_large_run(tmp_path, monkeypatc
 @run_in_event_loop
 async def test_grants_are_bounded_and_pass_over_silent_senders():
     scheduler = LinkScheduler()
-    flows = [create_large_flow(100 + index) for index in range(4)]
+    flows = [Flow(deadline, 100 * MIB, lambda _: None) for deadline in range(4)]
     with (
         scheduler.open_flow(flows[0]),
         scheduler.open_flow(flows[1]),
         scheduler.open_flow(flows[3]),
         scheduler.open_flow(flows[2]),
     ):
-        assert 0 < sum(flow.granted_size for flow in flows) <= 4 * MIB
+        assert 0 < sum(flow.granted_size for flow in flows) <= 2 * MIB
         assert flows[2].granted_size == 0
         await wait_until_async(lambda: flows[3].granted_size)
         assert flows[2].granted_size >= flows[3].granted_size
@@ -114,12 +133,12 @@ async def test_grants_are_bounded_and_pass_over_silent_senders():
 
 @run_in_event_loop
 async def test_late_sender_gets_more_grants_only_while_the_link_has_no_queue():
-    scheduler, flow = LinkScheduler(), create_large_flow(100)
+    scheduler, flow = LinkScheduler(), Flow(0, 100 * MIB, lambda _: None)
     with scheduler.open_flow(flow):
         initial_size = flow.granted_size
         scheduler.adjust_window(has_queue=True)
         assert flow.granted_size == initial_size
-        for _ in range(40):
+        for _ in range(20):
             assert scheduler.is_window_full.is_set()
             scheduler.adjust_window(has_queue=False)
         assert flow.granted_size > 4 * initial_size

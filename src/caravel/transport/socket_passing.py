@@ -84,6 +84,8 @@ class SocketRouter:
             except BlockingIOError:
                 self._loop.add_writer(self._channel.fileno(), self._send_sockets)
                 return
+            except ConnectionError:
+                pass  # The child has exited, which its parent reports. The peer tries another node.
             self._pending_handshakes.discard(self._unsent.popleft())
             pending.socket.close()
 

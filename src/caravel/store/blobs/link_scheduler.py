@@ -16,7 +16,7 @@ from caravel.protocol import limits
 # The bytes in flight are those that arrive in this time, which therefore bounds the link's queue.
 WINDOW_DURATION_S = 0.01
 _MIN_WINDOW_SIZE = 4 * limits.MIB
-# Senders with a shorter round trip need only this part of the fixed windows. More causes losses.
+# Senders with a shorter round trip need this part of it and no urgent window. More causes losses.
 _NEAR_ROUND_TRIP_S = 0.0003
 _NEAR_WINDOW_DIVISOR = 6
 # From this round trip on, bytes are in flight for long without being in a queue.
@@ -59,8 +59,9 @@ class Flow:
     def is_distant(self) -> bool:
         return self.min_round_trip_s >= _DISTANT_ROUND_TRIP_S
 
-    def scale_window(self, size: int) -> int:
-        return size // _NEAR_WINDOW_DIVISOR if self.min_round_trip_s < _NEAR_ROUND_TRIP_S else size
+    @property
+    def is_near(self) -> bool:
+        return self.min_round_trip_s < _NEAR_ROUND_TRIP_S
 
 
 class LinkScheduler:
@@ -149,7 +150,9 @@ class LinkScheduler:
             return
         loop = asyncio.get_running_loop()
         now = loop.time()
-        min_window_size = self._flows[0].scale_window(_MIN_WINDOW_SIZE)
+        min_window_size = _MIN_WINDOW_SIZE // (
+            _NEAR_WINDOW_DIVISOR if self._flows[0].is_near else 1
+        )
         window_size = max(int(self._rate * WINDOW_DURATION_S), min_window_size)
         window_size = min(window_size, _MAX_WINDOW_SIZE) + self._extra_window_size
         free_size = window_size - sum(
@@ -158,7 +161,7 @@ class LinkScheduler:
             if flow.grants[0][1] > now - _GRANT_TIMEOUT_S and not flow.is_distant
         )
         for flow in self._flows:
-            urgent_size = flow.scale_window(_URGENT_WINDOW_SIZE) * flow.is_urgent
+            urgent_size = _URGENT_WINDOW_SIZE * (flow.is_urgent and not flow.is_near)
             if free_size + urgent_size < _MIN_GRANT_SIZE:
                 self.is_window_full.set()
                 self._timer = self._timer or loop.call_later(_GRANT_TIMEOUT_S, self._handle_timer)

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import Awaitable, Callable
 
+from caravel.protocol.blob_messages import Ping
 from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
 from caravel.protocol.limits import MIB
 from caravel.protocol.tasks import BlobReceipt
@@ -19,6 +20,7 @@ HEDGE_DELAY_S = 0.3
 # Up to this size, a second copy on the writer's link takes less time than a relay's round trips.
 MAX_UNRELAYED_SIZE = 4 * MIB
 _MIN_EXPECTED_RATE = 40e6
+_PING_INTERVAL_S = 0.15
 _STRAGGLER_TIMEOUT_S = 0.5
 
 
@@ -26,8 +28,8 @@ class MajorityUpload:
     """The first majority of `links` gets the streamed blobs, the large ones through one relay.
 
     The other replicas copy them once they are referenced. If the upload stalls, they get them
-    at the lowest priority. If they finish first even so, or after a failure, the writer sends
-    to every replica itself.
+    at the lowest priority. If they finish first even so, or if a replica fails or is silent,
+    the writer sends to every replica itself.
     """
 
     def __init__(self, links: dict[int, BlobLink], parts: list[UploadPart], retry: Retrier) -> None:
@@ -53,6 +55,8 @@ class MajorityUpload:
                     uploads[self._send_after_failure(index)] = index
                 else:
                     uploads[self._send_as_hedge(index)] = index
+            for index in (first_index, *relayed_indices) if is_relayed else ():
+                uploads[self._detect_silence(index)] = index
         else:
             uploads = {self._send_directly(index): index for index in self._links}
         tasks = {asyncio.create_task(upload): index for upload, index in uploads.items()}
@@ -83,6 +87,17 @@ class MajorityUpload:
             upload = ReplicaUpload(link, MAX_SILENCE_S, relay_link=relay_link)
             return await upload.send_parts(self._parts)
         self._is_direct.set()
+        return None
+
+    async def _detect_silence(self, index: int) -> BlobReceipt | None:
+        """Unlike a lack of progress, silence shows a paused replica whatever the upload's size."""
+        await asyncio.sleep(_PING_INTERVAL_S)
+        while index not in self._receipts and not self._is_direct.is_set():
+            try:
+                await self._links[index].send_request(Ping(), HEDGE_DELAY_S)
+            except (BlobTransferError, *REJECTION_ERRORS):
+                self._is_direct.set()
+            await asyncio.sleep(_PING_INTERVAL_S)
         return None
 
     async def _send_after_failure(self, index: int) -> BlobReceipt | None:

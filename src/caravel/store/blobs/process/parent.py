@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import os
 import signal
 import socket
@@ -13,7 +14,7 @@ import uvloop
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.heap_trimming import reuse_large_buffers
 from caravel.protocol.blob_messages import BLOB_CONNECTION_PREFIX
-from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError, NodeStartError
+from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.raft.background import abort_process
 from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
@@ -22,6 +23,8 @@ from caravel.store.blobs.process.child import BlobChild
 from caravel.transport.connection import Connection
 from caravel.transport.listener import Listener
 from caravel.transport.socket_passing import SocketRouter, wrap_socket
+
+logger = logging.getLogger(__name__)
 
 
 class BlobProcess:
@@ -119,7 +122,8 @@ class BlobProcess:
             self._waits[event.wait_id].set()
 
     def _handle_exit(self) -> None:
-        abort_process(NodeStartError(f"the blob process with pid={self._pid} has exited"))
+        logger.critical("the blob process with pid=%d has exited; restart the replica", self._pid)
+        os._exit(os.EX_SOFTWARE)
 
     def _handle_query(self, query: messages.HostQuery) -> None:
         self._queries.send(self._answer_query(query), expects_more=False)
