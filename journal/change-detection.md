@@ -48,3 +48,15 @@ added 45 ms to each submission. [A later entry](store-and-submission-cost.md) ha
 
 - `UFFDIO_REGISTER` takes 32 bytes, not 24. Only the buffer check of Python 3.14 showed it.
 - A pickle buffer's `obj` is not its array, so a sweep first hashed the 30 MB for each state.
+
+## Changes that 0.3.0 missed
+
+| Change | Cause | Now |
+|---|---|---|
+| `madvise(MADV_DONTNEED)` | It causes no page fault, so the scan was skipped | Every check scans. A discarded page counts as written. |
+| A write to the NumPy array under an Arrow array | Arrow objects counted as immutable, even `csv.ReadOptions` | Their buffers are tracked. `/proc/self/maps` shows whether foreign memory is private. |
+| `frame[0, "area"] = 1` in Polars | The native object inside has no pickle, which counted as unchanged | The nearest object around it that defines a pickle is compared by that pickle |
+| State behind an integer handle | No reference shows it | An object with its own pickle and `__del__` is compared by its pickle |
+
+Comparing every object that defines a pickle would close the last gap entirely. It would also hash each dataframe at each
+`bind`, so it was not built.
