@@ -168,6 +168,17 @@ class InputReader:
         return mapping, source
 
 
+class LiteralViews(dict[int, memoryview]):
+    """Reads a literal at its first use. Those of the function, or of a cached value, have none."""
+
+    def __init__(self, reader: InputReader, sources: list[DataSource]) -> None:
+        self._reader = reader
+        self._sources = sources
+
+    def __missing__(self, position: int) -> memoryview:
+        return self.setdefault(position, self._reader.read_input(self._sources[position]))
+
+
 def _check_size(source: FileRange, available_size: int) -> None:
     if available_size < source.size:
         raise OSError(f"{source} ends after {available_size} bytes")

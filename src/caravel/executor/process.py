@@ -9,13 +9,14 @@ import sys
 import time
 from typing import NoReturn
 
+from caravel.executor.argument_cache import ArgumentCache, CachingLoader
 from caravel.executor.batches import advance_batch
 from caravel.executor.channel import WorkerChannel
 from caravel.executor.child_processes import exit_forked_child
 from caravel.executor.failures import build_failure, select_failure_kind, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
-from caravel.executor.inputs import InputReader
+from caravel.executor.inputs import InputReader, LiteralViews
 from caravel.executor.lazy_imports import LazyImportRecorder
 from caravel.executor.leaks import LeakDetector
 from caravel.executor.outputs import OutputWriter
@@ -64,6 +65,7 @@ class Executor:
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
         self.functions = FunctionCache(self._reader.copy_data)
+        self._arguments = ArgumentCache()
         self._standard_streams = sys.stdout, sys.stderr
         self._process_state = process_state
         self._secret_exposure = secret_exposure
@@ -161,8 +163,12 @@ class Executor:
             with ClassScope():
                 # Each `node[key]` passes on its own item, such as one of `rng.spawn(count)`.
                 values = self._load_inputs(task, function is not operator.getitem)
-                literals = self._read_literals(task) if task.literals else []
-                args, kwargs = load_arguments(task.arguments, values, literals)
+                if task.literals:
+                    literals = LiteralViews(self._reader, task.literals)
+                    loader = CachingLoader(self._arguments, task, values, literals)
+                    args, kwargs = load_arguments(task.arguments, values, literals, loader)
+                else:
+                    args, kwargs = load_arguments(task.arguments, values, ())
             task_seeder.seed_generators(task.random_seed)
             error_prefix = ""
             if task.should_report_start:
@@ -233,8 +239,6 @@ class Executor:
         assert isinstance(response, OutputAllocated)
         return response.destination
 
-    def _read_literals(self, task: ExecuteTask) -> list[memoryview]:
-        return list(map(self._reader.read_input, task.literals))
-
     def _describe_arguments(self, task: ExecuteTask) -> str:
-        return describe_arguments(task.arguments, len(task.inputs), self._read_literals(task))
+        literals = LiteralViews(self._reader, task.literals)
+        return describe_arguments(task.arguments, len(task.inputs), literals)

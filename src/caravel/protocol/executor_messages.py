@@ -62,6 +62,7 @@ class ExecuteTask(Message):
     destination: FileRange | None = None  # A larger output needs `AllocateOutput`.
     random_seed: bytes = b""
     shared_input_positions: set[int] = set()  # Other tasks read these inputs too.
+    literal_blob_ids: list[BlobId] = []
 
 
 class ExecuteBatch(Message):

@@ -14,7 +14,7 @@ Arguments that are one object have one expression object, which the pickle's mem
 import io
 import pickle
 import reprlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
@@ -24,24 +24,27 @@ DIRECT_FORMAT = 1
 INDIRECT_FORMAT = 2
 
 Location = bytes | tuple[int, int, int]
+Literals = Sequence[memoryview] | Mapping[int, memoryview]
 
 _MAX_ARGUMENT_TEXT_LENGTH = 400
 _MAX_DESCRIBED_ARGUMENT_COUNT = 20
 
 
 def load_arguments(
-    arguments: bytes, inputs: list[Any], literals: list[memoryview]
+    arguments: bytes,
+    inputs: list[Any],
+    literals: Literals,
+    loader: "ReferenceLoader | None" = None,
 ) -> tuple[Sequence[Any], dict[str, Any]]:
     """Return positional and keyword arguments. They may alias `literals`, which must be private."""
     argument_format, values, keyword_names = pickle.loads(arguments)
     if argument_format == INDIRECT_FORMAT:
-        arguments = bytes(_ReferenceLoader(inputs, literals).read_location(values))
-        return load_arguments(arguments, inputs, literals)
+        arguments = bytes(ReferenceLoader(inputs, literals).read_location(values))
+        return load_arguments(arguments, inputs, literals, loader)
     if argument_format != DIRECT_FORMAT:
         raise IncompatibleVersionError(
             f"{argument_format=} is unknown; use the cluster's Caravel version"
         )
-    loader = None
     for index, expression in enumerate(values):
         if type(expression) is list:
             values[index] = [inputs[position] for position in expression]
@@ -49,7 +52,7 @@ def load_arguments(
             if type(expression[0]) is int:
                 values[index] = inputs[expression[0]]
             else:
-                loader = loader or _ReferenceLoader(inputs, literals)
+                loader = loader or ReferenceLoader(inputs, literals)
                 values[index] = loader.load_argument(expression)
     if not keyword_names:
         return values, {}
@@ -57,7 +60,7 @@ def load_arguments(
     return values[:count], dict(zip(keyword_names, values[count:], strict=True))
 
 
-def describe_arguments(arguments: bytes, input_count: int, literals: list[memoryview]) -> str:
+def describe_arguments(arguments: bytes, input_count: int, literals: Literals) -> str:
     """Return bounded text that shows the literal arguments. Never raises."""
     formatter = reprlib.Repr()
     formatter.maxstring = formatter.maxother = _MAX_ARGUMENT_TEXT_LENGTH
@@ -89,21 +92,24 @@ class _ArgumentUnpickler(pickle.Unpickler):
         return self.referenced_values[index]
 
 
-class _ReferenceLoader:
-    def __init__(self, inputs: list[Any], literals: list[memoryview]) -> None:
+class ReferenceLoader:
+    def __init__(self, inputs: list[Any], literals: Literals) -> None:
         self._inputs = inputs
         self._literals = literals
-        self._aliased_locations: set[Location] = set()
+        self.aliased_locations: set[Location] = set()
         # Each entry holds its expression, so that the `id` is not reused.
         self._arguments: dict[int, tuple[object, object]] = {}
 
     def load_argument(self, expression: tuple[Any, ...]) -> object:
         if id(expression) not in self._arguments:
-            self._arguments[id(expression)] = self.load_expression(*expression), expression
+            self._arguments[id(expression)] = self.load_new_argument(*expression), expression
         return self._arguments[id(expression)][0]
 
+    def load_new_argument(self, location: Any, references: Sequence[Any] | None = None) -> Any:
+        return self.load_expression(location, references)
+
     def load_expression(
-        self, location: Location, references: list[int | Location] | None = None
+        self, location: Location, references: Sequence[int | Location] | None = None
     ) -> Any:
         if references is None:
             return deserialize_value(self.read_location(location))
@@ -120,7 +126,7 @@ class _ReferenceLoader:
         position, offset, size = location
         view = self._literals[position][offset : offset + size]
         # Equal arrays are stored once but must not share memory: a read-only view forces a copy.
-        if location in self._aliased_locations:
+        if location in self.aliased_locations:
             return view.toreadonly()
-        self._aliased_locations.add(location)
+        self.aliased_locations.add(location)
         return view

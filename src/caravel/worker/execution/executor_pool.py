@@ -208,6 +208,7 @@ class ExecutorPool(Generic[ExecutionT]):
             None,
             spec.random_seed,
             {index for index, item in enumerate(spec.inputs) if item.reader_count > 1},
+            spec.literal_blob_ids,
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:
