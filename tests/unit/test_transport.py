@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import os
 import struct
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -15,7 +16,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.limits import MAX_FRAME_SIZE, MIB
 from caravel.transport import connection as connection_module
-from caravel.transport import handshake
+from caravel.transport import handshake, noise
 from caravel.transport import listener as listener_module
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import open_connection
@@ -30,6 +31,8 @@ from tests.support import wait_until_async
 
 
 class EchoServer:
+    connects_as_user = False  # On an encrypted cluster, users have TLS and nodes have Noise.
+
     def __init__(self, credentials):
         self.credentials = credentials
         self.connections = []
@@ -43,10 +46,10 @@ class EchoServer:
 
     async def connect(self, credentials=None, channel="echo"):
         """Return a connection and the list of its events: messages, then "closed"."""
-        events = []
+        events, credentials = [], credentials or self.credentials
         connection = await open_connection(
             self.listener.address,
-            credentials or self.credentials,
+            issue_credentials(credentials, "ada") if self.connects_as_user else credentials,
             channel,
             bytes,
             events.append,
@@ -84,10 +87,11 @@ async def read_until_closed(reader):
     return b""
 
 
-@pytest.fixture(params=["plaintext", "tls"])
-def credentials(request, tmp_path):
+@pytest.fixture(params=["plaintext", "noise", "tls"])
+def credentials(request, tmp_path, monkeypatch):
     credentials = create_node_credentials()
-    return add_certificates(credentials, tmp_path) if request.param == "tls" else credentials
+    monkeypatch.setattr(EchoServer, "connects_as_user", request.param == "tls")
+    return credentials if request.param == "plaintext" else add_certificates(credentials, tmp_path)
 
 
 both_loops = pytest.mark.parametrize("run_loop", [uvloop.run, asyncio.run], ids=["uv", "asyncio"])
@@ -129,7 +133,7 @@ def test_certificate_of_another_cluster_is_refused(tmp_path_factory):
 
     async def check_refusal(server):
         with pytest.raises(AuthenticationError, match="certificate"):
-            await server.connect(second)
+            await server.connect(issue_credentials(second, "ada"))
 
     run_with_server(check_refusal, first)
 
@@ -250,6 +254,7 @@ def test_write_buffer_is_bounded(credentials, monkeypatch):
 @pytest.mark.parametrize("is_drained", [True, False])
 def test_tls_burst_waits_outside_the_tls_buffer(tmp_path, run_loop, is_drained):
     async def send_burst(server):
+        server.connects_as_user = True
         connection, events = await server.connect()
         (sender,) = await wait_until_async(lambda: server.connections)
         expected = [os.urandom(size) for size in (20 * MIB, 1, MIB, 2)]
@@ -265,3 +270,61 @@ def test_tls_burst_waits_outside_the_tls_buffer(tmp_path, run_loop, is_drained):
         assert connection.is_closed and events == [*expected, "closed"]
 
     run_with_server(send_burst, add_certificates(create_node_credentials(), tmp_path), run_loop)
+
+
+def run_with_encrypted_server(scenario, directory):
+    run_with_server(scenario, add_certificates(create_node_credentials(), directory))
+
+
+@pytest.mark.parametrize("change", ["none", "flip", "repeat", "drop"])
+def test_noise_hides_messages_and_delivers_only_an_intact_sequence(tmp_path, change):
+    async def send_messages(server):
+        connection, events = await server.connect()
+        connection.flush()
+        layer, writes = connection.transport, []
+        socket_transport, layer._transport = layer._transport, Mock(write=writes.append)
+        for message in (b"first secret", b"second secret"):
+            connection.send(message, expects_more=False)
+        layer._transport, (first, second) = socket_transport, writes
+        assert b"secret" not in first + second
+        stream = {
+            "none": first + second,
+            "flip": first[:-1] + bytes([first[-1] ^ 1]) + second,
+            "repeat": first + first + second,
+            "drop": second,
+        }[change]
+        for index in range(len(stream)):  # Each read may end inside a message.
+            if not socket_transport.is_closing():
+                socket_transport.write(stream[index : index + 1])
+            await asyncio.sleep(0)
+        await wait_until_async(lambda: events[-1:] in (["closed"], [b"second secret"]))
+        assert (b"second secret" in events) == (change == "none")
+        assert events.count(b"first secret") <= (change in ("none", "repeat"))
+
+    run_with_encrypted_server(send_messages, tmp_path)
+
+
+def test_noise_connection_outlasts_its_keys(tmp_path, monkeypatch):
+    monkeypatch.setattr(noise, "MAX_MESSAGE_COUNT", 3)
+
+    async def send_messages(server):
+        connection, events = await server.connect()
+        first_cipher = connection.transport._sending_cipher
+        for size in range(20):
+            connection.send(bytes(size), expects_more=False)
+        await wait_until_async(lambda: events == list(map(bytes, range(20))))
+        assert connection.transport._sending_cipher is not first_cipher
+
+    run_with_encrypted_server(send_messages, tmp_path)
+
+
+def test_encrypted_cluster_refuses_plaintext_and_a_users_secret_for_noise(tmp_path):
+    async def check_refusals(server):
+        with pytest.raises(ConnectionError):
+            await server.connect(msgspec.structs.replace(server.credentials, ca_certificate=None))
+        user = issue_credentials(server.credentials, "ada")
+        with pytest.raises(AuthenticationError, match="secret does not match"):
+            await server.connect(msgspec.structs.replace(user, principal=NODE_PRINCIPAL))
+        assert not server.connections
+
+    run_with_encrypted_server(check_refusals, tmp_path)

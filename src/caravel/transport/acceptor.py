@@ -7,6 +7,8 @@ import ssl
 from collections.abc import Callable
 
 from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S
+from caravel.transport.handshake import NOISE_PREFIX
+from caravel.transport.noise_transport import NoiseTransport
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +30,10 @@ class Acceptor:
         server_socket: socket.socket,
         protocol_factory: Callable[[], asyncio.Protocol],
         context: ssl.SSLContext | None,
+        cluster_secret: bytes = b"",
     ) -> None:
+        """With a `context`, each peer uses either TLS or, with `cluster_secret`, Noise."""
+        self._cluster_secret = cluster_secret
         self.on_socket: Callable[[socket.socket], None] = self.serve_socket
         self._socket = server_socket
         self._protocol_factory = protocol_factory
@@ -71,12 +76,34 @@ class Acceptor:
         task.add_done_callback(self._tasks.discard)
 
     async def _create_transport(self, peer_socket: socket.socket) -> None:
+        protocol_factory, context = self._protocol_factory, self._context
         try:
+            if context is not None and await self._read_noise_prefix(peer_socket):
+                protocol_factory, context = self._create_noise_transport, None
             await self._loop.connect_accepted_socket(
-                self._protocol_factory,
+                protocol_factory,
                 peer_socket,
-                ssl=self._context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if self._context else None,
+                ssl=context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if context else None,
             )
         except OSError as error:
             logger.debug("a connection failed before authentication: %r", error)
+
+    def _create_noise_transport(self) -> asyncio.Protocol:
+        return NoiseTransport(self._protocol_factory(), self._cluster_secret, is_initiator=False)
+
+    async def _read_noise_prefix(self, peer_socket: socket.socket) -> bool:
+        """Consume the first byte only if it is the prefix. A failure closes `peer_socket`."""
+        readable, descriptor = asyncio.Event(), peer_socket.fileno()
+        self._loop.add_reader(descriptor, readable.set)
+        try:
+            try:
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                    await readable.wait()
+            finally:
+                self._loop.remove_reader(descriptor)
+            first_byte = peer_socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            return first_byte == NOISE_PREFIX and bool(peer_socket.recv(1))
+        except BaseException:
+            peer_socket.close()
+            raise

@@ -242,7 +242,9 @@ class _ClientHandshake(asyncio.Protocol):
             self._set_outcome(proof)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._set_outcome(ConnectionResetError("the peer closed the connection in the handshake"))
+        if not isinstance(exc, AuthenticationError):
+            exc = ConnectionResetError("the peer closed the connection in the handshake")
+        self._set_outcome(exc)
 
     def _set_outcome(self, outcome: bytes | Exception) -> None:
         if not self.outcome.done():
@@ -254,7 +256,8 @@ async def _authenticate_node(
 ) -> tuple[asyncio.Transport, bytes]:
     """Return a transport to the verified node at `address`, and the proof to send first."""
     host, port = split_address(address)
-    context = get_client_context(credentials)
+    uses_noise = credentials.uses_tls and credentials.principal.role == "node"
+    context = None if uses_noise else get_client_context(credentials)
     transport: asyncio.Transport | None = None
     try:
         async with asyncio.timeout(timeout_s):
@@ -264,7 +267,15 @@ async def _authenticate_node(
                 transport.write(prefix)
             if transport.is_closing():
                 raise ConnectionResetError(f"{address=} closed the connection before the handshake")
-            if context is None:
+            if uses_noise:
+                # Imported here because users' clients and loopback clusters need no `cryptography`.
+                from caravel.transport.noise_transport import NoiseTransport
+
+                layer = NoiseTransport(protocol, credentials.secret, is_initiator=True)
+                transport.set_protocol(layer)
+                layer.start_handshake(transport)
+                transport = cast(asyncio.Transport, layer)
+            elif context is None:
                 transport.set_protocol(protocol)
             else:
                 transport = await loop.start_tls(

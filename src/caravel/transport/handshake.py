@@ -19,7 +19,13 @@ from caravel.protocol.limits import MAX_USER_NAME_SIZE
 from caravel.transport.credentials import CREDENTIAL_ID_LENGTH, Principal, Role
 
 # Increment on any incompatible change to the handshake, the framing or a message.
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
+
+# It differs from the first byte of a TLS record, a hello, a bulk stream and a blob connection.
+NOISE_PREFIX = b"E"
+WRONG_SECRET_REASON = (
+    "the secret does not match the node's; check that the cluster file is this cluster's"
+)
 
 MAX_CHANNEL_SIZE = 24
 PROOF_SIZE = 32
@@ -94,9 +100,7 @@ def answer_challenge(secret: bytes, hello: bytes, data: bytes) -> bytes | None:
     header = data[:-PROOF_SIZE]
     server_proof, client_proof = _compute_proofs(secret, hello + header)
     if not hmac.compare_digest(server_proof, data[-PROOF_SIZE:]):
-        raise AuthenticationError(
-            "the secret does not match the node's; check that the cluster file is this cluster's"
-        )
+        raise AuthenticationError(WRONG_SECRET_REASON)
     status = _CHALLENGE_HEADER.unpack(header)[2]
     if status != Status.ACCEPTED:
         raise AuthenticationError(f"the node refused the connection: {_REFUSAL_REASONS[status]}")

@@ -72,7 +72,9 @@ class Listener:
 
     def accept_connections(self, server_socket: socket.socket) -> None:
         context = create_server_context(self.credentials)
-        self.acceptor = Acceptor(server_socket, lambda: _ServerHandshake(self), context)
+        self.acceptor = Acceptor(
+            server_socket, lambda: _ServerHandshake(self), context, self.credentials.secret
+        )
 
     def close(self) -> None:
         """Stop accepting. Authenticated connections belong to their channels and stay open."""
