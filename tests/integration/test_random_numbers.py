@@ -6,8 +6,11 @@ import sys
 
 import numpy as np
 import pytest
+from scipy import stats
 
 import caravel
+from caravel.protocol.plan import build_task_seed
+from caravel.serialization.random_seeds import task_seeder
 
 GENERATOR_TYPES = [random.Random, np.random.RandomState, np.random.default_rng]
 
@@ -44,6 +47,19 @@ def test_seeded_run_equals_the_sequential_run(client):
     set_seeds(1)
     assert [client.submit(nodes).result(60) for _ in range(2)] == expected
     assert len(np.unique(expected)) == np.size(expected)
+
+
+@pytest.mark.parametrize("draw_number", [random.random, np.random.rand])
+def test_streams_of_adjacent_tasks_are_uniform_and_uncorrelated(draw_number):
+    rows = []
+    for position in range(1000):
+        with task_seeder.seed_temporarily(build_task_seed(bytes(24), position)):
+            rows.append([draw_number() for _ in range(400)])
+    assert len(np.unique(rows)) == np.size(rows)
+    assert stats.kstest(np.ravel(rows), "uniform").pvalue > 0.001
+    for samples in np.array(rows), np.transpose(rows):
+        scores = np.corrcoef(samples)[np.triu_indices(len(samples), 1)] * samples.shape[1] ** 0.5
+        assert abs(scores).max() < 6 and abs(scores.std() - 1) < 0.01
 
 
 def test_each_generator_has_its_own_seed(compute_outputs):
