@@ -35,8 +35,8 @@ RUN_ID = generate_run_id(0)
 MB = 1_000_000
 REPEAT_COUNT = 4
 ECHO_PORT = 7398
-URGENT_DEADLINE_S = 0.002
-BULK_DEADLINE_S = 0.3
+URGENT_URGENCY_KEY = 2.0
+BULK_URGENCY_KEY = 7.0
 CLONE_NEWNET = 0x40000000
 
 
@@ -65,10 +65,10 @@ class PlaneHost:
             references.append(OutputReference(0, digest, size, worker_id, 0, None, False))
         return references
 
-    async def fetch_outputs(self, references, deadline_s=BULK_DEADLINE_S):
+    async def fetch_outputs(self, references, urgency_key=BULK_URGENCY_KEY):
         result = asyncio.Future()
         if not self.plane.fetcher.fetch_inputs(
-            RUN_ID, references, deadline_s, lambda *outcome: result.set_result(outcome)
+            RUN_ID, references, urgency_key, lambda *outcome: result.set_result(outcome)
         ):
             assert await result == ([], None)
 
@@ -100,7 +100,7 @@ class PlaneHost:
             await reader.readexactly(200)
 
         async def fetch_urgent_output():
-            await self.fetch_outputs([urgent_references.pop()], URGENT_DEADLINE_S)
+            await self.fetch_outputs([urgent_references.pop()], URGENT_URGENCY_KEY)
 
         async def repeat_action(action, rate, durations_ms):
             while not (await asyncio.wait([join], timeout=random.expovariate(rate)))[0]:

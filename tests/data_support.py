@@ -80,17 +80,21 @@ class DataNode:
         await self.store.add_data(build_key(reference), data)
         return reference
 
-    def start_fetch(self, references, deadline_s=1.0, relay=None):
+    def start_fetch(self, references, urgency_key=1.0, relay=None):
         """Return a future of `(missing, error)`."""
         result = asyncio.get_running_loop().create_future()
         if self.plane.fetcher.fetch_inputs(
-            RUN_ID, references, deadline_s, lambda *outcome: result.set_result(outcome), relay=relay
+            RUN_ID,
+            references,
+            urgency_key,
+            lambda *outcome: result.set_result(outcome),
+            relay=relay,
         ):
             result.set_result(([], None))
         return result
 
-    async def fetch_and_verify(self, references, deadline_s=1.0, relay=None):
-        assert await self.start_fetch(references, deadline_s, relay) == ([], None)
+    async def fetch_and_verify(self, references, urgency_key=1.0, relay=None):
+        assert await self.start_fetch(references, urgency_key, relay) == ([], None)
         for reference in references:
             assert compute_digest(read_object(self.store, build_key(reference))) == reference.digest
 

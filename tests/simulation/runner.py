@@ -43,13 +43,13 @@ class SimulatedRunner:
         if self._fetcher.fetch_inputs(run_id, outputs, 1.0, report_copies):
             report_copies()
 
-    def fetch_inputs(self, spec, deadline_s):
+    def fetch_inputs(self, spec, urgency_key):
         def report_result(missing, error):
             self._system.counters["unreachable inputs"] += len(missing)
             self.events.handle_inputs_fetched(spec, missing)
 
         return self._fetcher.fetch_inputs(
-            spec.run_id, spec.inputs, deadline_s, report_result, spec.task_index
+            spec.run_id, spec.inputs, urgency_key, report_result, spec.task_index
         )
 
     def release_inputs(self, spec):

@@ -29,8 +29,8 @@ async def add_outputs(nodes, generator):
     return references
 
 
-async def read_inputs(node, references, deadline_s):
-    missing, error = await node.start_fetch(references, deadline_s)
+async def read_inputs(node, references, urgency_key):
+    missing, error = await node.start_fetch(references, urgency_key)
     assert error is None
     if not missing and (objects := node.store.pin_objects(map(build_key, references))):
         try:
@@ -46,7 +46,7 @@ async def read_inputs(node, references, deadline_s):
 async def apply_operations(nodes, references, generator):
     readers = {node: [] for node in nodes}
     for _ in range(100):
-        node, deadline_s = generator.choice(nodes), generator.random()
+        node, urgency_key = generator.choice(nodes), generator.random()
         selection = generator.choices(references, k=4)
         match generator.randrange(20):
             case 0:
@@ -60,13 +60,13 @@ async def apply_operations(nodes, references, generator):
             case 3:
                 node.store.mark_consumed(RUN_ID, [item.task_index for item in selection])
             case 4 | 5:
-                node.plane.fetcher.fetch_inputs(RUN_ID, selection, deadline_s, Mock(), 0)
+                node.plane.fetcher.fetch_inputs(RUN_ID, selection, urgency_key, Mock(), 0)
                 await asyncio.sleep(generator.choice([0, 0.001]))
                 node.plane.fetcher.release_inputs(RUN_ID, selection, 0)
             case 6 | 7 | 8:
-                node.plane.fetcher.prefetch_outputs(RUN_ID, selection, deadline_s)
+                node.plane.fetcher.prefetch_outputs(RUN_ID, selection, urgency_key)
             case _:
-                readers[node].append(asyncio.create_task(read_inputs(node, selection, deadline_s)))
+                readers[node].append(asyncio.create_task(read_inputs(node, selection, urgency_key)))
         await asyncio.sleep(generator.choice([0, 0, 0.001]))
     done, pending = await asyncio.wait([*itertools.chain(*readers.values())], timeout=60)
     assert not pending

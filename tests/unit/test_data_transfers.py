@@ -102,9 +102,9 @@ async def test_urgent_input_overtakes_the_inputs_of_a_large_run(tmp_path, holder
         ]
         reader.plane.fetcher.meter.record_state = Mock()
         reader.plane.fetcher.meter.rate = 1.0  # The window then has its minimal size.
-        result = reader.start_fetch(references, deadline_s=1000.0)
+        result = reader.start_fetch(references, urgency_key=7.0)
         await wait_until_async(lambda: reader.counters.fetches, interval_s=0)
-        await reader.fetch_and_verify([urgent], deadline_s=0.001)
+        await reader.fetch_and_verify([urgent], urgency_key=-7.0)
         assert reader.counters.fetches < 10
         assert await result == ([], None)
 
@@ -115,8 +115,8 @@ async def test_stalled_holders_delay_no_input_of_another(tmp_path):
         for index, holder in enumerate(holders):
             references = [await holder.add_output(50 * index + k, 100 * KIB) for k in range(50)]
             PartialSource(holder, references[0], is_silent=False)
-            reader.start_fetch(references, deadline_s=0.001)
-        await reader.fetch_and_verify([await live.add_output(1000, 8 * MIB)], deadline_s=1000.0)
+            reader.start_fetch(references, urgency_key=-7.0)
+        await reader.fetch_and_verify([await live.add_output(1000, 8 * MIB)], urgency_key=7.0)
         assert reader.counters.fetches == 1
 
 

@@ -13,6 +13,7 @@ from caravel.protocol.client_messages import (
     Request,
 )
 from caravel.protocol.errors import CaravelError
+from caravel.protocol.leader_messages import LEADER_CHANNEL, LeaderMessage
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
 from caravel.raft.background import BackgroundTasks
@@ -54,6 +55,7 @@ class ReplicaEndpoints:
         listener.is_revoked = lambda principal: state.is_revoked(principal.credential_id)
         for channel, message_type, accept, roles in (
             (WORKER_CHANNEL, WorkerToStore, self._accept_worker, ["node"]),
+            (LEADER_CHANNEL, LeaderMessage, self._accept_peer_leader, ["node"]),
             (CLIENT_CHANNEL, Request, self._accept_client, ["node", "admin", "user"]),
         ):
             listener.add_channel(channel, message_type, accept, roles)
@@ -68,6 +70,13 @@ class ReplicaEndpoints:
             self._served_connections.add(connection)
             connection.traffic = self._worker_traffic
             leader.workers.accept_connection(connection)
+
+    def _accept_peer_leader(self, connection: Connection) -> None:
+        if (leader := self._replica.leader) is None:
+            self._redirector.redirect_connection(connection)
+        else:
+            self._served_connections.add(connection)
+            leader.peers.accept_connection(connection)
 
     def _accept_client(self, connection: Connection) -> None:
         connection.on_message = partial(self._handle_request, connection)

@@ -11,12 +11,14 @@ from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.client_gateway import ClientGateway
 from caravel.store.leader.output_imports import OutputCopier
+from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
 from caravel.store.state import BatchEffects, ShardState
 
 # Bounds the rate of elections when the disks of all replicas are full.
 FULL_DISK_TRANSFER_INTERVAL_S = 5.0
+BACKLOG_REPORT_INTERVAL_S = 0.15
 
 
 class LeaderService:
@@ -32,6 +34,11 @@ class LeaderService:
         self.workers = WorkerGateway(state, self.batcher, get_shards)
         # After an election, one loop iteration reads the resent commands of every worker.
         self.workers.on_activity = raft.send_overdue_heartbeats
+        self.peers = PeerLeaders(shard_index, raft.credentials, get_shards)
+        self.peers.on_message = self.workers.hints.backlogs.apply_report
+        self._shard_index = shard_index
+        self._next_report_time = 0.0
+        self._has_reported_runs = False
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
         self._raft = raft
@@ -66,6 +73,7 @@ class LeaderService:
         self._timer.cancel()
         self.batcher.close()
         self.clients.close()
+        self.peers.close()
 
     def _transfer_leadership(self) -> None:
         """Let another replica lead, so that one full disk does not refuse the shard's runs."""
@@ -73,10 +81,22 @@ class LeaderService:
             self._next_transfer_time = now + FULL_DISK_TRANSFER_INTERVAL_S
             self._raft.transfer_leadership(None)
 
+    def _exchange_backlogs(self) -> None:
+        if (now := time.monotonic()) < self._next_report_time:
+            return
+        self._next_report_time = now + BACKLOG_REPORT_INTERVAL_S
+        backlogs = self.workers.hints.backlogs
+        backlogs.remove_expired_reports()
+        report = backlogs.build_report(self._shard_index)
+        if report.backlogs or self._has_reported_runs:
+            self.peers.broadcast_message(report)
+        self._has_reported_runs = bool(report.backlogs)
+
     def _schedule_tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(TICK_INTERVAL_S, self._handle_tick)
 
     def _handle_tick(self) -> None:
         self._schedule_tick()
         self.workers.handle_tick()
+        self._exchange_backlogs()
         self.batcher.propose_batches()

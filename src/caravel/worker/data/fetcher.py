@@ -92,7 +92,7 @@ class Fetcher:
         self,
         run_id: RunId,
         references: Iterable[OutputReference],
-        deadline_s: float,
+        urgency_key: float,
         on_done: FetchCallback,
         task_index: int | None = None,
         relay: WorkerId | None = None,
@@ -108,19 +108,19 @@ class Fetcher:
             if reference.inline_data is None and not self._store.mark_awaited(key):
                 waiter = waiter or FetchWaiter(on_done, task_index)
                 waiter.remaining_count += 1
-                fetch = self._request_object(key, reference, deadline_s, relay)
+                fetch = self._request_object(key, reference, urgency_key, relay)
                 fetch.waiters.append((waiter, reference))
         return waiter is None
 
     def prefetch_outputs(
-        self, run_id: RunId, references: Iterable[OutputReference], deadline_s: float
+        self, run_id: RunId, references: Iterable[OutputReference], urgency_key: float
     ) -> None:
         """Fetch into spare memory. A failure has no effect: a task fetches what it lacks."""
         for reference in references:
             key = run_id, reference.task_index, reference.digest
             is_local = reference.inline_data is not None or self._store.mark_prefetched(key)
             if not is_local and self.fetch_count < MAX_QUEUED_PREFETCH_COUNT:
-                self._request_object(key, reference, deadline_s, None)
+                self._request_object(key, reference, urgency_key, None)
 
     def release_inputs(
         self, run_id: RunId, references: Iterable[OutputReference], task_index: int
@@ -220,9 +220,9 @@ class Fetcher:
         self.handle_disconnect(source)
 
     def _request_object(
-        self, key: ObjectKey, reference: OutputReference, deadline_s: float, relay: WorkerId | None
+        self, key: ObjectKey, reference: OutputReference, urgency_key: float, relay: WorkerId | None
     ) -> ObjectFetch:
-        due_at = self._clock.get_time() + wire.compute_slack_s(deadline_s)
+        due_at = self._clock.get_time() + wire.compute_slack_s(urgency_key)
         fetch = self.get_fetch(key)
         if fetch is None:
             fetch = ObjectFetch(key, reference, due_at, next(self._numbers), reference.size)

@@ -6,17 +6,14 @@ An empty list from the source is a keepalive.
 A reader waits only for a relay of smaller depth, so no transfers wait for each other in a cycle.
 """
 
-import math
-
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.structs import Message
 from caravel.worker.data.objects import ObjectKey
 
 KEEPALIVE_INTERVAL_S = 0.25
-# A transfer that has waited this long ranks with a new one of half its deadline, so none starves.
-_DEADLINE_HALF_LIFE_S = 2.0
-_MIN_DEADLINE_S = 1e-9
+# A transfer that has waited this long ranks with a new one whose key is 1 lower, so none starves.
+_SLACK_PER_KEY_UNIT_S = 3.0
 
 
 class OpenTransfer(Message):
@@ -65,5 +62,5 @@ def is_bulk_size(size: int) -> bool:
     return size > MAX_HEAP_OBJECT_SIZE
 
 
-def compute_slack_s(deadline_s: float) -> float:
-    return _DEADLINE_HALF_LIFE_S * math.log2(max(deadline_s, _MIN_DEADLINE_S))
+def compute_slack_s(urgency_key: float) -> float:
+    return _SLACK_PER_KEY_UNIT_S * urgency_key

@@ -1,6 +1,7 @@
 """Requests inputs from the runner: those of queued tasks, and those of joins that are not ready."""
 
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
+from caravel.protocol.placement import URGENCY_MARGIN
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import CollectInputs, JoinInputsCommitted, WideJoinOpened
 from caravel.worker.scheduling.host import SchedulerHost
@@ -39,7 +40,7 @@ class InputRequests:
         state, run, spec = self._state, task.run, task.spec
         if run.moved_outputs:
             task.update_input_locations()
-        if self._runner.fetch_inputs(spec, run.transfer_deadline_s):
+        if self._runner.fetch_inputs(spec, run.urgency_key):
             state.set_task_state(task, RUNNABLE)
         else:
             transfer_s = self._record_requests(run, self._list_unrequested(run, spec.inputs))
@@ -50,7 +51,7 @@ class InputRequests:
     def collect_siblings(self, task: LocalTask) -> None:
         """Fetch the other inputs of the joins that wait only for the running `task`."""
         outputs, task.spec.sibling_outputs = task.spec.sibling_outputs, []
-        self._prefetch_outputs(task.run, outputs, task.estimate.duration_s)
+        self._prefetch_outputs(task.run, outputs, task.run.urgency_key)
 
     def handle_wide_join(self, message: WideJoinOpened) -> None:
         run = self._state.runs.get(message.run_id)
@@ -66,7 +67,7 @@ class InputRequests:
         if run is None or self._state.is_draining:
             return
         if message.last_input_index is None:
-            self._prefetch_outputs(run, message.outputs, run.transfer_deadline_s)
+            self._prefetch_outputs(run, message.outputs, run.urgency_key + URGENCY_MARGIN)
         elif task := run.tasks.get(message.last_input_index):
             task.spec.successor_probability = 1.0
             task.spec.sibling_outputs += message.outputs
@@ -74,11 +75,11 @@ class InputRequests:
                 self.collect_siblings(task)
 
     def _prefetch_outputs(
-        self, run: LocalRun, outputs: list[OutputReference], slack_s: float
+        self, run: LocalRun, outputs: list[OutputReference], urgency_key: float
     ) -> None:
         if outputs := self._list_unrequested(run, outputs):
             self._record_requests(run, outputs)
-            self._runner.prefetch_outputs(run.run_id, outputs, run.transfer_deadline_s + slack_s)
+            self._runner.prefetch_outputs(run.run_id, outputs, urgency_key)
 
     def _list_unrequested(
         self, run: LocalRun, outputs: list[OutputReference]

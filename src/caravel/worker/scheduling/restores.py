@@ -60,7 +60,7 @@ class RestoreTracker:
                 self.adopt_outputs(run, copies)
             for output in copies:
                 self._unblock_tasks(run, output.task_index)
-            self._runner.prefetch_outputs(run.run_id, outputs, run.transfer_deadline_s)
+            self._runner.prefetch_outputs(run.run_id, outputs, run.urgency_key)
 
     def adopt_outputs(self, run: LocalRun, outputs: list[OutputReference]) -> None:
         """Become the holder of `outputs`, which the runner has retained."""

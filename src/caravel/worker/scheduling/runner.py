@@ -28,14 +28,14 @@ class RunnerListener(Protocol):
 
 
 class Runner(Protocol):
-    def fetch_inputs(self, spec: TaskSpec, deadline_s: float) -> bool:
+    def fetch_inputs(self, spec: TaskSpec, urgency_key: float, /) -> bool:
         """Return True if inputs and blobs are local; otherwise `handle_inputs_fetched` follows.
 
-        A transfer with a lower `deadline_s` is more urgent, on any worker.
+        A transfer with a lower `urgency_key` is more urgent, on any worker.
         """
 
     def prefetch_outputs(
-        self, run_id: RunId, references: list[OutputReference], deadline_s: float
+        self, run_id: RunId, references: list[OutputReference], urgency_key: float, /
     ) -> None:
         """Fetch `references` as far as memory allows, with no event."""
 

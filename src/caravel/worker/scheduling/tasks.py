@@ -1,7 +1,6 @@
 """The tasks that a worker holds, and their legal transitions."""
 
 import enum
-import math
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -100,10 +99,6 @@ class LocalRun:
         default_factory=dict
     )
     moved_outputs: dict[int, OutputReference] = field(default_factory=dict)
-
-    @property
-    def transfer_deadline_s(self) -> float:
-        return math.exp(self.urgency_key)
 
     def list_waiting_tasks(self) -> list["LocalTask"]:
         return [task for task in self.tasks.values() if task.state in WAITING_STATES]

@@ -9,12 +9,7 @@ from caravel.protocol.placement import RunSummary, TaskEstimate
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import MemoryNeed
 from caravel.store.leader.hints.joins import MAX_SIBLING_READER_COUNT, JoinNotices
-from caravel.store.leader.hints.urgency import (
-    MIN_DEADLINE_S,
-    UserBacklog,
-    compute_fair_work_s,
-    compute_urgency_key,
-)
+from caravel.store.leader.hints.urgency import UserBacklog, compute_urgency_key
 from caravel.store.runs.run import ActiveRun
 
 # Longer paths go first, so that a run ends evenly. A task yields one level per this many earlier
@@ -47,11 +42,14 @@ class RunHints:
         self._get_prior = get_prior
         self._template_works_s: list[float] = []
         self._changed_template_indices: set[int] = set()  # Since the last summary.
-        self._height_counts = [0]  # Of the uncommitted tasks.
-        self._bound_s = MIN_DEADLINE_S  # The run's duration if it had the cluster to its user.
-        self._summary_expiry_time = self._required_size_expiry_time = 0.0
-        self._required_size = 0
-        self._total_time_s = 0.0
+        self._height_counts: list[int] = []  # Of the uncommitted tasks.
+        # One task of each height stands for the longest path: its template, and their counts.
+        self._path_templates: list[int] = []
+        self._path_template_counts: Counter[int] = Counter()
+        self._finished_path_s = self._finished_work_s = 0.0
+        self._max_cluster_time_s = 0.0  # The time that its user's runs would take alone.
+        self._summary_expiry_time = self._memory_need_expiry_time = 0.0
+        self._required_size = self._frontier_index = 0
         self.add_new_tasks()
 
     def add_new_tasks(self) -> None:
@@ -93,8 +91,10 @@ class RunHints:
                 if len(successors) <= MAX_SIBLING_READER_COUNT:
                     first_successors[index] = successor
             if outputs[index] is None:
-                if height >= len(counts):
-                    counts += [0] * (height + 1 - len(counts))
+                while height >= len(counts):
+                    counts.append(0)
+                    self._path_templates.append(graph.get_template_index(index))
+                    self._path_template_counts[self._path_templates[-1]] += 1
                 counts[height] += 1
         input_counts = Counter(first_successors.values())
         for index, successor in first_successors.items():
@@ -105,6 +105,7 @@ class RunHints:
         estimate = self.estimates[self.run.get_template_index(task_index)]
         estimate.add_sample(duration_s, output_size)
         self._changed_template_indices.add(estimate.template_index)
+        self._finished_work_s += duration_s
         if (height := self.heights[task_index]) < len(self._height_counts):
             self._height_counts[height] -= 1
         return estimate
@@ -137,39 +138,52 @@ class RunHints:
     def _build_summary(self) -> RunSummary:
         while self._changed_template_indices:
             self._update_work(self._changed_template_indices.pop())
-        record, counts, slot_count = self.run.record, self._height_counts, self._count_pool_slots()
-        while len(counts) > 1 and counts[-1] <= 0:
-            counts.pop()
-        task_count = max(self.run.remaining_task_count, 1)
-        mean_duration_s = self.work_s / task_count
-        cluster_time_s = compute_fair_work_s(self.work_s, self.backlog) / slot_count
-        remaining_s = max(len(counts) * mean_duration_s, cluster_time_s)
-        self._bound_s = max(self._bound_s, remaining_s)
-        self._total_time_s = max(self._total_time_s, cluster_time_s)
+        record, slot_count = self.run.record, self._count_pool_slots()
+        path_s = self._estimate_path_s()
+        fair_work_s = self.backlog.compute_fair_work_s(self.work_s, self._finished_work_s)
+        cluster_time_s = (self._finished_work_s + self.backlog.compute_total_work_s()) / slot_count
+        self._max_cluster_time_s = max(self._max_cluster_time_s, cluster_time_s)
         urgency_key = compute_urgency_key(
-            cluster_time_s,
-            self._total_time_s,
-            (time.time() - record.submitted_at + remaining_s) / self._bound_s,
-            len(record.assignments) * self.backlog.run_count / slot_count,
+            fair_work_s,
+            time.time() - record.submitted_at + max(path_s, fair_work_s / slot_count),
+            max(self._finished_path_s + path_s, self._max_cluster_time_s),
         )
-        header, tasks_per_slot = record.header, task_count / slot_count
+        header, task_count = record.header, max(self.run.remaining_task_count, 1)
         return RunSummary(
             header.run_id,
             header.user,
             header.priority,
             urgency_key,
-            tasks_per_slot,
-            mean_duration_s,
+            task_count / slot_count,
+            self.work_s / task_count,
         )
 
+    def _estimate_path_s(self) -> float:
+        """Return the duration of the longest path of uncommitted tasks."""
+        template_counts = self._path_template_counts
+        while self._height_counts and self._height_counts[-1] <= 0:
+            self._height_counts.pop()
+            template_index = self._path_templates.pop()
+            template_counts[template_index] -= 1
+            self._finished_path_s += self.estimates[template_index].duration_s
+        return sum([self.estimates[i].duration_s * count for i, count in template_counts.items()])
+
     def build_memory_need(self, worker_count: int) -> MemoryNeed:
-        record = self.run.record
-        if (now := time.monotonic()) >= self._required_size_expiry_time:
+        if (now := time.monotonic()) >= self._memory_need_expiry_time:
             lifetime_s = MEMORY_NEED_LIFETIME_PER_TASK_S * len(self.heights)
-            self._required_size_expiry_time = now + lifetime_s
+            self._memory_need_expiry_time = now + lifetime_s
             self._required_size = self._compute_sequential_peak_size()
-        first_index = min(record.assignments, default=0)
-        return MemoryNeed(first_index, self._required_size // max(worker_count, 1))
+        return MemoryNeed(self._find_frontier_index(), self._required_size // max(worker_count, 1))
+
+    def _find_frontier_index(self) -> int:
+        """Return the first ready task that has never committed, in amortized constant time."""
+        record = self.run.record
+        while self._frontier_index < len(record.outputs) and record.outputs[self._frontier_index]:
+            self._frontier_index += 1
+        if self._frontier_index in record.assignments:
+            return self._frontier_index
+        # That task has failed, or waits for a restore or for a returned graph.
+        return min(record.assignments, default=0)
 
     def _compute_sequential_peak_size(self) -> int:
         run, outputs = self.run, self.run.record.outputs

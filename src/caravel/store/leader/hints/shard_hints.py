@@ -11,7 +11,7 @@ from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Offer
 from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
-from caravel.store.leader.hints.urgency import UserBacklog
+from caravel.store.leader.hints.urgency import UserBacklogs
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
 from caravel.store.runs.table import RunTable
 
@@ -25,10 +25,10 @@ MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
 
 class ShardHints:
     def __init__(self, table: RunTable, registry: WorkerRegistry) -> None:
+        self.backlogs = UserBacklogs()
         self._table = table
         self._registry = registry
         self._runs: dict[RunId, RunHints] = {}
-        self._backlogs: dict[tuple[str, str], UserBacklog] = {}  # By user and pool.
         self._priors: dict[BlobId, TaskEstimate] = {}  # By function, with one sample per run.
 
     def get_run_hints(self, run_id: RunId) -> RunHints | None:
@@ -38,11 +38,9 @@ class ShardHints:
         hints = self._runs.get(run_id)
         if hints is None:
             header = run.record.header
-            backlog = self._backlogs.setdefault((header.user, header.pool), UserBacklog())
-            backlog.run_count += 1
             hints = self._runs[run_id] = RunHints(
                 run,
-                backlog,
+                self.backlogs.add_run(header.user, header.pool),
                 functools.partial(self._registry.count_pool_slots, run.record),
                 self._get_prior,
             )
@@ -53,10 +51,7 @@ class ShardHints:
     def remove_run(self, run_id: RunId) -> None:
         if hints := self._runs.pop(run_id, None):
             header = hints.run.record.header
-            hints.backlog.run_count -= 1
-            hints.backlog.work_s -= hints.work_s
-            if not hints.backlog.run_count:
-                del self._backlogs[header.user, header.pool]
+            self.backlogs.remove_run(header.user, header.pool, hints.work_s)
 
     def remove_worker(self, worker_id: WorkerId) -> None:
         for hints in self._runs.values():

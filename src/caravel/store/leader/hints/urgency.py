@@ -1,18 +1,30 @@
 """The order of runs: least remaining work first, with each user's runs counted together."""
 
 import math
-from dataclasses import dataclass
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field
 
-# A run's deadline falls with its expected slowdown, so that no run starves: steeply at first, and
-# from `MAX_AGING_FACTOR` on in proportion.
-AGING_EXPONENT = 2.0
-MAX_AGING_FACTOR = 4.0
-# Completed work counts in part, so that the end of a large run does not precede small runs.
-TOTAL_WORK_SHARE = 0.4
-# A run whose ready tasks need less than this share of the slots goes earlier in proportion: that
-# costs others little, and has its next wide stage ready when slots become free.
-NARROW_SLOT_SHARE = 1 / 16
-MIN_DEADLINE_S = 1e-6
+from caravel.protocol.leader_messages import BacklogReport
+
+# At twice its ideal duration, a run ranks with a new one of 1/16 of its work, so none starves.
+AGING_WEIGHT = 4.0
+BOUND_WEIGHT = 0.0
+MIN_WORK_S = 1e-6
+REPORT_LIFETIME_S = 3.0
+
+_BacklogKey = tuple[str, str]  # The user and the pool.
+
+
+def compute_urgency_key(work_s: float, projected_duration_s: float, bound_s: float) -> float:
+    """Return ln(remaining work) - 4 ln(projected slowdown). The lowest key goes first."""
+    bound_s = max(bound_s, MIN_WORK_S)
+    slowdown = max(projected_duration_s / bound_s, 1.0)
+    return (
+        math.log(max(work_s, MIN_WORK_S))
+        - AGING_WEIGHT * math.log(slowdown)
+        + BOUND_WEIGHT * math.log(bound_s)
+    )
 
 
 @dataclass(slots=True)
@@ -21,25 +33,65 @@ class UserBacklog:
 
     run_count: int = 0
     work_s: float = 0.0  # Slot time.
+    remote: dict[int, tuple[int, float]] = field(default_factory=dict)  # Both, by other shard.
+
+    def compute_fair_work_s(self, remaining_work_s: float, finished_work_s: float) -> float:
+        """Return a bound on the slot time that the user consumes until one of the runs ends.
+
+        Splitting work into many small runs therefore gains a user nothing.
+        """
+        other_count = self.run_count - 1 + sum([count for count, _ in self.remote.values()])
+        work_s = remaining_work_s + other_count * (remaining_work_s + finished_work_s)
+        return min(work_s, self.compute_total_work_s())
+
+    def compute_total_work_s(self) -> float:
+        return self.work_s + sum([work_s for _, work_s in self.remote.values()])
 
 
-def compute_fair_work_s(run_work_s: float, backlog: UserBacklog) -> float:
-    """Return a bound on the slot time that the user consumes until the run ends.
+class UserBacklogs:
+    """Each user's backlog on this shard, and on the others as their leaders last reported it."""
 
-    Splitting work into many small runs therefore gains a user nothing.
-    """
-    return min(run_work_s * backlog.run_count, backlog.work_s)
+    def __init__(self) -> None:
+        self._backlogs: defaultdict[_BacklogKey, UserBacklog] = defaultdict(UserBacklog)
+        self._reports: dict[int, tuple[float, list[_BacklogKey]]] = {}  # With the expiry time.
 
+    def add_run(self, user: str, pool: str) -> UserBacklog:
+        backlog = self._backlogs[user, pool]
+        backlog.run_count += 1
+        return backlog
 
-def compute_urgency_key(
-    cluster_time_s: float, total_time_s: float, expected_slowdown: float, slot_share: float
-) -> float:
-    """`cluster_time_s` is the run's fair work over its pool's slots, and `total_time_s` its peak.
+    def remove_run(self, user: str, pool: str, work_s: float) -> None:
+        backlog = self._backlogs[user, pool]
+        backlog.run_count -= 1
+        backlog.work_s -= work_s
+        self._remove_if_empty((user, pool))
 
-    `slot_share` is the share of those slots that the run's ready tasks need.
-    """
-    slowdown = max(expected_slowdown, 1.0)
-    aging_factor = min(slowdown**AGING_EXPONENT, MAX_AGING_FACTOR * slowdown)
-    cluster_time_s += TOTAL_WORK_SHARE * (total_time_s - cluster_time_s)
-    cluster_time_s *= min(slot_share / NARROW_SLOT_SHARE, 1.0)
-    return math.log(max(cluster_time_s, MIN_DEADLINE_S) / aging_factor)
+    def build_report(self, shard_index: int) -> BacklogReport:
+        rows = [
+            (*key, backlog.run_count, backlog.work_s)
+            for key, backlog in self._backlogs.items()
+            if backlog.run_count
+        ]
+        return BacklogReport(shard_index, rows)
+
+    def apply_report(self, report: BacklogReport) -> None:
+        self._remove_report(report.shard_index)
+        for user, pool, run_count, work_s in report.backlogs:
+            self._backlogs[user, pool].remote[report.shard_index] = run_count, work_s
+        keys = [row[:2] for row in report.backlogs]
+        self._reports[report.shard_index] = time.monotonic() + REPORT_LIFETIME_S, keys
+
+    def remove_expired_reports(self) -> None:
+        """The runs of a shard without a leader use no slots."""
+        for shard_index, (expiry_time, _) in list(self._reports.items()):
+            if expiry_time <= time.monotonic():
+                self._remove_report(shard_index)
+
+    def _remove_report(self, shard_index: int) -> None:
+        for key in self._reports.pop(shard_index, (0.0, ()))[1]:
+            del self._backlogs[key].remote[shard_index]
+            self._remove_if_empty(key)
+
+    def _remove_if_empty(self, key: _BacklogKey) -> None:
+        if not self._backlogs[key].run_count and not self._backlogs[key].remote:
+            del self._backlogs[key]

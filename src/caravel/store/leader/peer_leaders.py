@@ -1,0 +1,58 @@
+"""This leader's connections to the leaders of the other shards."""
+
+from collections.abc import Callable
+
+from caravel.protocol.leader_messages import (
+    LEADER_CHANNEL,
+    Acknowledgement,
+    BacklogReport,
+    LeaderMessage,
+    LeaderReply,
+)
+from caravel.store.leader_link import LeaderLink
+from caravel.transport.connection import Connection
+from caravel.transport.credentials import Credentials
+
+
+class PeerLeaders:
+    def __init__(
+        self, shard_index: int, credentials: Credentials, get_shards: Callable[[], list[list[str]]]
+    ) -> None:
+        self.on_message: Callable[[LeaderMessage], None]
+        self._shard_index = shard_index
+        self._credentials = credentials
+        self._get_shards = get_shards
+        self._links: dict[int, LeaderLink] = {}
+
+    def accept_connection(self, connection: Connection) -> None:
+        def handle_message(message: LeaderMessage) -> None:
+            if type(message) is BacklogReport:
+                connection.send(Acknowledgement())
+            self.on_message(message)
+
+        connection.on_message = handle_message
+
+    def broadcast_message(self, message: LeaderMessage) -> None:
+        for shard_index, addresses in enumerate(self._get_shards()):
+            if shard_index == self._shard_index:
+                continue
+            if (link := self._links.get(shard_index)) is None:
+                link = self._links[shard_index] = self._start_link(addresses)
+            link.addresses = addresses
+            self.send_message(shard_index, message)
+
+    def send_message(self, shard_index: int, message: LeaderMessage) -> None:
+        """Drop `message` if the shard's leader is not connected."""
+        if link := self._links.get(shard_index):
+            link.send(message, expects_reply=type(message) is BacklogReport)
+
+    def close(self) -> None:
+        for link in self._links.values():
+            link.close()
+
+    def _start_link(self, addresses: list[str]) -> LeaderLink:
+        link = LeaderLink(
+            addresses, self._credentials, LEADER_CHANNEL, LeaderReply, lambda: None, lambda _: None
+        )
+        link.start()
+        return link

@@ -1,0 +1,60 @@
+"""The order of runs, and each user's backlog across shards."""
+
+import math
+
+import pytest
+
+from caravel.store.leader.hints import urgency
+from caravel.store.leader.hints.urgency import UserBacklogs, compute_urgency_key
+
+
+def test_less_remaining_work_goes_first():
+    assert compute_urgency_key(10, 3, 3) < compute_urgency_key(11, 3, 3)
+
+
+def test_run_at_twice_its_bound_ranks_with_a_sixteenth_of_its_work():
+    assert compute_urgency_key(160, 6, 3) == pytest.approx(compute_urgency_key(10, 3, 3))
+
+
+def test_delayed_run_overtakes_any_new_run():
+    assert compute_urgency_key(1e6, 1e4, 100) < compute_urgency_key(0.1, 0.1, 0.1)
+
+
+@pytest.mark.parametrize("work_s", [0.0, -1e-12])
+def test_key_of_a_run_without_work_is_finite(work_s):
+    assert math.isfinite(compute_urgency_key(work_s, 0.0, 0.0))
+
+
+def add_runs(backlogs, user, run_count, work_s):
+    for _ in range(run_count):
+        backlog = backlogs.add_run(user, "default")
+        backlog.work_s += work_s
+    return backlog
+
+
+def test_splitting_work_over_runs_and_shards_gains_nothing():
+    local, remote = UserBacklogs(), UserBacklogs()
+    split, other = add_runs(local, "ada", 2, 10.0), add_runs(local, "bob", 1, 60.0)
+    add_runs(remote, "ada", 30, 10.0)
+    for _ in range(2):
+        local.apply_report(remote.build_report(1))
+    assert split.compute_fair_work_s(10.0, 0.0) == 320
+    assert split.compute_fair_work_s(1.0, 9.0) == 311
+    assert other.compute_fair_work_s(60.0, 100.0) == 60
+
+
+def test_small_run_does_not_count_its_users_large_run():
+    backlogs = UserBacklogs()
+    add_runs(backlogs, "ada", 1, 1e4)
+    assert add_runs(backlogs, "ada", 1, 5.0).compute_fair_work_s(5.0, 0.0) == 10
+
+
+def test_report_of_a_silent_shard_expires(monkeypatch):
+    monkeypatch.setattr(urgency, "REPORT_LIFETIME_S", 0.0)
+    local, remote = UserBacklogs(), UserBacklogs()
+    backlog = add_runs(local, "ada", 1, 10.0)
+    add_runs(remote, "ada", 30, 10.0)
+    local.apply_report(remote.build_report(1))
+    assert local.build_report(0).backlogs == [("ada", "default", 1, 10.0)]
+    local.remove_expired_reports()
+    assert backlog.compute_fair_work_s(10.0, 0.0) == 10
