@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import gc
+import os
 import pickle
 import subprocess
 import sys
@@ -26,6 +27,38 @@ VALUES = np.random.default_rng(0).random((400, 100))
 def build_dataset():
     dataset = xr.Dataset({"red": (("y", "x"), VALUES)}, {"y": np.arange(400)}, {"crs": "32633"})
     return (dataset.chunk(y=100) + 1).assign(flag=("x", np.arange(100)))
+
+
+def test_persist_of_a_column_selection_whose_partitions_dask_merges(client, tmp_path):
+    frame = pd.DataFrame({name: range(12) for name in "abc"})
+    dd.from_pandas(frame, npartitions=4).to_parquet(tmp_path)
+    selection = dd.read_parquet(tmp_path, columns=["a"], calculate_divisions=True)
+    persisted = [*client.persist([selection, selection.a]), selection.persist(scheduler=client.get)]
+    for item in persisted:
+        assert item.loc[10:].compute(scheduler=client.get).sum(axis=None).item() == 21
+
+
+@pytest.mark.parametrize(
+    "build_collection",
+    [
+        lambda function: dask.delayed(function)(1),
+        lambda function: da.ones(1).map_blocks(function, meta=np.ones(0)),
+        lambda function: db.from_sequence([1]).map(function),
+    ],
+)
+def test_annotations_set_the_options_of_their_tasks_only(client, tmp_path, build_collection):
+    def raise_error(value):
+        with open(tmp_path / "attempts", "a") as file:
+            file.write(os.environ["OMP_NUM_THREADS"])
+        raise OSError
+
+    with dask.annotate(retries=1, resources={"CPU": 2}):
+        collection = build_collection(raise_error)
+    collection = collection.map(abs) if isinstance(collection, db.Bag) else abs(collection)
+    with pytest.raises(OSError):
+        collection.compute(scheduler=client.get, retries=0)
+    assert client.submit(collection).wait() == "failed"
+    assert (tmp_path / "attempts").read_text() == "2222"
 
 
 def test_persisted_partitions_do_not_pass_through_the_client(client, monkeypatch):

@@ -8,9 +8,11 @@ from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
 from dask._task_spec import Alias, DataNode, convert_legacy_graph
+from dask.base import get_annotations
 from dask.utils import key_split
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
+from caravel.graph.dask_annotations import AnnotatedGraph, convert_annotations
 from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
 from caravel.graph.dask_concatenation import extract_concatenations
 from caravel.graph.dask_directories import create_markers, remove_markers
@@ -18,7 +20,7 @@ from caravel.graph.dask_editing import Graph, GraphEditor, flatten_keys, map_key
 from caravel.graph.dask_operands import OperandClassifier
 from caravel.graph.dask_partitions import PersistedPartition
 from caravel.graph.dask_runtime import run_steps
-from caravel.graph.dask_shuffles import materialize_graph, replace_disk_shuffles
+from caravel.graph.dask_shuffles import replace_disk_shuffles
 from caravel.graph.dask_steps import LocalStepError, Register, SideEffects, StepBuilder
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
@@ -50,15 +52,19 @@ def compile_dask_graph(
     `arrange_nodes` builds, from the nodes of `keys`, the outputs of a run that needs no client.
     """
     overrides = {name: options[name] for name in OPTION_NAMES if name in options}
-    task_options = DEFAULT_OPTIONS.apply_overrides(overrides)
-    graph = convert_legacy_graph(materialize_graph(dsk))
+    task_options = DEFAULT_OPTIONS.apply_overrides(
+        convert_annotations(get_annotations()) | overrides
+    )
+    annotated_graph = AnnotatedGraph()
+    annotated_graph.add_graph(dsk)
+    graph, options_by_key = convert_legacy_graph(annotated_graph), annotated_graph.options_by_key
     output_keys = flatten_keys(keys)
 
     marker_paths: list[str] = []
 
     def convert_graph(source: Graph, steps: ClientSteps | None) -> tuple[Any, ClientSteps | None]:
         run_keys = steps.input_keys if steps else keys
-        converter = _GraphConverter(source, flatten_keys(run_keys), task_options)
+        converter = _GraphConverter(source, flatten_keys(run_keys), task_options, options_by_key)
         marker_paths[:] = converter.add_marker_removal(flatten_keys(run_keys))
         return map_keys(converter.build_output, run_keys), steps
 
@@ -113,11 +119,18 @@ class _Chain:
 class _GraphConverter:
     """Resolves aliases, turns data nodes into literals and fuses linear chains."""
 
-    def __init__(self, graph: Graph, output_keys: list[Hashable], options: TaskOptions) -> None:
+    def __init__(
+        self,
+        graph: Graph,
+        output_keys: list[Hashable],
+        options: TaskOptions,
+        options_by_key: Mapping[Hashable, dict[str, Any]],
+    ) -> None:
         self._side_effects = SideEffects()
         self._graph = graph
         self._options = options
-        self._tasks: dict[str, Task[..., Any]] = {}
+        self._options_by_key = options_by_key
+        self._tasks: dict[Hashable, Task[..., Any]] = {}
         self._chains: dict[Hashable, _Chain] = {}
         self._nodes: dict[Hashable, Node[Any]] = {}
         self._source_keys: dict[Hashable, Hashable] = {}  # With aliases resolved.
@@ -166,7 +179,12 @@ class _GraphConverter:
 
     def _add_task(self, key: Hashable, input_keys: list[Hashable]) -> None:
         is_only_reader = len(input_keys) == 1 and self._reader_counts[input_keys[0]] == 1
-        if is_only_reader and input_keys[0] in self._chains:
+        get_options = self._options_by_key.get
+        if (
+            is_only_reader
+            and input_keys[0] in self._chains
+            and get_options(key, {}) == get_options(input_keys[0], {})
+        ):
             chain = self._chains.pop(input_keys[0])
             inputs = {input_keys[0]: chain.result}
         else:
@@ -190,9 +208,10 @@ class _GraphConverter:
     def _finish_chain(self, key: Hashable) -> Node[Any]:
         if key not in self._nodes:
             name = ascii(key_split(key))[1:-1][:MAX_NAME_LENGTH] or "task"
-            if name not in self._tasks:
-                self._tasks[name] = Task(run_steps, self._options.apply_overrides({"name": name}))
+            overrides = {"name": name, **self._options_by_key.get(key, {})}
+            if (task_key := tuple(overrides.items())) not in self._tasks:
+                self._tasks[task_key] = Task(run_steps, self._options.apply_overrides(overrides))
             chain = self._chains.pop(key)
             arguments = chain.builder.finish_steps(chain.result), chain.input_nodes
-            self._nodes[key] = Node(self._tasks[name], arguments, (), key)
+            self._nodes[key] = Node(self._tasks[task_key], arguments, (), key)
         return self._nodes[key]

@@ -24,13 +24,13 @@ def compile_submission(
     require_supported_dask()
     # Imported here because Dask is optional.
     from caravel.graph.dask_adapter import compile_dask_graph
-    from caravel.graph.dask_shuffles import materialize_graph
+    from caravel.graph.dask_annotations import AnnotatedGraph
 
-    entries: dict[Any, Any] = {}
+    entries = AnnotatedGraph()
     keys_by_id: dict[int, Any] = {}
 
     def record_graph(expression: Any, keys: Any, **options: Any) -> Any:
-        entries.update(materialize_graph(expression))
+        entries.add_graph(expression)
         return keys
 
     def arrange_nodes(nodes: Any) -> Any:
@@ -50,9 +50,23 @@ def persist_collections(structure: Any, **options: Any) -> Any:
     """Like `dask.persist(structure)[0]`."""
     base = importlib.import_module("dask.base")
     collections, rebuild_structure = base.unpack_collections(structure)
+    collections = list(map(_fix_partitions, collections))
     indices = [index for group in _group_by_optimizer(collections) for index in group]
     results = base.persist(*(collections[index] for index in indices), **options)
     return rebuild_structure([item for _, item in sorted(zip(indices, results, strict=True))])[0]
+
+
+def _fix_partitions(collection: Any) -> Any:
+    """Dask keeps a dataframe's divisions, although each optimization can merge its partitions."""
+    if not type(collection).__module__.startswith(("dask.dataframe", "dask_geopandas")):
+        return collection
+    convert_to_expression = importlib.import_module("dask.base").collections_to_expr
+    while True:
+        # As `persist` does. The collection's own `optimize` merges no partitions of a bare read.
+        (expression,) = convert_to_expression([collection]).optimize().operands
+        if expression.npartitions == collection.npartitions:
+            return collection
+        collection = importlib.import_module("dask._collections").new_collection(expression)
 
 
 def _group_by_optimizer(collections: list[Any]) -> list[list[int]]:

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import os
 import sys
 import warnings
 from collections.abc import Callable, Iterator
@@ -80,6 +81,12 @@ def _evaluate_steps(steps: list[Step], inputs: list[Any]) -> Any:
         keywords = dict(zip(keyword_names, arguments[count:], strict=True))
         registers[step_index] = function(*arguments[:count], **keywords)
     return _materialize_iterator(registers[len(steps) - 1])
+
+
+def require_output_directory(output_directory: str) -> None:
+    """Only the stored runs of 0.3.0 call this."""
+    if not os.path.isdir(output_directory):
+        raise FileNotFoundError(f"{output_directory=} exists on the client but not on this worker")
 
 
 def is_process_local_store(target: object, index: Any, lock: object, region: object) -> bool:
