@@ -4,6 +4,7 @@ import asyncio
 import functools
 import json
 import os
+import re
 import subprocess
 import sys
 
@@ -88,7 +89,10 @@ output = merge.bind([shift.bind(load.bind(index, options, create_transform())) f
 with caravel.connect() as client:
     run = client.submit(output, reuse=sys.argv[1] or None)
     assert run.result() == caravel.run_sequential(output)
-    print(json.dumps([run.id, [task.name for task in run.list_tasks() if not task.is_reused]]))
+    names = [task.name for task in run.list_tasks() if not task.is_reused]
+    reasons = [reason for item in run.explain_reuse() for reason in item.reasons]
+    assert not sys.argv[1] or sum(reason.task_count for reason in reasons) == len(names)
+    print(json.dumps([run.id, names, [reason.describe_difference() for reason in reasons]]))
 """
 VARIABLE_SOURCE = """
 import os, caravel
@@ -97,24 +101,36 @@ def build():
     return caravel.task(lambda name: os.getenv(name.upper(), "unset")).bind("edit_loop_mode")
 """
 ALL_TASKS = "load shift load shift merge"
+CONTEXT = "the context changed: "
 EDITS = [
-    ("", "", ""),
-    ("FACTOR = 2", "# A comment moves all lines.\nFACTOR = 2", ""),
-    ("return 7", "value = 8\n    return value", ""),
-    ("UNUSED = 5", "UNUSED = 6", ""),
-    ("return 11", "return 12", ALL_TASKS),
-    ("[total,", "[total + 1,", "merge"),
-    ("value * 1", "value * 3", "merge"),
-    ("value + OFFSET", "value - OFFSET", "shift shift merge"),
-    ("OFFSET = 1", "OFFSET = 1.0", "shift shift merge"),
-    ("return 0", "return 4", "shift shift merge"),
-    ("(1, 2)", "(3, 1, 2)", "load shift merge"),
-    ("FACTOR = 2", "FACTOR = 3", ALL_TASKS),
-    ('"cyan"', '"blue"', ALL_TASKS),
-    ("x + 0", "x + 1", ALL_TASKS),
-    ("return 1000", "return 2000", ALL_TASKS),
-    ("options = {", "os.environ['EDIT_LOOP_BIAS'] = '1'\noptions = {", ALL_TASKS),
-    ("options = {", "decimal.getcontext().prec = 5\noptions = {", ALL_TASKS),
+    ("", "", "", ""),
+    ("FACTOR = 2", "# A comment moves all lines.\nFACTOR = 2", "", ""),
+    ("return 7", "value = 8\n    return value", "", ""),
+    ("UNUSED = 5", "UNUSED = 6", "", ""),
+    ("import json,", "import xarray, rasterio, json,", "", ""),
+    ("return 11", "return 12", ALL_TASKS, "the code of late.get_start changed"),
+    ("[total,", "[total + 1,", "merge", "its code changed"),
+    ("value * 1", "value * 3", "merge", "the code of Weights changed"),
+    ("value + OFFSET", "value - OFFSET", "shift shift merge", "the code of shift_value changed"),
+    ("OFFSET = 1", "OFFSET = 1.0", "shift shift merge", "the global helpers.OFFSET changed"),
+    ("return 0", "return 4", "shift shift merge", "the code of lazy.get_base changed"),
+    ("(1, 2)", "(3, 1, 2)", "load shift merge", "the earlier run has no such task"),
+    ("FACTOR = 2", "FACTOR = 3", ALL_TASKS, "the global FACTOR changed"),
+    ('"cyan"', '"blue"', ALL_TASKS, "argument 2 changed"),
+    ("x + 0", "x + 1", ALL_TASKS, "argument 3 changed"),
+    ("return 1000", "return 2000", ALL_TASKS, "the global fractions.MARKER changed"),
+    (
+        *("options = {", "os.environ['EDIT_LOOP_BIAS'] = '1'\noptions = {", ALL_TASKS),
+        f"{CONTEXT}environment variable EDIT_LOOP_BIAS",
+    ),
+    (
+        *("options = {", "decimal.getcontext().prec = 5\noptions = {", ALL_TASKS),
+        f"{CONTEXT}the options of decimal",
+    ),
+    (
+        *("options = {", "import numpy\nnumpy.seterr('raise')\noptions = {", ALL_TASKS),
+        f"{CONTEXT}the options of numpy",
+    ),
 ]
 
 
@@ -130,13 +146,17 @@ def test_edit_in_another_process_runs_only_affected_tasks(cluster, tmp_path, has
         for name, source in sources.items():
             (tmp_path / f"{name}.py").write_text(source.replace(old_text, new_text))
         command = [sys.executable, "-B", "main.py", reused_id]
-        run_id, names = json.loads(
+        run_id, names, reasons = json.loads(
             subprocess.check_output(command, cwd=tmp_path, env=os.environ | variables)
         )
-        return run_id, " ".join(names)
+        return (
+            run_id,
+            " ".join(names),
+            re.sub(r"\b(steps\.|helpers\.(?!OFF))", "", "".join(reasons[:1])),
+        )
 
-    first_id, _ = run_program("", "", "")
-    results = [(old, new, run_program(old, new, first_id)[1]) for old, new, _ in EDITS]
+    first_id, *_ = run_program("", "", "")
+    results = [(old, new, *run_program(old, new, first_id)[1:]) for old, new, *_ in EDITS]
     assert results == EDITS
 
 
@@ -257,7 +277,87 @@ def test_nothing_is_reused_after_a_package_upgrade(client, monkeypatch):
 
     run = submit_with_versions("tiles==1.0")
     assert submit_with_versions("plots==2.0 tiles==1.0", run).result() == run.result()
-    assert submit_with_versions("tiles==1.1", run).result() != run.result()
+    new_run = submit_with_versions("tiles==1.1", run)
+    assert new_run.result() != run.result()
+    (reason,) = new_run.explain_reuse()[0].reasons
+    assert (reason.kind, reason.task_count) == ("package", 1)
+    assert reason.name.startswith("tiles 1.1")
+
+
+UNCHANGED_SOURCE = """
+import dataclasses, enum, numba, caravel
+
+@dataclasses.dataclass(eq=False)
+class Settings:
+    threshold: float = 0.5
+
+class Mode(enum.Enum):
+    FAST = 1
+
+SETTINGS, BANDS = Settings(), {"red", "green", "blue"}
+
+@numba.njit
+def scale_value(value):
+    return value * 2
+
+@caravel.task
+def read_settings(settings, mode=Mode.FAST):
+    return SETTINGS.threshold, settings is SETTINGS, len(BANDS), scale_value.__name__
+
+def build():
+    return read_settings.bind(SETTINGS)
+"""
+
+
+def test_unchanged_script_reuses_everything_and_status_names_an_edit(cluster, tmp_path):
+    options = "--cluster", str(cluster.cluster_file)
+
+    def submit_source(source, *arguments):
+        (tmp_path / "pipeline.py").write_text(source)
+        command = "submit", "pipeline.py:build", "--wait", *arguments, *options
+        return run_caravel(*command, cwd=tmp_path).stdout.strip()
+
+    first_id = submit_source(UNCHANGED_SOURCE)
+    run_id = submit_source(UNCHANGED_SOURCE, "--reuse", first_id)
+    status = json.loads(run_caravel("status", run_id, "--json", *options).stdout)
+    assert (status["reuse_of"], status["reused_count"]) == (first_id, 1)
+    run_id = submit_source(UNCHANGED_SOURCE.replace("* 2", "* 3"), "--reuse", first_id)
+    output = run_caravel("status", run_id, *options).stdout
+    assert re.search(r"read_settings +0/1 +1: the \w+ scale_value changed", output), output
+
+
+def test_reasons_cover_each_task_that_executes_again(client):
+    def build_graph(scales, divisor):
+        tiles = [caravel.task(bytes).bind(TILE_SIZE * scale) for scale in scales]
+        sizes = [caravel.task(len).bind(tile) for tile in tiles]
+        quotient = caravel.task(divmod, retries=0).bind(sizes[0], divisor)
+        joined = caravel.task(bytearray).bind(TILE_SIZE)
+        return sizes, quotient, caravel.task(sum).bind(joined, start=divisor)
+
+    (first_run := client.submit(build_graph([1, 2], 0), finish_branches=True)).wait()
+    (run := client.submit(build_graph([1, 3, 4], 0), reuse=first_run)).wait()
+    (edited_run := client.submit(build_graph([1], 1), reuse=first_run)).wait()
+    first_run.delete()
+
+    def summarize_run(run):
+        return {
+            item.name: (item.reused_count, {(x.kind, x.name): x.task_count for x in item.reasons})
+            for item in run.explain_reuse()
+        }
+
+    assert summarize_run(run) == {
+        "bytes": (1, {("argument", "1"): 1, ("new", ""): 1}),
+        "len": (1, {("input", "bytes"): 2}),
+        "divmod": (0, {("unfinished", ""): 1}),
+        "bytearray": (1, {}),
+        "sum": (1, {}),
+    }
+    assert summarize_run(edited_run)["bytearray"] == (0, {("not_durable", ""): 1})
+    assert summarize_run(edited_run)["sum"] == (0, {("argument", "start"): 1})
+    sources = {(task.is_reused, task.reused_from) for task in run.list_tasks()}
+    assert sources == {(True, first_run.id), (False, None)}
+    retry = run.retry()
+    assert {task.reused_from for task in retry.list_tasks() if task.is_reused} == {run.id}
 
 
 def test_new_variable_with_a_computed_name_prevents_reuse(cluster, tmp_path):

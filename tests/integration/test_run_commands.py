@@ -160,3 +160,12 @@ def test_text_outside_the_encoding_is_escaped_or_refused(run_command, client, mo
     monkeypatch.setenv("PYTHONIOENCODING", "latin-1")
     assert "map of \\u6771\\u4eac" in run_command("runs", "--name", "map of").stdout
     assert "not valid Unicode" in run_command("drain", "\udcff", exit_code=1).stderr
+
+
+def test_repeated_key_of_a_failed_run_says_that_nothing_ran(run_command, tmp_path):
+    arguments = "submit", "pipeline.py:build_reader", "absent", "--idempotency-key", tmp_path.name
+    first = run_command(*arguments, "--wait", exit_code=1)
+    repeat = run_command(*arguments)
+    assert repeat.stdout == first.stdout and "Nothing new ran" not in first.stderr
+    assert "Nothing new ran" in repeat.stderr
+    assert f"caravel retry {first.stdout.strip()}" in repeat.stderr

@@ -45,7 +45,7 @@ class ScriptedRouter:
 
 def submit_graph(router, **options):
     graph = compile_outputs(caravel.task(len).bind(bytes(1 << 20)))
-    return asyncio.run(submit_compiled_graph(router, graph, SubmitOptions(**options)))
+    return asyncio.run(submit_compiled_graph(router, graph, SubmitOptions(**options)))[0]
 
 
 def test_shard_changes_before_the_first_send():

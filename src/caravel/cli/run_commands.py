@@ -32,6 +32,7 @@ from caravel.cli.run_debugging import list_failures, replay_task, show_logs
 from caravel.cli.run_reports import export_trace, list_runs, show_result, show_status
 from caravel.client.client import Client
 from caravel.client.deadline import Deadline
+from caravel.client.formatting import format_time
 from caravel.client.options import SUBMIT_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import load_cluster_config
@@ -212,9 +213,19 @@ def _find_finished_runs(client: Client, finished_before: float, user: str | None
 
 
 def _report_new_run(run: Run[Any], wait: bool, deadline: Deadline, as_json: bool) -> None:
+    if run.is_repeat:
+        info = run.get_info()
+        remedy = f"use `caravel retry {run.id}` or " if info.failure else "use "
+        print_text(
+            f"Nothing new ran: this idempotency key belongs to run {run.id}, which was submitted "
+            f"at {format_time(info.submitted_at)} and is {info.status}. To run it again, "
+            f"{remedy}another key.",
+            is_error=True,
+        )
     if wait and as_json:
         # Standard output has one JSON document, and an interrupted wait must not lose the ID.
-        print_text(f"Submitted run {run.id}", is_error=True)
+        if not run.is_repeat:
+            print_text(f"Submitted run {run.id}", is_error=True)
     else:
         print_report({"id": run.id}, run.id, as_json)
     if wait:

@@ -30,6 +30,7 @@ from caravel.cli.run_access import (
 from caravel.client.critical_path import find_critical_path
 from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_duration, format_time
+from caravel.client.rerun_reasons import FunctionReuse
 from caravel.client.trace import build_trace
 from caravel.protocol.client_messages import RunInfo, RunningTask, RunStatus
 from caravel.protocol.errors import InvalidArgumentError, SerializationError
@@ -76,8 +77,9 @@ def show_status(
         info = run.get_info()
         failure_text = describe_run_failures(run, info) if info.failure else None
         running_tasks = [] if info.status.is_final else run.list_running_tasks()
+        reuse = run.explain_reuse() if info.reuse_of else []
     if as_json:
-        print_json({**msgspec.structs.asdict(info), "running_tasks": running_tasks})
+        print_json({**msgspec.structs.asdict(info), "running_tasks": running_tasks, "reuse": reuse})
         return
     _print_runs([info])
     print_text("")
@@ -91,6 +93,8 @@ def show_status(
         print_text(f"\nRetry of run {info.retry_of}")
     if info.reused_count:
         print_text(f"\nTasks with an output from an earlier run: {info.reused_count}")
+    if info.reuse_of:
+        _print_reuse(info.reuse_of, reuse)
     if info.stall_reason:
         print_text(f"\nNot moving: {info.stall_reason}")
     if info.failure:
@@ -205,6 +209,15 @@ def _print_running_tasks(tasks: list[RunningTask]) -> None:
             for task in tasks[:_MAX_PRINTED_TASK_COUNT]
         ],
     )
+
+
+def _print_reuse(run_id: str, functions: list[FunctionReuse]) -> None:
+    rows = []
+    for item in functions:
+        texts = [f"{reason.task_count}: {reason.describe_difference()}" for reason in item.reasons]
+        rows.append((item.name, f"{item.reused_count}/{item.task_count}", "; ".join(texts)))
+    print_text(f"\nReuse of run {run_id}")
+    print_table(["FUNCTION", "REUSED", "WHY THE OTHERS RUN"], rows)
 
 
 def _write_file(path: Path, data: bytes) -> None:

@@ -28,7 +28,7 @@ from caravel.configuration.cluster_file import (
 from caravel.graph.compiler import CompiledGraph, compile_keyed_graph
 from caravel.graph.dask_collections import compile_submission
 from caravel.graph.keyed import convert_keyed_graph
-from caravel.protocol.client_messages import ListRuns, RunInfo, RunStatus
+from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, RunStatus
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import parse_run_id
 from caravel.protocol.run_data_messages import RunImports
@@ -109,15 +109,18 @@ class AsyncClient:
         imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
         for run_id in {output.run_id for output in graph.referenced_outputs.values()}:
             await self.get_run(run_id, deadline.remaining_s)  # Raises if it was deleted.
+        reasons: list[RerunReason] = []
         if isinstance(options.reuse, str):
             await self.router.locate_run(options.reuse, deadline)
             info = await AsyncRun(self.router, options.reuse).get_info(deadline.remaining_s)
             source = StoredTasks(self.router, options.reuse, deadline)
             # Readers come first: an active run may replace an output until one has read it.
             await source.read_tasks(range(info.task_count)[::-1])
-            graph, imports = await plan_reuse(graph, source)
-        run_id = await submit_compiled_graph(self.router, graph, options, imports, deadline)
-        return AsyncRun(self.router, run_id)
+            graph, imports, reasons = await plan_reuse(graph, source)
+        run_id, is_repeat = await submit_compiled_graph(
+            self.router, graph, options, imports, deadline, reasons
+        )
+        return AsyncRun(self.router, run_id, is_repeat)
 
     async def get_run(self, run_id: str, timeout: float | None = REQUEST_TIMEOUT_S) -> AsyncRun:
         deadline = Deadline(timeout)

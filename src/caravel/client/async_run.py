@@ -13,6 +13,7 @@ from caravel.client.output_nodes import OutputNodes
 from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import ProgressCallback, open_progress_display
 from caravel.client.replay import TaskReplay
+from caravel.client.rerun_reasons import FunctionReuse, summarize_reuse
 from caravel.client.results import DownloadedResult, add_upstream_calls
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.client.stored_tasks import StoredTasks
@@ -58,8 +59,9 @@ TASK_PAGE_SIZE = 2000
 class AsyncRun:
     """The asyncio form of `Run`, which documents the methods."""
 
-    def __init__(self, router: ShardRouter, run_id: RunId) -> None:
+    def __init__(self, router: ShardRouter, run_id: RunId, is_repeat: bool = False) -> None:
         self.id = run_id
+        self.is_repeat = is_repeat
         self._router = router
         self._read_tokens: dict[int, bytes] = {}  # By task index.
         self._output_nodes: OutputNodes | None = None
@@ -130,6 +132,9 @@ class AsyncRun:
                 task.result_index = None
         return tasks
 
+    async def explain_reuse(self) -> list[FunctionReuse]:
+        return summarize_reuse(await self.get_info(), await self.list_tasks())
+
     async def list_running_tasks(
         self, timeout: float | None = REQUEST_TIMEOUT_S
     ) -> list[RunningTask]:
@@ -156,7 +161,7 @@ class AsyncRun:
         key = validate_idempotency_key(idempotency_key)
         request = RetryRun(self.id, generate_retry_run_id(self.id), idempotency_key=key)
         run_id = await send_until_admitted(self._router, request, Deadline(timeout))
-        return AsyncRun(self._router, run_id)
+        return AsyncRun(self._router, run_id, is_repeat=run_id != request.new_run_id)
 
     async def delete(self) -> None:
         await self._call(DeleteRun(self.id), None)

@@ -2,26 +2,28 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
 
+from caravel.client.rerun_reasons import Call, RerunAnalysis
 from caravel.client.stored_tasks import StoredTasks
-from caravel.graph.call_keys import compute_call_keys, list_arguments
+from caravel.graph.call_keys import iterate_task_calls, list_arguments
 from caravel.graph.compiler import CompiledGraph, pause_garbage_collection
+from caravel.protocol.client_messages import RerunReason
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, is_content_blob
-from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.run_data_messages import ReuseTable, RunImports
-from caravel.serialization.context.record import ClientContext
-from caravel.serialization.identity.calls import CallHasher, normalize_context
-from caravel.serialization.modules.stored_environment import decode_environment
+from caravel.serialization.identity.calls import CallHasher
+from caravel.serialization.identity.differences import Difference
 from caravel.store.runs.matching import compute_signature, match_tasks, select_reused_outputs
 from caravel.store.runs.task_graph import TaskGraph
 
 logger = logging.getLogger(__name__)
 
 
-async def plan_reuse(graph: CompiledGraph, source: StoredTasks) -> tuple[CompiledGraph, RunImports]:
-    """Return the graph to submit, and what it takes from the run of `source`, which has all tasks.
+_ReusePlan = tuple[CompiledGraph, RunImports, list[RerunReason]]
+
+
+async def plan_reuse(graph: CompiledGraph, source: StoredTasks) -> _ReusePlan:
+    """Return the graph to submit, what it takes from the run of `source`, and why not the rest.
 
     Both runs' keys are computed here, so a run that nobody reuses pays nothing for them.
     """
@@ -36,34 +38,40 @@ class _SourceSignatures:
     def __init__(self, source: StoredTasks, graph: CompiledGraph) -> None:
         self.hasher = CallHasher(source.blobs)
         self.by_task_index: dict[int, bytes] = {}
+        self.calls: dict[int, Call] = {}
+        self.unreadable_names: dict[str, Difference] = {}
         self._source = source
         self._plan = graph.plan
 
     @pause_garbage_collection()
     def add_signatures(self) -> set[BlobId]:
-        """Cover the tasks with an output, and return the blobs that the remaining ones need."""
+        """Cover the tasks, and return the blobs that the remaining ones need."""
+        self.unreadable_names.clear()
         tasks, blobs, missing_ids = self._source.tasks, self._source.blobs, set()
         # Of another user's run, only the code and arguments that the new graph has too are known.
         if is_redacted := is_content_blob(tasks[0].arguments):
             blobs |= {compute_content_blob_id(item): item for item in list_arguments(self._plan)}
         digests = {key: task.output.reference.digest for key, task in tasks.items() if task.output}
-        for task_index in digests.keys() - self.by_task_index.keys():
+        for task_index in tasks.keys() - self.calls.keys():
             task = tasks[task_index]
             template = self._source.templates[task.template_index]
+            code_key = template.function_blob_id, template.environment_blob_id
             try:
-                call_key = self.hasher.compute_call_key(
-                    template.function_blob_id,
-                    template.environment_blob_id,
-                    blobs[task.arguments] if is_redacted else task.arguments,
-                    tuple(task.literal_blob_ids),
-                )
+                arguments = blobs[task.arguments] if is_redacted else task.arguments
+                call = code_key, arguments, tuple(task.literal_blob_ids)
+                call_key = self.hasher.compute_call_key(*code_key, *call[1:])
             except KeyError as error:
                 missing_ids.add(error.args[0])
+                self.unreadable_names[template.name] = Difference("private")
             except IncompatibleVersionError:  # Its bytecode is of another Python version.
-                return set()
+                self.unreadable_names[template.name] = Difference("release")
             else:
+                inputs = task.input_indices
+                self.calls[task_index] = Call(
+                    template.name, *call, inputs, call_key, task.output is not None
+                )
                 # An unfinished run changes between the pages of its tasks.
-                if all(input_digests := [digests.get(index, b"") for index in task.input_indices]):
+                if task.output and all(input_digests := [digests.get(x, b"") for x in inputs]):
                     self.by_task_index[task_index] = compute_signature(call_key, input_digests)
         return missing_ids
 
@@ -71,18 +79,30 @@ class _SourceSignatures:
 @pause_garbage_collection()
 def _select_imports(
     graph: CompiledGraph, source: StoredTasks, signatures: _SourceSignatures
-) -> tuple[CompiledGraph, RunImports]:
+) -> _ReusePlan:
     table: ReuseTable = {}
     for task_index, signature in sorted(signatures.by_task_index.items()):
         table.setdefault(signature, []).append(source.tasks[task_index].output)  # type: ignore[arg-type]
     task_graph, task_indices = TaskGraph(graph.plan), range(graph.plan.task_count)
     digests = {index: item.reference.digest for index, item in graph.referenced_outputs.items()}
-    call_keys = compute_call_keys(graph.plan, signatures.hasher)
+    calls, hasher = [], signatures.hasher
+    for index, (template, data, literal_ids) in enumerate(iterate_task_calls(graph.plan)):
+        code_key = template.function_blob_id, template.environment_blob_id
+        call_key = hasher.compute_call_key(*code_key, data, literal_ids)
+        calls.append(
+            Call(template.name, code_key, data, literal_ids, task_graph.get_inputs(index), call_key)
+        )
+    call_keys = [call.key for call in calls]
     matches = match_tasks(task_graph, call_keys, digests, table, match_counts := dict[bytes, int]())
-    _report_context_change(graph, source)
     matched_indices = matches.keys() | digests.keys()
     executed_indices = set(task_indices) - matched_indices | task_graph.output_indices
     reused_outputs = select_reused_outputs(task_graph, matches, executed_indices)
+    old_calls = (call for _, call in sorted(signatures.calls.items()))
+    analysis = RerunAnalysis(hasher, old_calls, calls, signatures.unreadable_names)
+    reasons = analysis.list_reasons(matched_indices, reused_outputs.keys() | digests.keys())
+    # A user expects an edit to prevent reuse, but may not know that the context differs.
+    for text in {item.describe_difference() for item in reasons if item.kind == "context"}:
+        logger.warning("some tasks cannot reuse run %s: %s", source.run_id, text)
     imports = RunImports(graph.referenced_outputs, reused_outputs)
     imports.package_versions = source.templates[0].package_versions
     has_executed_tasks = len(reused_outputs) + len(digests) < len(task_indices)
@@ -108,26 +128,4 @@ def _select_imports(
     if copied_indices or imports.reuse_table:
         assert graph.recompile is not None
         graph = graph.recompile(copied_indices, bool(imports.reuse_table))
-    return graph, imports
-
-
-def _report_context_change(graph: CompiledGraph, source: StoredTasks) -> None:
-    """A user expects an edit to prevent reuse, but may not know that the context differs."""
-
-    def list_contexts(templates: Iterable[TaskTemplate]) -> list[ClientContext]:
-        blob_ids = source.blobs.keys() & {template.environment_blob_id for template in templates}
-        return [
-            normalize_context(decode_environment(source.blobs[key]).context) for key in blob_ids
-        ]
-
-    try:
-        old_contexts = list_contexts(source.templates.values())
-    except IncompatibleVersionError:
-        return
-    new_contexts = list_contexts(graph.plan.templates) if old_contexts else []
-    for name in ClientContext.__struct_fields__:
-        old_values = {getattr(context, name) for context in old_contexts}
-        if not old_values.issuperset(getattr(context, name) for context in new_contexts):
-            logger.warning(
-                "some tasks cannot reuse run %s: their context differs in %s", source.run_id, name
-            )
+    return graph, imports, reasons

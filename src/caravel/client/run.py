@@ -10,6 +10,7 @@ from caravel.client.options import SUBMIT_TIMEOUT_S
 from caravel.client.output_nodes import OutputNodes
 from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import open_progress_display, render_run_html
+from caravel.client.rerun_reasons import FunctionReuse
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import (
@@ -37,6 +38,8 @@ class Run(Generic[T_co]):
 
     def __init__(self, async_run: AsyncRun, run_coroutine: CoroutineRunner) -> None:
         self.id = async_run.id
+        # Whether `submit` or `retry` returned the earlier run of its `idempotency_key`.
+        self.is_repeat = async_run.is_repeat
         self._async_run = async_run
         self._run_coroutine = run_coroutine
         self._output_nodes: OutputNodes | None = None
@@ -114,6 +117,10 @@ class Run(Generic[T_co]):
     def list_tasks(self) -> list[TaskInfo]:
         """Return the worker, attempts, times, digest and log indices of each task."""
         return self._run_coroutine(self._async_run.list_tasks())
+
+    def explain_reuse(self) -> list[FunctionReuse]:
+        """Return for each function how many tasks `reuse` took, and why the others execute."""
+        return self._run_coroutine(self._async_run.explain_reuse())
 
     def list_running_tasks(self, timeout: float | None = REQUEST_TIMEOUT_S) -> list[RunningTask]:
         """Return the executing tasks with their workers and times so far, longest first."""

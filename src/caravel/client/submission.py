@@ -3,12 +3,13 @@
 import asyncio
 import collections
 import random
+from collections.abc import Sequence
 
 from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions
 from caravel.client.router import ShardRouter
 from caravel.graph.compiler import CompiledGraph
-from caravel.protocol.client_messages import RetryRun, SubmitRun
+from caravel.protocol.client_messages import RerunReason, RetryRun, SubmitRun
 from caravel.protocol.errors import (
     ClusterOverloadedError,
     ClusterUnavailableError,
@@ -37,7 +38,9 @@ async def submit_compiled_graph(
     options: SubmitOptions,
     imports: RunImports | None = None,
     deadline: Deadline | None = None,
-) -> RunId:
+    rerun_reasons: Sequence[RerunReason] = (),
+) -> tuple[RunId, bool]:
+    """Return the run's ID, and whether an earlier submission with the same key created it."""
     deadline = deadline or Deadline(options.timeout)
     graph.plan.random_seeds = task_seeder.draw_seeds()
     fixed_index = _select_fixed_shard(options, imports)
@@ -60,10 +63,13 @@ async def submit_compiled_graph(
         parent_run_id=running_task.run_id,
         graph_fingerprint=options.graph_fingerprint,
         imports=imports,
+        reuse_of=options.reuse if isinstance(options.reuse, str) else None,
+        rerun_reasons=list(rerun_reasons),
     )
     while True:
         try:
-            return await send_until_admitted(router, request, deadline)
+            run_id = await send_until_admitted(router, request, deadline)
+            return run_id, run_id != request.run_id
         except StaleReceiptsError as error:
             if deadline.remaining_s < MIN_REPLY_TIME_S:
                 raise _build_unsaved_error(error) from None

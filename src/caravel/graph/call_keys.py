@@ -1,32 +1,34 @@
 """The call keys of a plan's tasks, with which `reuse` finds equal tasks of an earlier run."""
 
 import itertools
+from collections.abc import Iterator
 
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.plan import Plan, unpack_indices
+from caravel.protocol.plan import Plan, TaskTemplate, unpack_indices
 from caravel.serialization.identity.calls import CallHasher
 
 
 def compute_call_keys(
     plan: Plan, hasher: CallHasher, default_environment_id: BlobId | None = None
 ) -> list[bytes]:
-    literal_blob_ids = [
-        plan.literal_blob_ids[item] for item in unpack_indices(plan.literal_indices)
-    ]
     return [
         hasher.compute_call_key(
-            template.function_blob_id,
-            template.environment_blob_id or default_environment_id,
-            arguments,
-            tuple(literal_blob_ids[start:stop]),
+            template.function_blob_id, template.environment_blob_id or default_environment_id, *call
         )
-        for template, arguments, (start, stop) in zip(
-            map(plan.templates.__getitem__, unpack_indices(plan.template_indices)),
-            list_arguments(plan),
-            itertools.pairwise(unpack_indices(plan.literal_offsets)),
-            strict=True,
-        )
+        for template, *call in iterate_task_calls(plan)
     ]
+
+
+def iterate_task_calls(plan: Plan) -> Iterator[tuple[TaskTemplate, bytes, tuple[BlobId, ...]]]:
+    """Yield the template, the arguments and the literals of each task."""
+    blob_ids = tuple(map(plan.literal_blob_ids.__getitem__, unpack_indices(plan.literal_indices)))
+    literal_ranges = itertools.pairwise(unpack_indices(plan.literal_offsets))
+    return zip(
+        map(plan.templates.__getitem__, unpack_indices(plan.template_indices)),
+        list_arguments(plan),
+        (blob_ids[start:stop] for start, stop in literal_ranges),
+        strict=True,
+    )
 
 
 def list_arguments(plan: Plan) -> list[bytes]:

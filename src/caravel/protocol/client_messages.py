@@ -1,6 +1,7 @@
 """Messages between a client and a store replica."""
 
 import enum
+from typing import Literal
 
 import msgspec
 
@@ -61,6 +62,51 @@ class FunctionProgress(Record):
     committed_count: int
 
 
+RerunKind = Literal[
+    "code",
+    "global",
+    "setup",
+    "context",
+    "argument",
+    "input",
+    "package",
+    "release",
+    "private",
+    "not_durable",
+    "unfinished",
+    "new",
+    "returned",
+]
+_RERUN_DESCRIPTIONS: dict[RerunKind, tuple[str, str]] = {  # With a name, and without one.
+    "code": ("the code of {} changed", "its code changed"),
+    "global": ("the global {} changed", "a closure variable, default or bound object changed"),
+    "setup": ("", "a setup function, or a module that one imports, changed"),
+    "context": ("the context changed: {}", ""),
+    "argument": ("argument {} changed", ""),
+    "input": ("its input from {} changed", "it takes other inputs"),
+    "package": ("the package {} changed", ""),
+    "release": ("", "the earlier run is from another release of Caravel or Python"),
+    "private": ("", "it differs from another user's task, whose code is private"),
+    "not_durable": ("", "its output was not durable; give it checkpoint=True"),
+    "unfinished": ("", "it did not finish in the earlier run"),
+    "new": ("", "the earlier run has no such task"),
+    "returned": ("", "it is in a returned graph, and equals no task with a durable output"),
+}
+
+
+class RerunReason(Record):
+    """The first difference between some tasks of a function and those of the reused run."""
+
+    function: str  # Empty if the reason holds for every task.
+    kind: RerunKind
+    name: str  # Of what differs, if known: a global, an argument, an input's function and so on.
+    task_count: int
+    task_index: int  # The first of those tasks.
+
+    def describe_difference(self) -> str:
+        return _RERUN_DESCRIPTIONS[self.kind][not self.name].format(self.name)
+
+
 class RunInfo(Record):
     id: RunId
     name: str | None
@@ -81,6 +127,8 @@ class RunInfo(Record):
     retry_of: RunId | None = None
     is_cancelled: bool = False  # Then `status` is `failed`.
     is_redacted: bool = False  # Another user's private run, with only the fields of a listing.
+    reuse_of: RunId | None = None  # The run that `submit` got as `reuse`.
+    rerun_reasons: list[RerunReason] = []
 
     def __post_init__(self) -> None:
         # Also called on decoding: the history of 0.2.1 lacks the field.
@@ -119,6 +167,7 @@ class TaskInfo(Record):
     parent_index: int | None = None  # The task that returned the graph with this task.
     result_index: int | None = None  # If the task returned a graph: the task with its value.
     is_reused: bool = False  # Its output is from an earlier run.
+    reused_from: RunId | None = None  # That run, if known. It may have been deleted.
 
 
 class TaskLog(Record):
@@ -222,6 +271,8 @@ class SubmitRun(Message):
     graph_fingerprint: bytes = b""  # Must equal that of the first run with `idempotency_key`.
     parent_run_id: RunId | None = None  # Set if a task submits the run.
     imports: RunImports | None = None
+    reuse_of: RunId | None = None
+    rerun_reasons: list[RerunReason] = []
 
 
 class RetryRun(Message):

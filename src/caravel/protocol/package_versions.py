@@ -94,6 +94,17 @@ def pin_reused_versions(selected_text: str, client_text: str, reused_text: str) 
     return format_package_versions(versions)
 
 
+def find_changed_package(old_text: str, new_text: str) -> str | None:
+    """Return the name and versions of a package that both texts have in different builds."""
+    new_versions = parse_package_versions(new_text)
+    for name, old_version in parse_package_versions(old_text).items():
+        if (new_version := new_versions.get(name, old_version)) != old_version:
+            old_release, new_release = remove_digests(old_version), remove_digests(new_version)
+            change = "reinstalled" if old_release == new_release else f"was {old_release}"
+            return f"{name} {new_release} ({change})"
+    return None
+
+
 def _describe_mismatch(name: str, version: str, client_version: str) -> str:
     release, client_release = remove_digests(version), remove_digests(client_version)
     detail = ", with other code" if release == client_release else ""

@@ -17,6 +17,8 @@ MAX_TRACED_ARGUMENTS_SIZE = 8 * KIB
 MAX_REPORTED_CALL_COUNT = 8
 MAX_DESCRIBED_FAILURE_COUNT = 10  # In one error message.
 
+MAX_RERUN_REASON_COUNT = 200  # Every report of a run with `reuse` has them.
+
 MAX_RUNNING_LOGS_SIZE = 16 * MIB
 RUNNING_LOGS_TIMEOUT_S = 1.0  # A worker that answers later is left out of that reply.
 

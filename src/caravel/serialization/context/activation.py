@@ -74,7 +74,11 @@ class ActiveContext:
             self._bound_options = self._capture_options()
             self._bound_module_count = len(sys.modules)
         if self._bound_options[1] is not context.library_options:
-            changes["library_options"] = self._bound_options[1]
+            changes["library_options"] = options = self._bound_options[1]
+            kept_names = {name for name, _ in {*options} & {*context.library_options}}
+            changes["default_option_names"] = tuple(
+                filter(kept_names.__contains__, context.default_option_names)
+            )
         return msgspec.structs.replace(context, **changes) if changes else context
 
     def _capture_options(self) -> _CapturedOptions:

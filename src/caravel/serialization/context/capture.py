@@ -78,6 +78,7 @@ class _ContextTracker:
             working_directory=directory,
             umask=umask,
             time_zone=capture_time_zone(),
+            default_option_names=tuple(options.list_default_libraries()),
             library_options=tuple(options.serialize_options(selection.private_names)),
         )
         if context == (previous_context := self._context):

@@ -14,6 +14,7 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.context.option_defaults import DEFAULT_CHECKS
 from caravel.serialization.context.option_table import OPTION_TABLE
 
 
@@ -54,6 +55,14 @@ class OptionSnapshot:
                 pass
             changed_libraries.append((name, module))
         return changed_libraries
+
+    def list_default_libraries(self) -> list[str]:
+        names = []
+        for name, _, module, _ in self._entries:
+            with contextlib.suppress(Exception):  # Private state differs between versions.
+                if name in DEFAULT_CHECKS and DEFAULT_CHECKS[name](module, self._options[name]):
+                    names.append(name)
+        return names
 
     def restore_options(self) -> None:
         for name, module in self.list_changed_libraries():

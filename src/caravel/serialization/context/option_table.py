@@ -153,7 +153,7 @@ def _replace_items(target: Options, options: Options) -> None:
     target.update(options)
 
 
-def _export_plot_options(matplotlib: Any) -> Options:
+def export_plot_options(matplotlib: Any) -> Options:
     options = dict(dict.items(matplotlib.rcParams))
     for name in ("backend", "backend_fallback", "interactive"):  # A worker has no display.
         options.pop(name, None)
@@ -271,7 +271,7 @@ OPTION_TABLE: dict[str, OptionAccess] = {
     "matplotlib": OptionAccess(
         lambda matplotlib: dict(dict.items(matplotlib.rcParams)),
         _write_plot_options,
-        _export_plot_options,
+        export_plot_options,
         probe=lambda matplotlib: list(dict.values(matplotlib.rcParams)),
     ),
     "matplotlib.colors": OptionAccess(  # Seaborn's themes redefine these codes.

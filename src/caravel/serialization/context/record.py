@@ -31,3 +31,5 @@ class ClientContext(FrozenRecord, frozen=True):
     library_options: tuple[tuple[str, bytes], ...] = ()
     # The private variables that the client's process has set. A library's read of one is refused.
     withheld_variable_names: tuple[bytes, ...] = ()
+    # The entries of `library_options` that give the results of an unconfigured library.
+    default_option_names: tuple[str, ...] = ()

@@ -4,9 +4,8 @@ import functools
 import hashlib
 import marshal
 import re
-import sys
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -22,12 +21,18 @@ from caravel.serialization.modules.stored_environment import (
     StoredSetup,
     decode_environment,
 )
-from caravel.serialization.task_state.stored_function import decode_function
+from caravel.serialization.task_state.stored_function import StoredFunction, decode_function
 
 _MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
 _VARIABLE_ACCESS_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
 _SET_OR_CODE = re.compile(rb"[\x8f\x91]\x94|_create_code")  # Other pickles need no parsing.
-_TOOL_VARIABLE = re.compile(rb"_$|OLDPWD$|PYTEST_|PYTHON")
+_TOOL_VARIABLE = re.compile(rb"_$|KMP_|OLDPWD$|PYTEST_|PYTHON")
+
+
+class HashedArguments(NamedTuple):
+    expressions: list[object]
+    keyword_names: Sequence[str]
+    code_names: frozenset[str]  # Those that the code in the arguments mentions.
 
 
 class CallHasher:
@@ -36,8 +41,12 @@ class CallHasher:
     def __init__(self, blobs: Mapping[BlobId, bytes]) -> None:
         self._blobs = blobs
         self.compute_call_key = functools.cache(self._compute_call_key)  # Most are in both runs.
-        self._hash_code = functools.cache(self._compute_code_digest)
-        self._load_environment = functools.cache(self._read_environment)
+        self.hash_arguments = functools.cache(self._compute_argument_digests)
+        self.hash_code = functools.cache(self._compute_code_digest)
+        self.hash_function = functools.cache(self._compute_function_digest)
+        self.load_environment = functools.cache(self._normalize_environment)
+        self._decode_environment = functools.cache(lambda key: decode_environment(blobs[key]))
+        self._hash_environment = functools.cache(self._compute_environment_digest)
         self._hash_literal = functools.cache(_compute_literal_digest)
 
     def _compute_call_key(
@@ -47,20 +56,26 @@ class CallHasher:
         arguments: bytes,
         literal_blob_ids: tuple[BlobId, ...],
     ) -> bytes:
+        expressions, keyword_names, code_names = self.hash_arguments(arguments, literal_blob_ids)
+        code_digest = self.hash_code(function_blob_id, environment_blob_id, code_names)
+        content: Any = code_digest, expressions, keyword_names
+        return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()[:16]
+
+    def _compute_argument_digests(
+        self, arguments: bytes, literal_blob_ids: tuple[BlobId, ...]
+    ) -> HashedArguments:
         argument_format, expressions, keyword_names = load_without_code(arguments)
         if argument_format == INDIRECT_FORMAT:
             data = self._read_location(expressions, literal_blob_ids)
             _, expressions, keyword_names = load_without_code(data)
-        self._argument_names = frozenset[str]()  # Those that the code in the arguments mentions.
+        self._argument_names = frozenset[str]()
         first_indices: dict[int, int] = {}  # Two arguments may be one object.
         for index, item in enumerate(expressions[:]):
             if type(item) is tuple and type(item[0]) is not int:
                 expressions[index] = self._hash_expression(literal_blob_ids, *item)
                 if (first_index := first_indices.setdefault(id(item), index)) != index:
                     expressions[index] = {first_index}
-        code_digest = self._hash_code(function_blob_id, environment_blob_id, self._argument_names)
-        content = code_digest, expressions, keyword_names
-        return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()[:16]
+        return HashedArguments(expressions, keyword_names, self._argument_names)
 
     def _hash_expression(
         self, blob_ids: Sequence[BlobId], location: Location, references: list[Any] | None = None
@@ -86,37 +101,48 @@ class CallHasher:
     def _compute_code_digest(
         self, function_id: BlobId, environment_id: BlobId | None, argument_names: frozenset[str]
     ) -> bytes:
-        if environment_id is None or (stored := decode_function(self._blobs[function_id])) is None:
-            return function_id  # It is from before 0.3.0, and equals no later function.
-        environment, environment_digest = self._load_environment(environment_id)
-        if environment.version != ENVIRONMENT_VERSION:
-            return function_id  # Its pickle lacks the classes of local modules.
-        hasher = PickleHasher()
-        buffers = [
+        if self.load_environment(environment_id) is None:
+            return function_id  # It equals no function of this release.
+        digest, names = self.hash_function(function_id)
+        if not _VARIABLE_ACCESS_NAMES.isdisjoint(names | argument_names):
+            # It may compute the name of a variable that has been set since, and did not travel.
+            variables = self._decode_environment(environment_id).context.private_variable_names
+            digest += ascii([x for x in variables or () if not _TOOL_VARIABLE.match(x)]).encode()
+        return hashlib.sha256(digest + self._hash_environment(environment_id)).digest()
+
+    def _compute_function_digest(self, function_id: BlobId) -> tuple[bytes, set[str]]:
+        """Return the digest, and the names and strings in the function."""
+        hasher, (stored, buffers) = PickleHasher(), self.read_function(function_id)
+        digest = hasher.hash_pickle(stored.pickle, buffers) + ascii(stored.module_names).encode()
+        return digest, hasher.code_names | hasher.strings
+
+    def read_function(self, function_id: BlobId) -> tuple[StoredFunction, list[bytes]]:
+        """Return the function, and its buffers with an ID in place of each large one."""
+        stored = decode_function(self._blobs[function_id])
+        assert stored is not None
+        return stored, [
             item if isinstance(item, bytes) else self._read_buffer(stored.literal_blob_ids, *item)
             for item in stored.buffers
         ]
-        digest = hasher.hash_pickle(stored.pickle, buffers)
-        if not _VARIABLE_ACCESS_NAMES.isdisjoint(
-            hasher.code_names | argument_names | hasher.strings
-        ):
-            # It may compute the name of a variable that has been set since, and did not travel.
-            names = environment.context.private_variable_names or ()
-            digest += ascii([name for name in names if not _TOOL_VARIABLE.match(name)]).encode()
-        digest += environment_digest + ascii(stored.module_names).encode()
-        return hashlib.sha256(digest).digest()
 
     def _read_buffer(self, blob_ids: list[BlobId], position: int, start: int, stop: int) -> bytes:
         if stop - start > MAX_PACKED_LITERAL_SIZE:
             return b"%s:%d:%d" % (blob_ids[position], start, stop)
         return self._blobs[blob_ids[position]][start:stop]
 
-    def _read_environment(self, blob_id: BlobId) -> tuple[EnvironmentSpec, bytes]:
-        """Return the environment, and the digest of what can affect a task. New fields count."""
-        spec = decode_environment(self._blobs[blob_id])
-        remainder = msgspec.structs.replace(
+    def _compute_environment_digest(self, blob_id: BlobId | None) -> bytes:
+        return hashlib.sha256(msgspec.msgpack.encode(self.load_environment(blob_id))).digest()
+
+    def _normalize_environment(self, blob_id: BlobId | None) -> EnvironmentSpec | None:
+        """Return what can affect a task, or None for an earlier release. New fields count."""
+        if (
+            not blob_id
+            or (spec := self._decode_environment(blob_id)).version != ENVIRONMENT_VERSION
+        ):
+            return None
+        return msgspec.structs.replace(
             spec,
-            context=normalize_context(spec.context),
+            context=_normalize_context(spec.context),
             modules={
                 name: spec.modules[name] for item in spec.setups for name in item.module_names
             },
@@ -126,7 +152,6 @@ class CallHasher:
             search_paths=[],
             computes_call_keys=False,
         )
-        return spec, hashlib.sha256(msgspec.msgpack.encode(remainder)).digest()
 
     def _normalize_setup(self, setup: StoredSetup) -> StoredSetup:
         stored = decode_function(setup.function)
@@ -136,18 +161,20 @@ class CallHasher:
         return msgspec.structs.replace(setup, function=digest)
 
 
-def normalize_context(context: ClientContext) -> ClientContext:
+def _normalize_context(context: ClientContext) -> ClientContext:
     """Return the form in which two contexts are compared."""
-    package_names = {name.partition(".")[0] for name in context.imported_modules}
     return msgspec.structs.replace(
         context,
-        imported_modules=tuple(sorted(package_names - sys.stdlib_module_names - {"caravel"})),
+        # One more import changes no task that has run without it, and nor do default options.
+        imported_modules=(),
+        default_option_names=(),
         # They differ between shells, so they count only for code that reads variables.
         private_variable_names=None,
         withheld_variable_names=(),
         library_options=tuple(
             (name, PickleHasher().hash_pickle(data))
             for name, data in sorted(context.library_options)
+            if name not in context.default_option_names
         ),
     )
 

@@ -17,6 +17,9 @@ _MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
 _CODE_PREFIX = re.compile(
     rb"\x02\x80.{1,64}?caravel\.serialization\.reducers.{1,8}_create_code", re.S
 )
+# A Numba function is a pickle inside the pickle, and has a random ID in each process.
+_NUMBA_PREFIX = re.compile(rb"\x80.{1,64}?numba\.", re.S)
+_NUMBA_ID = re.compile(rb"(?<=\x8c\x04uuid\x94\x8c\$)[0-9a-f-]{36}")
 _OMITTED_OPCODES = frozenset({"FRAME", "PROTO"})
 _CONSTANT_OPCODES = frozenset({"NONE", "NEWTRUE", "NEWFALSE"})
 _TUPLE_LENGTHS = {"TUPLE1": 1, "TUPLE2": 2, "TUPLE3": 3}
@@ -43,7 +46,7 @@ class PickleHasher:
         return self.hash_pickle(bytes(parts[0]), parts[1])
 
     def hash_pickle(self, data: bytes, buffers: Iterable[bytes | memoryview] = ()) -> bytes:
-        content = self._list_tokens(data), list(map(self._hash_bytes, buffers))
+        content = self._list_tokens(data), list(map(self.hash_bytes, buffers))
         return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()
 
     def _list_tokens(self, data: bytes) -> list[_Token]:
@@ -70,7 +73,7 @@ class PickleHasher:
                 if all(kind == "scalar" for kind, _ in tokens[-length:]):
                     name, argument = "scalar", [tokens.pop()[1] for _ in range(length)]
             elif type(argument) is bytes:
-                name, argument = "scalar", self._hash_bytes(argument)
+                name, argument = "scalar", self.hash_bytes(argument)
             elif type(argument) is str:
                 name = "scalar"
                 self.strings.add(argument)
@@ -80,9 +83,11 @@ class PickleHasher:
             tokens.append((name, argument))
         return tokens
 
-    def _hash_bytes(self, data: bytes | memoryview) -> bytes:
+    def hash_bytes(self, data: bytes | memoryview) -> bytes:
         if _CODE_PREFIX.match(data):
             return hashlib.sha256(self._encode_constant(deserialize_value(data))).digest() + b"code"
+        if _NUMBA_PREFIX.match(data):
+            data = _NUMBA_ID.sub(b"", data)
         return hashlib.sha256(data).digest()
 
     def _encode_constant(self, value: object) -> bytes:

@@ -194,7 +194,8 @@ class StateCollector(ReferenceCollector):
             self._pending_items += self._read_target(target)
         self.fingerprints += installed_changes.list_version_getters()
         remainder = _Deferred(lambda: (list, (), None, self._iterate_rounds()))
-        return [function, remainder, self.instances.values(), self.generators]
+        instances = _Deferred(lambda: (list, (list(self.instances.values()),)))
+        return [function, remainder, instances, self.generators]
 
     def _iterate_rounds(self) -> Iterator[_Deferred]:
         """Each round pickles the roots that the previous one has found."""

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from caravel.protocol import limits
-from caravel.protocol.client_messages import RetryRun, RunStatus, SubmitRun
+from caravel.protocol.client_messages import RerunReason, RetryRun, RunStatus, SubmitRun
 from caravel.protocol.errors import (
     CaravelError,
     GraphTooLargeError,
@@ -19,13 +19,14 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import RunId, build_output_blob_id, get_shard_index, parse_run_id
 from caravel.protocol.package_versions import (
-    parse_package_versions,
+    find_changed_package,
     pin_reused_versions,
     remove_digests,
     select_package_versions,
 )
 from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name
+from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
@@ -87,6 +88,8 @@ class RunSubmissions:
         )
         header.is_shared = request.is_shared
         header.parent_run_id = request.parent_run_id and parse_run_id(request.parent_run_id)
+        header.reuse_of = request.reuse_of and parse_run_id(request.reuse_of)
+        header.rerun_reasons = _validate_reasons(request.rerun_reasons)
         fingerprint = request.graph_fingerprint
 
         async def prepare_operation() -> AddRun:
@@ -114,7 +117,12 @@ class RunSubmissions:
             else:
                 validate_plan(plan)
             if request.imports is not None:
-                imports = operation.imports = _select_valid_imports(request.imports, plan)
+                imports = request.imports
+                if name := find_changed_package(imports.package_versions, versions):
+                    # Equal tasks use packages that both runs list, so nothing can be reused.
+                    imports = RunImports(imports.referenced_outputs)
+                    header.rerun_reasons = [RerunReason("", "package", name, plan.task_count, 0)]
+                operation.imports = imports
                 await asyncio.to_thread(validate_imports, imports, plan, issue_token)
                 operation.copy_receipts = await self._copier.copy_outputs(imports)
                 _check_operation_size(operation)
@@ -131,7 +139,12 @@ class RunSubmissions:
         if build_output_blob_id(new_run_id, b"") != build_output_blob_id(run_id, b""):
             raise InvalidArgumentError(f"{new_run_id=} was not derived from {run_id=}")
         header = msgspec.structs.replace(
-            record.header, run_id=new_run_id, parent_run_id=None, retry_of=run_id
+            record.header,
+            run_id=new_run_id,
+            parent_run_id=None,
+            retry_of=run_id,
+            reuse_of=None,
+            rerun_reasons=[],
         )
         versions = remove_digests(record.plan.templates[0].package_versions)
         versions = self._select_versions(versions, record.plan, header.pool)
@@ -224,13 +237,15 @@ class RunSubmissions:
             )
 
 
-def _select_valid_imports(imports: RunImports, plan: Plan) -> RunImports:
-    """Reuse nothing if a package version differs. Equal tasks use packages that both runs list."""
-    versions = parse_package_versions(plan.templates[0].package_versions if plan.templates else "")
-    reused_versions = parse_package_versions(imports.package_versions)
-    if all(versions.get(name, version) == version for name, version in reused_versions.items()):
-        return imports
-    return RunImports(imports.referenced_outputs)
+def _validate_reasons(reasons: list[RerunReason]) -> list[RerunReason]:
+    """Every report of the run repeats them."""
+    length = max((len(text) for x in reasons for text in (x.function, x.name)), default=0)
+    if len(reasons) > MAX_RERUN_REASON_COUNT or length > limits.MAX_NAME_LENGTH:
+        raise InvalidArgumentError(
+            f"rerun_reasons has count={len(reasons)} and a name of {length=}, over "
+            f"{MAX_RERUN_REASON_COUNT} or {limits.MAX_NAME_LENGTH}"
+        )
+    return reasons
 
 
 def _compute_client_key(principal: Principal, user: str, client_id: bytes) -> bytes:

@@ -4,7 +4,7 @@ import operator
 
 import msgspec
 
-from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
+from caravel.protocol.client_messages import RerunReason, RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
 from caravel.protocol.resources import DEFAULT_POOL
@@ -26,6 +26,8 @@ class RunHeader(Record):
     is_shared: bool = False
     parent_run_id: RunId | None = None  # Set if a task submitted the run.
     retry_of: RunId | None = None
+    reuse_of: RunId | None = None
+    rerun_reasons: list[RerunReason] = []
 
 
 class Assignment(Record):

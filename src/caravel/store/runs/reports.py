@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from caravel.protocol.client_messages import FunctionProgress, RunInfo, RunResult, TaskInfo, TaskLog
-from caravel.protocol.identifiers import BlobId
+from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import MAX_REPORTED_FUNCTION_COUNT
 from caravel.protocol.plan import unpack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
@@ -43,6 +43,8 @@ def build_run_info(
         failed_count=len(record.task_failures),
         reused_count=len(record.reused_indices),
         retry_of=header.retry_of,
+        reuse_of=header.reuse_of,
+        rerun_reasons=header.rerun_reasons,
     )
 
 
@@ -100,6 +102,14 @@ def list_logs(record: RunRecord) -> list[TaskLog]:
     return record.logs if log in record.logs else [*record.logs, log]
 
 
+def _find_source_run(record: RunRecord, graph: TaskGraph, index: int) -> RunId | None:
+    if index not in record.reused_indices or (output := record.outputs[index]) is None:
+        return None
+    is_reference = graph.get_template(index).name == "get_output"  # It can name any run.
+    run_id = None if is_reference else record.header.retry_of or record.header.reuse_of
+    return run_id or output.source_run_id
+
+
 def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
     graph = TaskGraph(record.plan, record.expansions)
     no_faults = FaultCounts()
@@ -145,6 +155,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 parent_index=parent_index,
                 result_index=None if result_index == index else result_index,
                 is_reused=index in record.reused_indices,
+                reused_from=_find_source_run(record, graph, index),
             )
         )
     return tasks
