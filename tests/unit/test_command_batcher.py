@@ -99,3 +99,20 @@ def test_commit_does_not_wait_for_the_end_of_a_slow_round(monkeypatch):
         assert leader.entry_sizes == [1] * max_depth + [2]
 
     uvloop.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("durations_s", "is_paused"),
+    [([0.4, 0.4], True), ([0.4], False), ([0.4, 0.001], False), ([0.4] * 128, False)],
+)
+def test_reads_pause_only_between_partial_batches_of_long_tasks(
+    monkeypatch, durations_s, is_paused
+):
+    async def run_scenario():
+        leader, pauses_s = Leader(monkeypatch, 1), []
+        leader.batcher.pause_reads = pauses_s.append
+        await leader.commit_tasks(durations_s)
+        assert leader.entry_sizes == [len(durations_s)]
+        assert pauses_s == [batcher_module.MAX_ROUND_INTERVAL_S] * is_paused
+
+    uvloop.run(run_scenario())

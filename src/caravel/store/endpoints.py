@@ -69,6 +69,7 @@ class ReplicaEndpoints:
         else:
             self._served_connections.add(connection)
             connection.traffic = self._worker_traffic
+            self._replica.worker_reader.add_connection(connection)
             leader.workers.accept_connection(connection)
 
     def _accept_peer_leader(self, connection: Connection) -> None:

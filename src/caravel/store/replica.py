@@ -18,6 +18,7 @@ from caravel.store.leader.service import LeaderService
 from caravel.store.snapshot_files import HISTORY_FILE_NAME, read_snapshot, write_snapshot
 from caravel.store.state import ShardSnapshot, ShardState
 from caravel.transport.listener import Listener
+from caravel.transport.shared_reader import SharedReader
 
 
 def build_shard_identity(config: ClusterConfig, shard_index: int) -> str:
@@ -43,6 +44,7 @@ class Replica:
         self.on_leadership_loss: Callable[[], None] = lambda: None
         self.on_leadership_gain: Callable[[], None] = lambda: None
         self.leader_commit_count = self.leader_round_count = 0  # Over all terms of this process.
+        self.worker_reader = SharedReader()
         self._config = config
         self._listener = listener
         self._tasks = BackgroundTasks()
@@ -146,6 +148,7 @@ class Replica:
             self.leader = LeaderService(
                 self.shard_index, self.directory, self.state, self.raft, self.get_shards
             )
+            self.leader.batcher.pause_reads = self.worker_reader.pause_reads
             self.on_leadership_gain()
         elif self.leader is not None:
             self.leader.close()

@@ -55,6 +55,7 @@ class NoiseTransport(asyncio.Protocol):
         self.is_closing, self.get_extra_info = transport.is_closing, transport.get_extra_info
         self.pause_reading, self.resume_reading = transport.pause_reading, transport.resume_reading
         self.get_write_buffer_size = transport.get_write_buffer_size
+        self.get_protocol = transport.get_protocol  # The receiver of the socket's bytes.
         if self._is_initiator and self._handshake:
             transport.write(NOISE_PREFIX + _add_length(self._handshake.write_message(b"")))
 

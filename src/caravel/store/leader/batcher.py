@@ -45,12 +45,17 @@ SHORT_TASK_DURATION_S = 0.01
 # A lower interval means a few ready tasks that are each shorter than a round, such as a chain.
 MAX_POLLED_INTERVAL_S = 0.0001
 POLL_DURATION_S = 0.0015
+# Commands that would wait for the next round are read at its start. After the commit of a short
+# task, the leader instead reads at once for this long, since its successor must not wait.
+PROMPT_READ_DURATION_S = 0.01
 
 
 class CommandBatcher:
     def __init__(self, raft: RaftNode, count_ready_tasks: Callable[[RunId], int]) -> None:
         self.queued_commands: list[Command] = []
         self.proposed_batches: deque[Batch] = deque()  # In log order.
+        self.pause_reads: Callable[[float], None] = lambda duration_s: None
+        self._prompt_read_deadline = 0.0
         self._raft = raft
         self._count_ready_tasks = count_ready_tasks
         self._loop = asyncio.get_running_loop()
@@ -84,6 +89,8 @@ class CommandBatcher:
             if interval_s > MAX_ROUND_INTERVAL_S:
                 interval_s = MAX_ROUND_INTERVAL_S
             self._command_interval_s = interval_s
+            if duration_s < SHORT_TASK_DURATION_S:
+                self._prompt_read_deadline = time.monotonic() + PROMPT_READ_DURATION_S
             if interval_s < MAX_POLLED_INTERVAL_S:
                 self.poller.start_polling(POLL_DURATION_S)
         if self._command_interval_s < self._round_interval_s:
@@ -156,6 +163,11 @@ class CommandBatcher:
             self._round_start_time = time.monotonic()
             self._backlog_interval_s = self._compute_backlog_interval_s(batch)
             if not queue:
+                if (
+                    1 < len(batch.commands) < PIPELINED_COMMAND_COUNT
+                    and self._round_start_time > self._prompt_read_deadline
+                ):
+                    self.pause_reads(min(self._mean_interval_s, MAX_ROUND_INTERVAL_S))
                 self._round_interval_s = math.inf
 
     def close(self) -> None:
