@@ -1,4 +1,4 @@
-"""A plan that 0.2.1 compiled gives the bytes that it committed, so its outputs can be restored."""
+"""A plan of an earlier release gives the bytes that it committed, which a restore requires."""
 
 import enum
 import lzma
@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+import caravel
 from caravel.client import client as client_module
 from caravel.graph.compiler import CompiledGraph
 from caravel.protocol.plan import Plan
@@ -19,13 +20,32 @@ FIXTURE_PATH = Path(__file__).parents[1] / "fixtures" / "code-0.2.1.pickle.xz"
 ENUM_BY_VALUE_DIGEST = "3a8ed9321582d722dbea16005a38fd90"
 
 
-@pytest.mark.skipif(sys.version_info[:2] != (3, 11), reason="the plan has bytecode of Python 3.11")
+pytestmark = pytest.mark.skipif(
+    sys.version_info[:2] != (3, 11), reason="the plans have bytecode of Python 3.11"
+)
+
+
+def submit_plan(client, monkeypatch, plan, blobs):
+    graph = CompiledGraph(msgspec.msgpack.decode(plan, type=Plan), blobs)
+    monkeypatch.setattr(client_module, "compile_submission", lambda outputs, _: (graph, outputs))
+    return client.submit(None)
+
+
 def test_shipped_code_of_an_earlier_release_keeps_its_digests(client, monkeypatch):
     plan, blobs, result, digests = pickle.loads(lzma.decompress(FIXTURE_PATH.read_bytes()))
     if enum.Enum("Band", "RED").RED.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[0] is not getattr:
         digests[1] = ENUM_BY_VALUE_DIGEST
-    graph = CompiledGraph(msgspec.msgpack.decode(plan, type=Plan), blobs)
-    monkeypatch.setattr(client_module, "compile_submission", lambda outputs, _: (graph, outputs))
-    run = client.submit(None)
+    run = submit_plan(client, monkeypatch, plan, blobs)
     assert run.result(120) == result == [15, 3, 2, False, "fast"]
     assert [task.digest for task in run.list_tasks()] == digests
+
+
+def test_earlier_run_finishes_unless_a_top_level_would_repeat_a_call(client, monkeypatch):
+    path = FIXTURE_PATH.with_name("modules-0.3.0.pickle.xz")
+    (pure_plan, effect_plan), digests = pickle.loads(lzma.decompress(path.read_bytes()))
+    run = submit_plan(client, monkeypatch, *pure_plan)
+    assert run.result(120) == ("Tile(size=8)", "tiles")
+    assert [task.digest for task in run.list_tasks()] == digests
+    run = submit_plan(client, monkeypatch, *effect_plan)
+    with pytest.raises(caravel.RunFailedError, match=r"effects.py, where line 4 calls os.system"):
+        run.result(120)

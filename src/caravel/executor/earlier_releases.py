@@ -20,6 +20,7 @@ from typing import Any
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.modules.stored_environment import Version1Spec
+from caravel.serialization.task_state.live_state import active
 from caravel.serialization.values import deserialize_value
 
 # Matches a callable's module and qualified name.
@@ -117,8 +118,8 @@ def run_top_level(module: types.ModuleType, source: str, version_1: Version1Spec
         try:
             exec(compile(tree, path, "exec", flags, dont_inherit=True), namespace)
         except Exception as error:
-            # A function of 0.3.0 has the client's values, which replace those that are missing.
-            if version_1 is not None or isinstance(error, SerializationError):
+            # A function of 0.3.0 has the client's values, unless only the task imports the module.
+            if version_1 or active.state or isinstance(error, SerializationError):
                 raise
     if version_1 is not None:
         if data := version_1.module_values.get(module.__name__):

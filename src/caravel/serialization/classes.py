@@ -30,6 +30,7 @@ from caravel.serialization.modules.locations import (
     get_module_kind,
     get_namespace,
 )
+from caravel.serialization.process_constants import normalize_code
 
 HEAP_TYPE_FLAG = 1 << 9
 TASK_TOKEN_SUFFIX = "-task"
@@ -96,7 +97,7 @@ def release_defined_classes() -> None:
 
 
 def _list_literals(code: types.CodeType) -> list[object]:
-    return [item for item in code.co_consts if type(item) in (int, float, str)]
+    return [item for item in normalize_code(code).co_consts if type(item) in (int, float, str)]
 
 
 def is_copied_class(cls: type) -> bool:

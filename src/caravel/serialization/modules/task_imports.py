@@ -7,6 +7,7 @@ import inspect
 import types
 from typing import Any
 
+from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.modules.code_paths import CodePaths, scan_function
 from caravel.serialization.modules.import_graph import list_unimported_modules
@@ -28,7 +29,17 @@ def import_task_modules(function: Any) -> None:
     if type(function) is types.FunctionType and get_module_kind(function.__module__) in USER_KINDS:
         for name in _list_unconditional_imports(scan_function(function, function.__module__)):
             if not name.endswith("*") and list_unimported_modules(name):
-                importlib.import_module(name)
+                _import_module(name, function)
+
+
+def _import_module(name: str, function: types.FunctionType) -> None:
+    try:
+        importlib.import_module(name)
+    except Exception as error:
+        raise SerializationError(
+            f"{function.__qualname__} imports the local module {name!r}, so bind imports it too, "
+            f"and that raised {error!r:.500}"
+        ) from error
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

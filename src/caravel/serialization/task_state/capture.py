@@ -60,9 +60,9 @@ class FunctionCapture:
         self._shares_collections = True
         self._copies: list[CollectionCopy] = []
         self._is_shallow = False
+        if imports_modules:
+            import_task_modules(function)
         try:
-            if imports_modules:
-                import_task_modules(function)
             self._serialize_state()
         except Exception as error:
             self._error = error

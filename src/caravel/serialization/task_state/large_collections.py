@@ -6,6 +6,7 @@ import weakref
 from typing import Any
 
 from caravel.serialization.canonical import ValuePickler
+from caravel.serialization.process_constants import normalize_schema_reference
 from caravel.serialization.task_state.buffers import copy_buffer, is_array
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -46,6 +47,9 @@ class StatePickler(ValuePickler):
         self._calls: dict[int, tuple[Call | None, object]] = {}
 
     def persistent_id(self, value: Any) -> object:
+        if type(value) is str:
+            value = normalize_schema_reference(value) if ":" in value else value
+            return self._representatives.setdefault(value, value)
         if type(value) in self._shared_types and len(value) >= _MIN_LENGTH:
             if id(value) not in self._calls:
                 self._calls[id(value)] = self._share_collection(value), value

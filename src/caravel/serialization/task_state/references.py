@@ -27,6 +27,7 @@ from caravel.serialization.pickler import (
     is_class_pickled_by_value,
     reduce_class_reference,
 )
+from caravel.serialization.process_constants import normalize_code
 from caravel.serialization.reducers import get_global_name, is_installed, is_process_singleton
 from caravel.serialization.task_state.live_state import (
     resolve_global,
@@ -55,7 +56,7 @@ _PLAIN_BASE_CLASSES = frozenset({object, dict, abc.ABC, typing.Generic})
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def _serialize_code(code: types.CodeType, file_name: str) -> bytes:
     """`file_name` is part of the cache key, since the equality of code ignores it."""
-    return b"".join(serialize_value(code))
+    return b"".join(serialize_value(normalize_code(code)))
 
 
 class ReferenceCollector:
