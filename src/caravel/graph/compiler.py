@@ -43,6 +43,7 @@ from caravel.serialization.pickler import is_class_pickled_by_value
 from caravel.serialization.result_classes import serialize_classes
 from caravel.serialization.task_state.references import ReferenceCollector
 
+_CACHED_DEFINITIONS_COUNT = 16
 _ARRAY_MODULE_NAME = b"caravel.serialization.arrays"
 _save_output = task(return_value, name="save_output")
 
@@ -112,7 +113,10 @@ def compile_outputs(
 
     roots = itertools.chain(references.roots, *(item.collector.roots for item in functions.data))
     classes = [root for root in dict.fromkeys(roots) if isinstance(root, type)]
-    metadata = RunMetadata(result_shape, *_serialize_result_classes(classes), _encode_keys(graph))
+    definitions = _serialize_result_classes(
+        tuple(classes), tuple(item.blob_id for item in functions.data)
+    )
+    metadata = RunMetadata(result_shape, *definitions, _encode_keys(graph))
     local_classes = itertools.filterfalse(is_class_pickled_by_value, classes)
     metadata.local_class_names = [f"{cls.__module__}:{cls.__qualname__}" for cls in local_classes]
     plan = build_plan(
@@ -226,11 +230,17 @@ def _add_function_literals(
         graph.literal_indices[task_index] += rows[binding.capture]
 
 
-def _serialize_result_classes(classes: list[type]) -> tuple[list[str], bytes]:
-    """Return the tokens and definitions of those `classes` that a reader could not import."""
-    if not (classes := list(filter(is_class_pickled_by_value, classes))):
-        return [], b""
-    return list(map(register_class, classes)), serialize_classes(classes)
+@functools.lru_cache(_CACHED_DEFINITIONS_COUNT)
+def _serialize_result_classes(
+    classes: tuple[type, ...], function_ids: tuple[BlobId, ...]
+) -> tuple[list[str], bytes]:
+    """Return the tokens and definitions of those `classes` that are sent by value.
+
+    `function_ids` is part of the cache key, since those functions hold the state of the classes.
+    """
+    copied_classes = list(filter(is_class_pickled_by_value, classes))
+    definitions = serialize_classes(copied_classes) if copied_classes else b""
+    return list(map(register_class, copied_classes)), definitions
 
 
 def _build_templates(

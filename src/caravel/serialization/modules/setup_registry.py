@@ -24,9 +24,6 @@ class SetupRegistry:
         # By `id`, the values that cannot be pickled. Each entry keeps that `id` in use.
         self._unpicklable_values: dict[int, tuple[GlobalName, object]] = {}
 
-    def get_version(self) -> int:
-        return self.version
-
     def record_values(self, assigned_names: dict[GlobalName, bool]) -> None:
         """`assigned_names` says of each global whether its value can be pickled."""
         self.version += 1

@@ -183,7 +183,7 @@ class StateCollector(ReferenceCollector):
         """Return the object to pickle. `instances` and `generators` are complete when it ends."""
         self.values.append(function)
         self._called_ids.add(id(function))
-        self.fingerprints.append(setups.get_version)
+        self.lookups.append((vars(setups), "version"))
         self._optional_roots += itertools.chain.from_iterable(setups.callback_roots.values())
         # No worker runs the user's `register_dataarray_accessor`.
         accessors = list_accessors({*SCRIPT_NAMES, *list_local_modules()} - setups.module_names)

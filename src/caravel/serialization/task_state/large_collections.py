@@ -5,7 +5,8 @@ import types
 import weakref
 from typing import Any
 
-from caravel.serialization.canonical import ValuePickler
+from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
+from caravel.serialization.pickler import CodePickler
 from caravel.serialization.process_constants import normalize_schema_reference
 from caravel.serialization.task_state.buffers import copy_buffer, is_array
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
@@ -16,6 +17,9 @@ from caravel.serialization.values import deserialize_value, serialize_value
 
 _MIN_LENGTH = 1024
 _COLLECTION_TYPES = frozenset({dict, list, set})
+_DEFINITION_TYPES = frozenset({type, types.FunctionType, types.CellType, types.CodeType})
+_UNREPLACED_TYPES = NUMBER_TYPES | _DEFINITION_TYPES | {Call}
+_CONSTRUCTOR_PACKAGE_NAMES = frozenset({"caravel.serialization", "cloudpickle", __package__})
 
 
 class CollectionCopy:
@@ -38,19 +42,29 @@ class CollectionCopy:
 _copies = weakref.WeakValueDictionary[int, CollectionCopy]()
 
 
+def _is_constructor(function: types.FunctionType) -> bool:
+    """Return whether `function` is one of those that reductions call, which pickle by name."""
+    package_name = function.__globals__.get("__package__")
+    return package_name in _CONSTRUCTOR_PACKAGE_NAMES and function.__closure__ is None
+
+
 class StatePickler(ValuePickler):
     def __init__(self, references: ReferenceCollector, shares_collections: bool) -> None:
         super().__init__(references, flattens_mutable_items=False)
         self._instances = references.instances
         self.copies: list[CollectionCopy] = []
         self._shared_types = _COLLECTION_TYPES if shares_collections else frozenset()
+        self._reduction_parts: dict[int, object] = {}  # Each entry keeps its `id` in use.
         self._calls: dict[int, tuple[Call | None, object]] = {}
 
     def persistent_id(self, value: Any) -> object:
-        if type(value) is str:
+        value_type = type(value)
+        if value_type is str:
             value = normalize_schema_reference(value) if ":" in value else value
             return self._representatives.setdefault(value, value)
-        if type(value) in self._shared_types and len(value) >= _MIN_LENGTH:
+        if value_type in _UNREPLACED_TYPES or id(value) in self._reduction_parts:
+            return None
+        if value_type in self._shared_types and len(value) >= _MIN_LENGTH:
             if id(value) not in self._calls:
                 self._calls[id(value)] = self._share_collection(value), value
             if (call := self._calls[id(value)][0]) is not None:
@@ -58,17 +72,22 @@ class StatePickler(ValuePickler):
         return ValuePickler.persistent_id(self, value)
 
     def reducer_override(self, value: Any) -> Any:
-        # Most objects of a small state are these, so they bypass the other reducers.
-        if type(value) is Call:
-            return value.reduction
-        if (
-            type(value) is types.FunctionType
-            and value.__globals__.get("__package__") == __package__
-        ):
-            return NotImplemented
-        if is_array(value):  # An argument may be a view of it.
-            self._instances[id(value)] = value
-        return super().reducer_override(value)
+        # Most objects of a small state are calls and definitions, so they bypass other reducers.
+        value_type = type(value)
+        if value_type is Call:
+            reduction = value.reduction
+        elif value_type in _DEFINITION_TYPES:
+            if value_type is types.FunctionType and _is_constructor(value):
+                return NotImplemented
+            reduction = CodePickler.reducer_override(self, value)
+        else:
+            if is_array(value):  # An argument may be a view of it.
+                self._instances[id(value)] = value
+            return super().reducer_override(value)
+        for part in () if reduction is NotImplemented else reduction[1:3]:
+            if type(part) is tuple:  # Nothing else holds it, so it needs no canonical form.
+                self._reduction_parts[id(part)] = part
+        return reduction
 
     def _share_collection(self, collection: object) -> Call | None:
         copy = _copies.get(id(collection))
