@@ -1,8 +1,7 @@
 """Edits a Dask graph call by call, although Dask has fused its calls into subgraphs."""
 
 import collections
-import graphlib
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
 from typing import Any
 
 from dask._expr import ProhibitReuse
@@ -127,21 +126,29 @@ def map_keys(function: Callable[[Any], Any], keys: Any) -> Any:
     return tuple(map_keys(function, item) for item in keys)
 
 
-def select_ancestors(graph: Graph, output_keys: Iterable[Hashable]) -> Graph:
-    """Return `output_keys` and their ancestors in topological order."""
-    dependencies: dict[Hashable, Iterable[Hashable]] = {}
-    pending_keys = list(output_keys)
-    while pending_keys:
-        key = pending_keys.pop()
-        if key not in dependencies:
-            if key not in graph:
+def select_ancestors(
+    graph: Mapping[Any, GraphNode], output_keys: Iterable[Hashable], known_keys: Container[Any] = ()
+) -> Graph:
+    """Return `output_keys` and their ancestors, back to `known_keys`, in topological order."""
+    ancestors: Graph = {}
+    path: dict[Hashable, Iterator[Hashable]] = {}  # With each key, its unvisited siblings.
+    pending_keys = iter(output_keys)
+    while True:
+        for key in pending_keys:
+            if key in ancestors or key in known_keys:
+                continue
+            if key in path:
+                cycle = [*path][[*path].index(key) :]
+                raise GraphError(f"the graph has a cycle: {[*cycle, key]!r:.1000}")
+            if (entry := graph.get(key)) is None:
                 raise UnknownKeyError(f"key={key!r:.200} is required but is not in the graph")
-            dependencies[key] = graph[key].dependencies
-            pending_keys += dependencies[key]
-    try:
-        return {key: graph[key] for key in graphlib.TopologicalSorter(dependencies).static_order()}
-    except graphlib.CycleError as error:
-        raise GraphError(f"the graph has a cycle: {error.args[1]!r:.1000}") from None
+            path[key], pending_keys = pending_keys, iter(entry.dependencies)
+            break
+        else:
+            if not path:
+                return ancestors
+            key, pending_keys = path.popitem()
+            ancestors[key] = graph[key]
 
 
 def _remove_identity(entry: GraphNode) -> GraphNode:

@@ -8,7 +8,11 @@ import sys
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
+import dask
+from dask._expr import HLGExpr, _HLGExprSequence
 from dask._task_spec import Alias, Task, TaskRef
+from dask.delayed import optimize as optimize_delayed
+from dask.highlevelgraph import MaterializedLayer
 
 from caravel.graph.dask_editing import GraphEditor, flatten_keys
 from caravel.graph.dask_operands import OperandClassifier, OperandKind
@@ -21,6 +25,8 @@ def materialize_graph(dsk: Any) -> Mapping[Any, Any]:
     """Return the graph of `dsk`, with dataframe shuffles that move their data between tasks."""
     if isinstance(dsk, Mapping):
         return dsk
+    if (layers := _list_delayed_layers(dsk)) is not None:
+        return {key: entry for layer in layers for key, entry in layer.mapping.items()}
     expression = dsk
     if shuffles := sys.modules.get("dask.dataframe.dask_expr._shuffle"):
         while (shuffle := next(expression.find_operations(shuffles.DiskShuffle), None)) is not None:
@@ -40,6 +46,19 @@ def materialize_graph(dsk: Any) -> Mapping[Any, Any]:
         flatten_keys(dsk.__dask_keys__()), flatten_keys(expression.__dask_keys__()), strict=True
     )
     return {**{old: Alias(old, new) for old, new in renamed_keys}, **graph}
+
+
+def _list_delayed_layers(expression: Any) -> list[Any] | None:
+    """Return its layers if Dask would only cull them, which the conversion does at less cost."""
+    operands = expression.operands if isinstance(expression, _HLGExprSequence) else [expression]
+    if dask.config.get("optimization.fuse.delayed", False) or not all(
+        isinstance(item, HLGExpr) and item.low_level_optimizer is optimize_delayed
+        for item in operands
+    ):
+        return None
+    layers = [layer for item in operands for layer in item.hlg.layers.values()]
+    # Another type of layer may generate far more tasks than are needed.
+    return layers if all(type(layer) is MaterializedLayer for layer in layers) else None
 
 
 class ShuffleBuffer:

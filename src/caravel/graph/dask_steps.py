@@ -1,7 +1,6 @@
 """Flattens Dask's nested task objects to steps, which are far cheaper to pickle and to run."""
 
 import dataclasses
-import graphlib
 from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
@@ -9,6 +8,7 @@ from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.utils import apply
 
 from caravel.graph.dask_directories import DirectoryMarkers, require_marker
+from caravel.graph.dask_editing import select_ancestors
 from caravel.graph.dask_operands import (
     OperandClassifier,
     OperandKind,
@@ -42,11 +42,14 @@ class Register:
 
 @dataclasses.dataclass
 class SideEffects:
-    """What the steps of a whole graph write."""
+    """What the steps of a whole graph write, and the steps that its tasks have in common."""
 
     zarr_writes: ZarrWrites = dataclasses.field(default_factory=ZarrWrites)
     classifier: OperandClassifier = dataclasses.field(default_factory=OperandClassifier)
     markers: DirectoryMarkers = dataclasses.field(default_factory=DirectoryMarkers)
+    # By the `id` of their operands, which each entry holds. The encoder pickles a list only once.
+    steps: dict[Hashable, tuple[Step, object]] = dataclasses.field(default_factory=dict)
+    step_lists: dict[Hashable, list[Step]] = dataclasses.field(default_factory=dict)
 
 
 class StepBuilder:
@@ -80,7 +83,7 @@ class StepBuilder:
     def finish_steps(self, result: Any) -> list[Step]:
         if type(result) is not Register or not 0 <= result.index == len(self._steps) - 1:
             self._add_call(return_value, [result], ())
-        return self._steps
+        return self._side_effects.step_lists.setdefault(tuple(map(id, self._steps)), self._steps)
 
     def _add_subgraph(
         self,
@@ -92,11 +95,8 @@ class StepBuilder:
     ) -> Any:
         values = [self.add_expression(item, scope) for item in inputs]
         inner_scope = dict(zip(input_keys, values, strict=True))
-        dependencies = {key: node.dependencies for key, node in graph.items()}
-        dependencies.update(dict.fromkeys(input_keys, frozenset()))
-        for key in graphlib.TopologicalSorter(dependencies).static_order():
-            if key not in inner_scope:
-                inner_scope[key] = self.add_expression(graph[key], inner_scope)
+        for key, node in select_ancestors(graph, [output_key], inner_scope).items():
+            inner_scope[key] = self.add_expression(node, inner_scope)
         return inner_scope[output_key]
 
     def _record_store(self, target: Any, index: Any, keywords: dict[str, Any]) -> Sequence[Any]:
@@ -115,6 +115,17 @@ class StepBuilder:
     def _add_call(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...]
     ) -> Register:
+        operand_ids = [value.index if type(value) is Register else id(value) for value in values]
+        key = id(function), keyword_names, *operand_ids
+        entry = self._side_effects.steps.get(key)
+        step = entry[0] if entry else self._build_step(function, values, keyword_names, key)
+        self._steps.append(step)
+        return Register(len(self._steps) - 1)
+
+    def _build_step(
+        self, function: Any, values: list[Any], keyword_names: tuple[str, ...], key: Hashable
+    ) -> Step:
+        operands = function, *values
         if directory := find_output_directory(function, values):
             self._add_call(require_marker, [self._side_effects.markers.add_check(directory)], ())
         get_kind = self._side_effects.classifier.get_kind
@@ -133,9 +144,11 @@ class StepBuilder:
                 if get_kind(value) in _CLIENT_KINDS:
                     raise _build_local_step_error(value)
                 values[index] = SharedValue(remove_xarray_graphs(value))
-        function = remove_xarray_graphs(function)
-        self._steps.append((SharedValue(function), values, keyword_names, argument_registers))
-        return Register(len(self._steps) - 1)
+        function = SharedValue(remove_xarray_graphs(function))
+        step = function, values, keyword_names, argument_registers
+        if not directory and kind is None:  # Each write is recorded by itself.
+            self._side_effects.steps[key] = step, operands
+        return step
 
 
 def _build_local_step_error(operand: object) -> LocalStepError:
