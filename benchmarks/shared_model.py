@@ -5,6 +5,7 @@ The tasks do not use the model, so the time per task is Caravel's own, on one sl
 Usage: python -m benchmarks.shared_model
 """
 
+import operator
 import time
 
 import numpy as np
@@ -22,8 +23,10 @@ def main() -> None:
     model = RandomForestClassifier(50, random_state=0).fit(features, labels)
     read_global = caravel.task(lambda index: index + len(model))
     read_argument = caravel.task(lambda index, model: index + len(model))
+    add = caravel.task(operator.add)
     indices = range(TASK_COUNT)
     builders = {
+        "no model": lambda: [add.bind(index, len(model)) for index in indices],
         "global, bind": lambda: [read_global.bind(index) for index in indices],
         "argument, bind": lambda: [read_argument.bind(index, model) for index in indices],
     }

@@ -54,6 +54,29 @@ def test_map_pickles_shared_values_once():
     assert count_pickles(100) == count_pickles(1)
 
 
+@pytest.mark.parametrize("uses_map", [False, True])
+def test_repeated_argument_with_many_arrays_is_one_literal(compute_outputs, uses_map):
+    layers = [np.full(10_000, index // 2) for index in range(20)]
+
+    @caravel.task
+    def add_to_first_layer(value, layers):
+        layers[0] += value
+        return [layer.max() for layer in layers]
+
+    nodes = [add_to_first_layer.bind(value, layers=layers) for value in range(3)]
+    nodes = add_to_first_layer.map(range(3), layers=layers) if uses_map else nodes
+    assert len(compile_outputs(nodes).plan.literal_blob_ids) == 1
+    expected = [[value, *(index // 2 for index in range(1, 20))] for value in range(3)]
+    assert compute_outputs(nodes) == expected
+
+
+def test_arrays_of_many_repeated_arguments_are_stored_at_most_twice():
+    layers = [np.full(10_000, index) for index in range(20)]
+    nodes = [list_arguments.map("ab", model=[index, layers]) for index in range(10)]
+    size = sum(map(len, compile_outputs(nodes).stored_blobs.values()))
+    assert size < 2.1 * sum(layer.nbytes for layer in layers)
+
+
 def test_map_refuses_invalid_calls():
     with pytest.raises(caravel.SignatureError):
         caravel.task(lambda tile: tile).map([1], scale=2)

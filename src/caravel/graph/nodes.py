@@ -180,6 +180,9 @@ class Task(Generic[P, R_co]):
         self._check_call(len(iterables) + len(keyword_names), keyword_names)
         shared_values = tuple(shared_arguments.values())
         shared_copies, shared_roots = _capture_arguments(shared_values, {})
+        for argument in shared_copies:
+            if type(argument) is ArgumentSnapshot:
+                argument.is_repeated = True
         create_binding = functools.cache(self.create_binding)
 
         @functools.cache

@@ -92,6 +92,17 @@ class _ArgumentUnpickler(pickle.Unpickler):
         return self.referenced_values[index]
 
 
+def _load_pickle(data: bytes | memoryview, referenced_values: list[Any]) -> Any:
+    unpickler = _ArgumentUnpickler(io.BytesIO(data))
+    unpickler.referenced_values = referenced_values
+    return unpickler.load()
+
+
+def load_bundle(data: memoryview, *parts: memoryview) -> Any:
+    """Load a pickle whose persistent IDs are indices into the serialized values `parts`."""
+    return _load_pickle(data, [deserialize_value(memoryview(part)) for part in parts])
+
+
 class ReferenceLoader:
     def __init__(self, inputs: list[Any], literals: Literals) -> None:
         self._inputs = inputs
@@ -113,12 +124,11 @@ class ReferenceLoader:
     ) -> Any:
         if references is None:
             return deserialize_value(self.read_location(location))
-        unpickler = _ArgumentUnpickler(io.BytesIO(self.read_location(location)))
-        unpickler.referenced_values = [
+        values = [
             self._inputs[item] if isinstance(item, int) else self.load_expression(item)
             for item in references
         ]
-        return unpickler.load()
+        return _load_pickle(self.read_location(location), values)
 
     def read_location(self, location: Location) -> bytes | memoryview:
         if isinstance(location, bytes):

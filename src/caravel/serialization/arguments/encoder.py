@@ -4,8 +4,17 @@ import pickle
 from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
-from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE, MAX_TOTAL_INLINE_ARGUMENT_SIZE
-from caravel.serialization.arguments.decoder import DIRECT_FORMAT, INDIRECT_FORMAT, Location
+from caravel.protocol.limits import (
+    MAX_INLINE_LITERAL_SIZE,
+    MAX_PACKED_LITERAL_SIZE,
+    MAX_TOTAL_INLINE_ARGUMENT_SIZE,
+)
+from caravel.serialization.arguments.decoder import (
+    DIRECT_FORMAT,
+    INDIRECT_FORMAT,
+    Location,
+    load_bundle,
+)
 from caravel.serialization.arguments.literals import BlobRange, LiteralTable
 from caravel.serialization.arguments.pickler import ArgumentPickler
 from caravel.serialization.arguments.running_task import running_task
@@ -13,9 +22,11 @@ from caravel.serialization.arguments.snapshots import ArgumentSnapshot
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
 from caravel.serialization.task_state.references import ReferenceCollector
+from caravel.serialization.task_state.state_reducers import Call
 from caravel.serialization.values import serialize_value
 
 _MAX_INDIRECT_ARGUMENTS_SIZE = 40
+_MIN_BUNDLED_PART_COUNT = 16
 
 _Reference = Dependency | bytes | BlobRange
 # Serialized data and its references, or a lone reference and None.
@@ -37,6 +48,8 @@ class ArgumentEncoder:
         # An entry has the object's random generators, and holds it so that its `id` is not reused.
         self._entries: dict[int, tuple[_EncodedArgument, list[Any], object]] = {}
         self._inline_size = 0
+        self._bundles: dict[tuple[bytes, ...], bytes] = {}
+        self._bundled_parts: set[bytes] = set()
 
     def encode_arguments(
         self, arguments: Sequence[Any], keyword_names: tuple[str, ...]
@@ -91,12 +104,33 @@ class ArgumentEncoder:
             return dependency, None
         generator_count = len(generators)
         data, parts = self._serialize_object(value, is_part)
+        if parts and type(value) is ArgumentSnapshot and (bundle := self._bundle_parts(value)):
+            data, parts = bundle, None
         encoded = (
             self.literal_table.add_literal(data),
             parts and list(map(self._encode_part, parts)),
         )
         self._entries[key] = encoded, generators[generator_count:], value
         return encoded
+
+    def _bundle_parts(self, snapshot: ArgumentSnapshot) -> bytes | None:
+        """Join the parts of a value that many tasks take, or each would name all their blobs."""
+        parts = snapshot.parts or []
+        if not snapshot.is_repeated or len(parts) < _MIN_BUNDLED_PART_COUNT:
+            return None
+        if any(
+            isinstance(item, Dependency) or self._find_passed_input(item) is not None
+            for item in parts
+        ):
+            return None
+        key = snapshot.data, *(self._serialize_object(item, is_part=True)[0] for item in parts)
+        large_parts = {item for item in key if len(item) > MAX_PACKED_LITERAL_SIZE}
+        # A part is in one bundle at most, so the literals at most double.
+        if key not in self._bundles and large_parts and large_parts.isdisjoint(self._bundled_parts):
+            self._bundled_parts |= large_parts
+            call = Call(load_bundle, *map(pickle.PickleBuffer, key))
+            self._bundles[key] = b"".join(serialize_value(call))
+        return self._bundles.get(key)
 
     def _find_passed_input(self, value: object) -> Dependency | None:
         if self._bind_input is None:

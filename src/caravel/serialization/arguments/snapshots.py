@@ -32,6 +32,7 @@ class ArgumentSnapshot:
         "arrays",
         "data",
         "error",
+        "is_repeated",
         "is_unchanged_input",
         "monitor",
         "parts",
@@ -48,6 +49,7 @@ class ArgumentSnapshot:
         self.references: ReferenceCollector | None = None
         self.root_sets: tuple[RootSet, ...] = ()  # The code that it and its parts may refer to.
         self.error: Exception | None = None
+        self.is_repeated = False  # Several tasks take this value.
         # A returned graph reads its task's input in place, so `data` is only its digest.
         self.is_unchanged_input = False
         # From the second bind on. Holding the object keeps its `id` in use.
@@ -154,6 +156,7 @@ def _take_snapshot(value: object) -> ArgumentSnapshot:
         return previous
     snapshot = _serialize_argument(value, _idle_picklers)
     if previous is not None and _describe_content(snapshot) == _describe_content(previous):
+        previous.is_repeated = snapshot.is_repeated = True
         lookups = snapshot.references.lookups if snapshot.references else ()
         snapshot.monitor, snapshot.value = ChangeMonitor(StateSnapshot([value], lookups)), value
     _snapshots_by_id[id(value)] = snapshot
