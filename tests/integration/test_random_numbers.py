@@ -4,6 +4,7 @@ import random
 import subprocess
 import sys
 
+import dask
 import numpy as np
 import pytest
 from scipy import stats
@@ -60,6 +61,16 @@ def test_streams_of_adjacent_tasks_are_uniform_and_uncorrelated(draw_number):
     for samples in np.array(rows), np.transpose(rows):
         scores = np.corrcoef(samples)[np.triu_indices(len(samples), 1)] * samples.shape[1] ** 0.5
         assert abs(scores).max() < 6 and abs(scores.std() - 1) < 0.01
+
+
+def test_seeded_dask_graph_is_repeatable(client):
+    results = []
+    for _ in range(2):
+        set_seeds(1)
+        draws = [dask.delayed(draw_numbers.function)() for _ in range(8)]
+        collected = dask.delayed(dict)(first=draws[0], others={"draws": draws[1:]})
+        results.append(collected.compute(scheduler=client.get))
+    assert results[0] == results[1]
 
 
 def test_each_generator_has_its_own_seed(compute_outputs):

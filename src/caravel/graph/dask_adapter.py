@@ -16,7 +16,14 @@ from caravel.graph.dask_annotations import AnnotatedGraph, convert_annotations
 from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
 from caravel.graph.dask_concatenation import extract_concatenations
 from caravel.graph.dask_directories import create_markers, remove_markers
-from caravel.graph.dask_editing import Graph, GraphEditor, flatten_keys, map_keys, select_ancestors
+from caravel.graph.dask_editing import (
+    Graph,
+    GraphEditor,
+    flatten_keys,
+    list_dependencies,
+    map_keys,
+    select_ancestors,
+)
 from caravel.graph.dask_operands import OperandClassifier
 from caravel.graph.dask_partitions import PersistedPartition
 from caravel.graph.dask_runtime import run_steps
@@ -144,7 +151,7 @@ class _GraphConverter:
             if type(function := getattr(entry, "func", None)) is PersistedPartition:
                 self._nodes[key] = function.get_node()
             elif not isinstance(entry, DataNode):
-                input_keys[key] = self._list_task_keys(entry.dependencies)
+                input_keys[key] = self._list_task_keys(list_dependencies(entry))
         self._reader_counts = collections.Counter(
             itertools.chain(self._list_task_keys(output_keys), *input_keys.values())
         )
@@ -172,10 +179,8 @@ class _GraphConverter:
         return marker_paths
 
     def _list_task_keys(self, keys: Iterable[Hashable]) -> list[Hashable]:
-        source_keys = {self._source_keys[key] for key in keys}
-        task_keys = [key for key in source_keys if not isinstance(self._graph[key], DataNode)]
-        # Set order is random. Sorted, adjacent chunks become adjacent tasks, which share a worker.
-        return sorted(task_keys, key=str) if len(task_keys) > 1 else task_keys
+        source_keys = dict.fromkeys(map(self._source_keys.__getitem__, keys))
+        return [key for key in source_keys if not isinstance(self._graph[key], DataNode)]
 
     def _add_task(self, key: Hashable, input_keys: list[Hashable]) -> None:
         is_only_reader = len(input_keys) == 1 and self._reader_counts[input_keys[0]] == 1

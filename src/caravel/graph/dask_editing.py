@@ -151,6 +151,27 @@ def select_ancestors(
             ancestors[key] = graph[key]
 
 
+def list_dependencies(entry: GraphNode) -> list[Any]:
+    """Return them in an order that is equal in each process, since it selects the tasks' seeds."""
+    keys = entry.dependencies
+    if len(keys) < 2:
+        return list(keys)
+    # The key of a delayed call is a random string.
+    if isinstance(entry, Task) and not entry.has_subgraph() and str in map(type, keys):
+        return list(_iterate_references(entry))
+    return sorted(keys, key=str)  # Adjacent chunks become adjacent tasks, which share a worker.
+
+
+def _iterate_references(task: Task) -> Iterator[Any]:
+    for item in (*task.args, *task.kwargs.values()):
+        if isinstance(item, TaskRef):
+            yield item.key
+        elif isinstance(item, Task) and not item.has_subgraph():
+            yield from _iterate_references(item)
+        elif isinstance(item, GraphNode):
+            yield from sorted(item.dependencies, key=str)
+
+
 def _remove_identity(entry: GraphNode) -> GraphNode:
     """`delayed` wraps each task and literal of a collection that it receives in this function."""
     while isinstance(entry, Task) and entry.func is ProhibitReuse._identity:
