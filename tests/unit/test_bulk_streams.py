@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import socket
 from unittest.mock import Mock
 
 import pytest
@@ -172,3 +173,22 @@ async def test_secret_of_a_user_opens_no_stream(tmp_path):
         reference = await holder.add_output(0, KIB)
         assert await reader.start_fetch([reference]) == ([reference], None)
         assert holder.counters.sent_bytes == 0
+
+
+@run_in_event_loop
+async def test_unanswered_connection_attempt_is_repeated_and_closed(tmp_path, monkeypatch):
+    def connect_socket(peer_socket, address):
+        attempts.append(peer_socket)
+        connect_normally(peer_socket, full_server.getsockname() if len(attempts) < 3 else address)
+
+    attempts, connect_normally = [], socket.socket.connect
+    # Linux drops each SYN for a listening socket whose queue is full.
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as full_server,
+        socket.create_connection(full_server.getsockname()),
+    ):
+        async with start_nodes(tmp_path, 2) as (holder, reader):
+            monkeypatch.setattr(socket.socket, "connect", connect_socket)
+            await reader.fetch_and_verify([await holder.add_output(0, KIB)])
+            assert reader.counters.opened_connections == 1
+            assert [item.fileno() for item in attempts[:2]] == [-1, -1]

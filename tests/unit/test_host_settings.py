@@ -57,7 +57,9 @@ async def test_listen_backlog_is_the_kernel_limit(monkeypatch):
     monkeypatch.setattr(socket, "SOMAXCONN", 64)
     with contextlib.closing(Listener(create_node_credentials())) as listener:
         await listener.start("127.0.0.1:0")
-        tcp_info = listener.acceptor._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
+        tcp_info = listener.acceptor.server_socket.getsockopt(
+            socket.IPPROTO_TCP, socket.TCP_INFO, 32
+        )
     (backlog,) = struct.unpack_from("I", tcp_info, 28)  # `tcpi_sacked` of a listening socket.
     with open("/proc/sys/net/core/somaxconn") as file:
         assert backlog == min(int(file.read()), 65_535)

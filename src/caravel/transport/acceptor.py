@@ -35,7 +35,7 @@ class Acceptor:
         """With a `context`, each peer uses either TLS or, with `cluster_secret`, Noise."""
         self._cluster_secret = cluster_secret
         self.on_socket: Callable[[socket.socket], None] = self.serve_socket
-        self._socket = server_socket
+        self.server_socket = server_socket
         self._protocol_factory = protocol_factory
         self._context = context
         self._loop = asyncio.get_running_loop()
@@ -51,21 +51,21 @@ class Acceptor:
         for task in self._tasks:
             # Deferred until the task has started, and so has a transport that closes its socket.
             self._loop.call_soon(task.cancel)
-        self._loop.remove_reader(self._socket.fileno())
-        self._socket.close()
+        self._loop.remove_reader(self.server_socket.fileno())
+        self.server_socket.close()
 
     def _resume_accepting(self) -> None:
-        self._loop.add_reader(self._socket.fileno(), self._accept_batch)
+        self._loop.add_reader(self.server_socket.fileno(), self._accept_batch)
 
     def _accept_batch(self) -> None:
         for _ in range(ACCEPT_BATCH_SIZE):
             try:
-                peer_socket, _ = self._socket.accept()
+                peer_socket, _ = self.server_socket.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:  # Typically the descriptor limit. The socket stays readable.
                 logger.warning("cannot accept a connection: %s; check `ulimit -Hn`", error)
-                self._loop.remove_reader(self._socket.fileno())
+                self._loop.remove_reader(self.server_socket.fileno())
                 self._resume_timer = self._loop.call_later(_ERROR_PAUSE_S, self._resume_accepting)
                 return
             self.on_socket(peer_socket)

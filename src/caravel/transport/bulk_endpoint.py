@@ -6,7 +6,6 @@ incarnation, which accepts only increasing connection numbers from each initiato
 """
 
 import asyncio
-import contextlib
 import logging
 import socket
 from collections.abc import Callable
@@ -15,6 +14,7 @@ import msgspec
 
 from caravel.protocol.transfer_limits import MAX_REMEMBERED_INITIATOR_COUNT
 from caravel.transport.addresses import split_address
+from caravel.transport.bulk_connector import BulkConnector
 from caravel.transport.bulk_stream import (
     LENGTH_SIZE,
     BulkContext,
@@ -22,7 +22,7 @@ from caravel.transport.bulk_stream import (
     BulkStream,
     add_length_prefix,
 )
-from caravel.transport.congestion import select_reno
+from caravel.transport.congestion import configure_node_socket
 from caravel.transport.handshake import PROTOCOL_VERSION
 from caravel.transport.listener import Listener
 from caravel.transport.noise import NOISE_ERRORS, HandshakeState
@@ -35,11 +35,6 @@ _HEAD_SIZE = len(PREFIX) + LENGTH_SIZE
 _decode_hello = msgspec.msgpack.Decoder(tuple[str, int, bytes]).decode
 
 
-def _configure_socket(peer_socket: socket.socket) -> None:
-    peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    select_reno(peer_socket)
-
-
 class BulkEndpoint:
     """`create_handler` receives each accepted stream and the ID of its initiator."""
 
@@ -49,6 +44,8 @@ class BulkEndpoint:
         self.context = BulkContext(listener.credentials, node_id)
         assert listener.acceptor is not None, "the listener has not started"
         self.acceptor = listener.acceptor
+        self.acceptor.server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        configure_node_socket(self.acceptor.server_socket)
         self.pending_handshakes = listener.pending_handshakes
         self._connection_count = 0
         self._last_connection_numbers: dict[str, int] = {}  # Least recent initiator first.
@@ -75,7 +72,7 @@ class BulkEndpoint:
             self._lookups.add(lookup)
             lookup.add_done_callback(self._lookups.discard)
         else:
-            _connect_socket(stream, family, (host, port), hello)
+            BulkConnector(stream, family, (host, port), hello).start_attempt()
         return stream
 
     def accept_stream(self, peer_socket: socket.socket, message: bytes) -> None:
@@ -88,7 +85,6 @@ class BulkEndpoint:
         if not numbers.pop(initiator_id, 0) and len(numbers) >= MAX_REMEMBERED_INITIATOR_COUNT:
             del numbers[next(iter(numbers))]
         numbers[initiator_id] = connection_number
-        _configure_socket(peer_socket)
         stream = BulkStream(context, handshake)
         stream.answer_handshake()
         stream.attach_socket(peer_socket)
@@ -108,23 +104,7 @@ async def _connect_by_name(
     except OSError as error:
         stream.report_failure(error)
     else:
-        if not stream.is_closed:
-            _connect_socket(stream, family, entries[0][4], hello)
-
-
-def _connect_socket(
-    stream: BulkStream, family: int, socket_address: tuple[object, ...], hello: bytes
-) -> None:
-    try:
-        peer_socket = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        stream.attach_socket(peer_socket)
-        _configure_socket(peer_socket)
-        with contextlib.suppress(BlockingIOError):
-            peer_socket.connect(socket_address)
-    except OSError as error:
-        stream.report_failure_later(error)
-    else:
-        stream.write_data(hello)  # It is queued while TCP's handshake lasts.
+        BulkConnector(stream, family, entries[0][4], hello).start_attempt()
 
 
 class _HelloReader:

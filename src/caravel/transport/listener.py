@@ -17,7 +17,7 @@ from caravel.transport.addresses import (
     select_listen_address,
     split_address,
 )
-from caravel.transport.congestion import select_congestion_control
+from caravel.transport.congestion import enlarge_receive_buffer, select_congestion_control
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials, Principal, derive_secret, require_node_role
 from caravel.transport.handshake import PROOF_SIZE, Status
@@ -67,6 +67,7 @@ class Listener:
         # Accepted sockets inherit this, which releases those of peers that lost power.
         server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
+        enlarge_receive_buffer(server_socket)
         self.address = join_address(split_address(address)[0], server_socket.getsockname()[1])
         self.accept_connections(server_socket)
 
