@@ -1,84 +1,60 @@
-# The client's context
+# What of the client's process a task gets
 
-## Problem
+Four faults of 0.3.0 had one cause: the rule for each kind of process state was "whatever is easy to observe".
 
-In 0.2.1 a task ran in the worker's directory, time zone and environment, with default library options and
-whichever package versions that worker had. Of 38 small programs that computed something other than their direct
-call, 9 did so for this reason alone, and none raised an error. One run of 40 equal tasks returned both 2.0 and 4.0 on
-workers with pandas 2.2 and 3.1.
+## Variables
 
-The options below were compared by reasoning about programs. Only the chosen ones were built.
+**Problem.** Every variable that the process had set was sent. `load_dotenv()` thus put a password that no code named in every replica's log.
 
-## Which variables travel
-
-| Option | Why not |
+| Option | Result |
 |---|---|
-| All | Every run would store every token of the analyst's shell. |
-| Those that the client assigned or read while it ran | Misses `SCALE=5 python main.py` when only the task reads `SCALE`, which is the usual program. Test programs hide this, because they make the direct call first. |
-| Those named in the shipped code | Misses `load_dotenv()` and computed names. |
-| The union of the last two, and an error for the rest (chosen) | |
+| Send only what code reads or names | `AWS_ENDPOINT_URL` from a dotenv file, which only boto3 reads, is lost in silence: the task talks to the wrong server. |
+| Skip names that look like secrets | `DATABASE_URL` holds a password, and `AWS_SECRET_ACCESS_KEY` is needed. Not built. |
+| Add the prefixes of the packages that tasks use (chosen) | Both reproducers pass. A table can miss a variable, so a library's read of a withheld one is refused. |
 
-A missed name costs an error and never a default: the record holds each private name, and the
-executor's `os.environ` raises when user code asks for one. Libraries must not get that error, since `tempfile`
-asks for `TMPDIR` and `subprocess` for `PATH`, so the check looks at the calling frame.
+- pandas and xarray do not own `AWS_`, since nearly every task uses them. They get it only if the source has `s3://`.
+- Wrong guess: refusing a library's read only if the worker lacks the variable. The worker had its own `COLUMNS`, and the task used that in silence.
+  The refusal now depends on whether an import in the executor has set it.
+- The set of used packages grows for the life of the client, so that its runs share executors.
+- Native code and child processes cannot be refused. They see the worker's value.
 
-- Assignments can precede `import caravel`. They are found by comparison with the environment at process start.
-- `os.environ.copy()` looks up every name, so one `subprocess` call would have shipped everything. A lookup whose key
-  is the very string object that an iteration produced does not count.
-- rasterio copies `AWS_*` variables into its `Env`, which would have leaked them as library options.
-- `from os import environ` makes the whole environment a global of the function. It now pickles by reference.
+## Resources
 
-A task's copy of `os.environ` first had the worker's variables, so `dict(os.environ).get(name)` silently differed from the
-direct call. Refusing every copy would break `env={**os.environ, ...}`, and accepting a copy only if the task later starts a
-process would miss a task that does both. Now a copy has the client's names, which replaced their checksums in the record,
-with an object that raises in place of each private value. `Popen` and `os.exec*` turn such a copy back into the worker's environment.
+**Problem.** A worker used what its own import had opened, and compared a description. An open transaction gave 0 rows instead of 2.
 
-## Which modules are imported
+One table now has, for each type, a function that reads the settings from the live object and one that creates an object from them.
+The reader has three jobs: it builds the pickle, it detects a change between two binds, and it detects a task's change in the executor.
 
-All of `sys.modules` would add IPython, the debugger or pytest to every executor, and each lazy import inside
-a library would change the context and so start new executors. The record instead follows imports from the script through
-local modules. Globals alone miss `import hvplot.xarray`, which binds only `hvplot`, so import statements supply
-candidates, and `sys.modules` decides.
+- A proxy for every type would open nothing until its use. But `WarpedVRT(dataset)` and `Connection.backup` take no proxy. So types whose
+  creation has no effect are created at load, and a failure is raised only at use. Network connections, cloud clients and pools get the proxy.
+- A task that leaves a transaction open fails. The direct call's caller could commit it; here the writes would vanish.
+- Python exposes neither `detect_types` nor the read-only mode of a SQLite connection. A probe with a temporary converter would change a
+  registry that binds track, so both are read with ctypes.
+- A cursor that has run a query is rebuilt, and refuses to fetch. Refusing the cursor would fail every program that calls its function once directly.
+- boto3's ambient credentials are not sent, for the reason above.
+- A bug that the tests found: a connection that was both a global and a cursor's attribute was rebuilt twice, because two reductions had separate memo entries.
 
-## A missing working directory
+psycopg 2 and 3, httpx, DuckDB and seaborn are no test dependencies. They were checked once by hand, against PostgreSQL 15: 19 programs, each right or refused.
 
-Refusing the run would refuse every laptop. Staying in the worker's directory lets `glob` return nothing and puts
-files where nobody looks. A deleted directory breaks `os.getcwd`, which libraries call on import. The executor
-enters a directory of `/proc`, and refuses the relative paths of user code. A library's probes for its own optional files
-must still find nothing, so only its listings are refused. fsspec makes a pattern absolute and gives up after one `stat`, before it
-lists anything, so any access to that directory below a function named like `glob` or `walk` counts as a listing.
+## Configuration calls
 
-## Repeated top levels
+Native state cannot be observed, so `submit` reads the source. Matching names alone would refuse `shapely.set_precision(geometry)`,
+`botocore.config.Config(...)`, and a call after the `submit`. So a call counts only if:
 
-The first design kept what a shipped module's top level did to variables and options, as 0.2.1 does. That is wrong when the
-script changes the value again after the import. The context already holds the final state, so it wins.
+- its name resolves through the imports to an installed package that the tasks use;
+- its result is discarded, or its name starts with `set_`, `enable` or `register`;
+- a top level or a running function reaches it by calls, at or before the current line, without passing through a task or a setup function.
 
-## A context that grows
+Calls are followed by name, so one made through a variable or a callback is missed. Tracing the client would find those, but would slow all its code,
+and would start only when Caravel is imported.
 
-Each new function can name further variables and modules, so a first graph got one context, and one executor, per function.
-When a capture differs from the previous one only by such additions, and the process environment is unchanged, submission
-gives the earlier binds the later context. Comparing the two records alone would be wrong: a private variable may have
-changed between them.
+## Packages
 
-## Cost
+**Problem.** A package reinstalled under its old version number counted as unchanged, and `reuse=` returned 20 instead of 30.
 
-Every `bind` compares the live state with that of the previous capture. Wrapping each library's setters would be free when
-nothing changes, but misses `from numpy import seterr` and direct writes to a dict. Time of an unchanged
-`capture_context()` on an idle 32-core machine, in six runs, before NumPy and scikit-learn got faster probes:
+A version now carries a digest of the installer's `RECORD`, without scripts, metadata and bytecode, which differ between machines. Hashing the files
+themselves would read gigabytes at each worker's start. The records of 170 packages took 65 ms of CPU with a regular expression per line, which string
+tests then replaced.
 
-| Loaded | µs |
-|---|---|
-| The standard library | 4.9 to 5.5 |
-| And NumPy | 8.2 to 8.3 |
-| And pandas, xarray, Dask, rasterio, scikit-learn | 16.2 to 17.3 |
-
-On a loaded machine, reading NumPy's two context variables instead of its three getters cut its part from 5.6 to 0.7 µs, and
-comparing Matplotlib's values as a list cut 13.2 to 4.7 µs. With the whole stack loaded, 6,000 binds still spend
-most of 100 ms here. Each task pays a similar comparison, which replaces the patched setters of 0.2.1.
-
-## Package versions
-
-A check of major and minor versions on each worker would still mix 2.2.1 with 2.2.3 in one run, and `submit` could not
-report anything. So workers register their versions, and the leader pins the run. It takes the most common matching set rather
-than the client's exact one, so that one upgraded worker does not receive a whole run. Checking all indirect dependencies would
-refuse most laptops over certifi or tzdata, whose minor version is a month or a counter.
+The digest alone does not help if the workers were not reinstalled, or not restarted. So the client's digest must match too, but only for a pure-Python
+wheel of the same version: a laptop's native builds always differ.

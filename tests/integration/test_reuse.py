@@ -285,11 +285,14 @@ def test_nothing_is_reused_after_a_package_upgrade(client, monkeypatch):
 
 
 UNCHANGED_SOURCE = """
-import dataclasses, enum, numba, caravel
+import dataclasses, enum, numba, pydantic, caravel
 
 @dataclasses.dataclass(eq=False)
 class Settings:
     threshold: float = 0.5
+
+class Band(pydantic.BaseModel):
+    name: str = "red"
 
 class Mode(enum.Enum):
     FAST = 1
@@ -302,7 +305,7 @@ def scale_value(value):
 
 @caravel.task
 def read_settings(settings, mode=Mode.FAST):
-    return SETTINGS.threshold, settings is SETTINGS, len(BANDS), scale_value.__name__
+    return SETTINGS.threshold, settings is SETTINGS, Band().name in BANDS, scale_value.__name__
 
 def build():
     return read_settings.bind(SETTINGS)

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.context.distributions import list_required_packages
+from caravel.serialization.context.imported_modules import IMPORT_STATEMENT
 from caravel.serialization.context.listed_calls import is_listed_call
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.context.user_sources import (
@@ -64,7 +65,7 @@ def check_configuration_calls(
         and get_module_kind(package_name) is ModuleKind.INSTALLED
     }
     for source, call in _iterate_client_calls(sources, list_task_names()) if names else ():
-        if call.is_configuration and call.name in names:
+        if call.is_configuration and call.name in names and not _is_moved(call, source, sources):
             raise SerializationError(
                 f"{source.file_name}, line {call.line_number}: {call.name}(...) may change state "
                 f"of the package {call.name.partition('.')[0]!r} that cannot be sent to workers, "
@@ -75,10 +76,30 @@ def check_configuration_calls(
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def _list_unlisted_calls(source: UserSource) -> list[str]:
-    if not _CONFIGURATION_NAME.search(source.text):  # Most sources need no parsing.
+    if not source.is_cell and not _may_configure(source.text):
         return []
     calls = (call for scope in _list_scopes(source) for call in scope.calls)
     return [call.name for call in calls if call.is_configuration and not is_listed_call(call.name)]
+
+
+def _may_configure(text: str) -> bool:
+    """Most files need no parsing, which would delay the first submission of a large project."""
+    statements = " ".join(map(" ".join, IMPORT_STATEMENT.findall(text)))
+    imported_names = set(re.findall(r"\w+", statements))
+    dotted_names = set(re.findall(r"[\w.]+", text))
+    names = (name for name in dotted_names if name.partition(".")[0] in imported_names)
+    return any(map(_CONFIGURATION_NAME.search, names))
+
+
+def _is_moved(call: _Call, source: UserSource, sources: list[UserSource]) -> bool:
+    """A notebook's history keeps a cell whose call the user has since moved, as the error asks."""
+    return source.is_cell and any(
+        item.name == call.name
+        for cell in sources[sources.index(source) + 1 :]
+        for scope in (_list_scopes(cell) if cell.is_cell else ())
+        if scope.name in _collect_wrapped_names(cell.text)
+        for item in scope.calls
+    )
 
 
 def _iterate_client_calls(
@@ -151,7 +172,7 @@ def _get_last_name(node: ast.AST) -> str:
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def _list_scopes(source: UserSource) -> list[_Scope]:
     # The cells of a notebook share their imports, and a cell is read once, after earlier ones.
-    aliases = _cell_aliases if source.file_name.startswith("In[") else {}
+    aliases = _cell_aliases if source.is_cell else {}
     visitor = _CallVisitor(aliases, is_script=source.module_name in SCRIPT_NAMES)
     visitor.visit(parse_source(source.text))
     return visitor.scopes

@@ -14,7 +14,7 @@ from caravel.serialization.context.user_code import is_requested_by_user, is_use
 from caravel.serialization.context.user_sources import read_source
 from caravel.serialization.modules.locations import get_namespace
 
-_IMPORT_STATEMENT = re.compile(
+IMPORT_STATEMENT = re.compile(
     r"(?:^|[;:])[ \t]*(?:from[ \t]+([\w.]+)[ \t]+)?import[ \t]+(\([^)]*\)|[\w.,* \t]+)", re.M
 )
 _IMPORTED_NAME = re.compile(r"([\w.*]+)(?:\s+as\s+\w+)?")
@@ -85,7 +85,7 @@ class ImportedModules:
 
 def _parse_imported_names(source: str, package_name: str) -> Iterator[str]:
     """Yield candidates. Only those in `sys.modules` count, so a false match is harmless."""
-    for base_name, names in _IMPORT_STATEMENT.findall(source):
+    for base_name, names in IMPORT_STATEMENT.findall(source):
         relative_name = base_name.lstrip(".")
         if level := len(base_name) - len(relative_name):
             base_name = f"{package_name.rsplit('.', level - 1)[0]}.{relative_name}".rstrip(".")

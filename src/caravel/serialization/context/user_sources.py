@@ -18,6 +18,10 @@ class UserSource(NamedTuple):
     file_name: str
     text: str
 
+    @property
+    def is_cell(self) -> bool:
+        return self.file_name.startswith("In[")
+
 
 def iterate_user_sources() -> Iterator[UserSource]:
     for name in (*sorted(SCRIPT_NAMES), *list_local_modules()):

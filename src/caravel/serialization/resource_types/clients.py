@@ -93,6 +93,9 @@ def _iterate_handlers(node: Any, path: tuple[str, ...] = ()) -> Iterator[tuple[s
 def _read_aws_client(client: Any) -> Settings:
     meta = client.meta
     disable_signing = importlib.import_module("botocore.handlers").disable_signing
+    config_options = dict(meta.config._user_provided_options)
+    if config_options["user_agent"].startswith(("Boto3/", "Botocore/")):
+        del config_options["user_agent"]  # It describes this machine, in a random order.
     return {
         "session_options": _read_credentials(client._request_signer._credentials),
         "options": {
@@ -101,8 +104,8 @@ def _read_aws_client(client: Any) -> Settings:
             # A default endpoint depends on the bucket, so only an override is sent.
             "endpoint_url": client._ruleset_resolver._builtins["SDK::Endpoint"],
             "verify": client._endpoint.http_session._verify,
-            "config": meta.config,
         },
+        "config_options": config_options,
         "handlers": [
             (event, handler)
             for event, handler in _iterate_handlers(meta.events._emitter._handlers._root)
@@ -112,9 +115,14 @@ def _read_aws_client(client: Any) -> Settings:
 
 
 def _create_aws_client(
-    session_options: Settings, options: Settings, handlers: list[tuple[str, object]]
+    session_options: Settings,
+    options: Settings,
+    config_options: Settings,
+    handlers: list[tuple[str, object]],
 ) -> Any:
-    client = importlib.import_module("boto3").Session(**session_options).client(**options)
+    session = importlib.import_module("boto3").Session(**session_options)
+    config = importlib.import_module("botocore.config").Config(**config_options)
+    client = session.client(**options, config=config)
     for event, handler in handlers:
         client.meta.events.register(event, handler)
     return client
