@@ -20,11 +20,20 @@ class FakeConnection:
         self.on_message = self.on_close = lambda *_: None
         self._clock, self._network = clock, network
         self._decoder = get_decoder(message_type)
+        self._deferred_frames = []
         self._frames = deque()  # None ends the stream.
 
     def send(self, message):
-        if not self.is_closed:
-            self._send_frame(msgpack.encode(message))
+        self.defer_message(message)
+        self.flush()
+
+    def defer_message(self, message):
+        self._deferred_frames.append(msgpack.encode(message))
+
+    def flush(self):
+        frames, self._deferred_frames = self._deferred_frames, []
+        for frame in [] if self.is_closed else frames:
+            self._send_frame(frame)
 
     def close(self):
         if not self.is_closed:

@@ -60,6 +60,15 @@ def test_shards_without_owned_tasks_are_polled_in_turn(worker):
     assert sorted(index for tick in ticks for index in tick) == list(range(SHARD_COUNT))
 
 
+def test_shard_that_gets_commands_gets_heartbeats_only_with_them(worker):
+    heartbeat_count = 0
+    for _ in range(40):
+        worker.scheduler.adopt_outputs(worker.runs[0].run_id, [])
+        heartbeat_count += len(worker.answer_heartbeats())
+        assert 0 not in worker.run_tick()
+    assert 4 <= heartbeat_count <= 5
+
+
 def test_shard_of_a_long_task_gets_every_heartbeat(worker):
     worker.scheduler.state.task_counts[SHARD_COUNT - 1] = 1
     assert all(SHARD_COUNT - 1 in worker.run_tick() for _ in range(20))

@@ -117,6 +117,20 @@ def test_messages_arrive_in_order_and_close_fires_once(credentials, run_loop):
     run_with_server(check_echo, credentials, run_loop)
 
 
+def test_deferred_message_shares_the_next_write():
+    async def send_messages(server):
+        connection, events = await server.connect()
+        await server.assert_serving()
+        connection.defer_message(b"first")
+        await server.assert_serving()
+        assert not events
+        connection.send(b"second")
+        await wait_until_async(lambda: events == [b"first", b"second"])
+        assert connection.traffic.write_count == 1
+
+    run_with_server(send_messages)
+
+
 def test_wrong_secret_is_refused(credentials):
     async def check_refusal(server):
         with pytest.raises(AuthenticationError, match="secret does not match"):

@@ -26,8 +26,6 @@ MIN_CONNECT_TIMEOUT_S = 0.7
 MAX_CONNECT_TIMEOUT_S = 5.0
 MIN_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 0.3
-# Exchanges further apart rarely have a second message, and deferring a write costs a callback.
-MAX_COALESCED_INTERVAL_S = 0.02
 
 _random = random.SystemRandom()  # The global generator belongs to the client's program.
 
@@ -63,7 +61,7 @@ class LeaderLink:
         self._connection: Connection | None = None
         self._task: asyncio.Task[None] | None = None  # Connects, or searches for the leader.
         self._standbys: dict[str, StandbyConnection] = {}
-        self._renewed_at = self._exchange_started_at = 0.0
+        self._renewed_at = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
         self._silent_since: float | None = None
         self._attempt_count = 0  # Since a leader last answered.
@@ -86,14 +84,11 @@ class LeaderLink:
         """Send `message`, or drop it while disconnected."""
         if self._connection is None:
             return
-        expects_more = True
         if expects_reply and self._silent_since is None:
-            now = self._silent_since = time.monotonic()
-            expects_more = now - self._exchange_started_at < MAX_COALESCED_INTERVAL_S
-            self._exchange_started_at = now
+            self._silent_since = time.monotonic()
             if self._silence_timer is None and not self._is_polled:
                 self._schedule_silence_check(SEARCH_AFTER_SILENCE_S)
-        self._connection.send(message, expects_more)
+        self._connection.send(message)
 
     def poll_silence(self) -> None:
         if self._silence_timer is None and self._measure_silence_s() > MIN_SWITCH_SILENCE_S:

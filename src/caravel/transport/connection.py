@@ -67,6 +67,7 @@ class Connection(asyncio.Protocol):
         self._encoder = FrameEncoder()
         self._decoder = FrameDecoder(message_type)
         self._unsent_proof = unsent_proof
+        self._is_flush_scheduled = False
         self._writing_resumed: asyncio.Event | None = None
         self._tls_backlog: deque[memoryview] | None = None  # Not empty only while paused.
         self._tls_backlog_size = 0
@@ -81,22 +82,27 @@ class Connection(asyncio.Protocol):
 
     def send(self, message: Any, expects_more: bool = True) -> None:
         """Encode `message`. With `expects_more`, defer the write to the end of the iteration."""
+        self.defer_message(message)
+        if not expects_more:
+            self.flush()
+        elif not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._loop.call_soon(self.flush)
+
+    def defer_message(self, message: Any) -> None:
+        """Encode `message`, and write it with the next `send` or `flush`."""
         if self.is_closed:
             return
-        encoder = self._encoder
         try:
-            frame_size = encoder.add_message(message)
+            if self._encoder.add_message(message) >= BATCH_SIZE:
+                self.flush()
         except FrameError:
             logger.exception("closing the connection to %s", self._describe_peer())
             self.close()
-            return
-        if frame_size >= BATCH_SIZE or not expects_more:
-            self.flush()
-        elif encoder.message_count == 1:
-            self._loop.call_soon(self.flush)
 
     def flush(self) -> None:
         """Write the queued messages without waiting for the end of the loop iteration."""
+        self._is_flush_scheduled = False
         data: bytes | bytearray = b""
         if message_count := self._encoder.message_count:
             self.traffic.write_count += 1

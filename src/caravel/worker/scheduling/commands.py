@@ -27,6 +27,7 @@ class CommandSender:
         self.generate_request_id = itertools.count().__next__
         self.pending: dict[int, _PendingCommand] = {}
         self.last_send_times: defaultdict[int, float] = defaultdict(float)
+        self.on_send: Callable[[int, float], None] = lambda shard_index, now: None
         self._loads = loads
         self._host = host
 
@@ -39,6 +40,7 @@ class CommandSender:
         now = self.last_send_times[shard_index] = self._host.get_time()
         self._loads.refresh_report(shard_index, now)
         self._host.send_to_store(shard_index, command)
+        self.on_send(shard_index, now)
 
     def handle_result(self, result: CommandResult) -> None:
         if (pending := self.pending.pop(result.request_id, None)) and pending.handler:

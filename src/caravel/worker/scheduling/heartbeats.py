@@ -34,6 +34,7 @@ OUTPUT_AUDIT_INTERVAL_S = 2.0
 @dataclass(slots=True)
 class _ShardState:
     last_sent_at: float = -math.inf
+    due_at: float = math.inf  # From then on, the next command carries a heartbeat.
     is_new_connection: bool = True
     is_awaiting_reply: bool = False
     can_confirm_drain: bool = False  # By the reply to the last heartbeat.
@@ -62,6 +63,7 @@ class HeartbeatExchange:
         self._shards: dict[int, _ShardState] = {}
         self._resumed_at = -math.inf
         self._is_starved = False
+        commands.on_send = self._append_due_heartbeat
 
     def is_drained(self) -> bool:
         runs_by_shard = self._state.runs_by_shard
@@ -93,38 +95,45 @@ class HeartbeatExchange:
             state.queue.task_count
             or self._runner.get_memory_size() > NEGLIGIBLE_MEMORY_SHARE * state.memory_limit
         )
-        poll_count = POLLED_SHARD_COUNT
-        for index in sorted(self._shards, key=lambda index: self._shards[index].last_sent_at):
-            shard = self._shards[index]
-            age_s = now - shard.last_sent_at
+        # A worker's polls do not grow with the number of shards, and leaders allow for that.
+        active_shard_count = sum(map(bool, state.runs_by_shard.values()))
+        skipped_tick_count = max(active_shard_count - 1, 0) // POLLED_SHARD_COUNT
+        poll_age_s = RECENT_COMMAND_AGE_S + skipped_tick_count * HEARTBEAT_INTERVAL_S
+        due_age_s = poll_age_s if needs_reply else max(poll_age_s, BUSY_HEARTBEAT_INTERVAL_S)
+        for index, shard in self._shards.items():
+            age_s, shard.due_at = now - shard.last_sent_at, shard.last_sent_at + due_age_s
             if shard.is_awaiting_reply and age_s > MAX_LATENESS_S:
                 state.set_shard_suspended(index, True)
-            is_silent = now - self._commands.last_send_times[index] >= RECENT_COMMAND_AGE_S
-            is_polled = bool(poll_count and state.runs_by_shard[index]) and bool(
-                not shard.is_awaiting_reply
-                and (is_silent or needs_reply or age_s >= BUSY_HEARTBEAT_INTERVAL_S)
-            )
-            poll_count -= is_polled
+            silence_s = min(now - self._commands.last_send_times[index], age_s)
             if (
-                is_polled
-                or ((is_silent or self._is_starved) and state.task_counts[index])
+                (silence_s >= poll_age_s and state.runs_by_shard[index])
+                or (
+                    (silence_s >= RECENT_COMMAND_AGE_S or self._is_starved)
+                    and state.task_counts[index]
+                )
                 or state.is_draining
                 or age_s > IDLE_HEARTBEAT_INTERVAL_S
                 or (shard.has_stale_report and not state.runs)
             ):
                 self.send_heartbeat(index)
 
-    def send_heartbeat(self, shard_index: int) -> None:
+    def _append_due_heartbeat(self, shard_index: int, now: float) -> None:
+        """A heartbeat that follows a command shares its packet, and so does the reply."""
+        if (shard := self._shards.get(shard_index)) and now >= shard.due_at:
+            self.send_heartbeat(shard_index, includes_load=False)
+
+    def send_heartbeat(self, shard_index: int, includes_load: bool = True) -> None:
         state, shard = self._state, self._shards[shard_index]
         if shard.is_awaiting_reply:  # A second request would only slow a slow leader further.
             return
         shard.last_sent_at, shard.has_stale_report = self._host.get_time(), False
-        shard.is_awaiting_reply = True
+        shard.is_awaiting_reply, shard.due_at = True, math.inf
         # The reply can overtake a pending command, and so omit the outputs that it adopts.
         shard.can_confirm_drain = state.is_draining and not self._commands.pending
         is_complete = shard.is_new_connection or state.is_draining
         runs = self._select_runs(shard_index, is_complete)
-        self._loads.send_load(shard_index)
+        if includes_load:
+            self._loads.send_load(shard_index)
         heartbeat = Heartbeat(
             [run.run_id for run in runs],
             busy_slot_count=state.slot_count - state.free_slot_count,
