@@ -13,8 +13,15 @@ from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.import_graph import list_import_closure
-from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace, list_local_modules
-from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.locations import (
+    SCRIPT_NAMES,
+    USER_KINDS,
+    get_module_kind,
+    get_namespace,
+    get_registered_name,
+    list_local_modules,
+)
+from caravel.serialization.modules.setup_registry import get_members, setups
 from caravel.serialization.modules.sources import get_source
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
 from caravel.serialization.task_state.capture import FunctionCapture
@@ -75,6 +82,7 @@ def _call_and_record(
     # Executors repeat the call, so they need the values from before it.
     capture = FunctionCapture(function, (), imports_modules=False)
     previous_globals, previous_modules = _read_globals(), set(list_local_modules())
+    previous_members = _read_members(capture.collector)
     function()
     module_names += [name for name in list_local_modules() if name not in previous_modules]
     setups.module_names.update(module_names)
@@ -87,6 +95,11 @@ def _call_and_record(
             or (key[0] == body.__module__ and key[1] in code_paths.stored_globals)
         )
     } | _find_unpicklable_globals(module_names)
+    assigned_names |= {
+        key: False
+        for key, value in _read_members(capture.collector).items()
+        if previous_members.get(key, ABSENT) is not value and find_pickling_error(value)
+    }
     setups.record_values(assigned_names)
     setups.code_paths.update(capture.collector.code_paths)
     setups.callback_roots[body] = _list_callback_roots(capture.collector)
@@ -128,6 +141,18 @@ def _read_globals(module_names: Iterable[str] | None = None) -> dict[GlobalName,
         for module_name in names
         for name, value in list(get_namespace(sys.modules.get(module_name)).items())
         if not (name.startswith("__") or issubclass(type(value), types.ModuleType))
+    }
+
+
+def _read_members(collector: StateCollector) -> dict[GlobalName, object]:
+    """Return the attributes and items of the globals that the function can reach."""
+    return {
+        (namespace["__name__"], f"{name}.{key}"): item
+        for namespace, name in collector.lookups
+        if get_module_kind(get_registered_name(namespace)) in USER_KINDS
+        and not (name.startswith("__") or get_namespace(value := namespace.get(name)))
+        for key, item in get_members(value).items()
+        if type(key) is str and "." not in key
     }
 
 

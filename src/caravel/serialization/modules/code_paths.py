@@ -32,7 +32,9 @@ _IMPORT_FUNCTION_NAMES = frozenset(
     {"import_module", "__import__", "resolve_name", "entry_points", "find_spec", "import_string"}
 )
 # Their argument is not a module's name, or the code that they run may import any module.
-_LOADING_FUNCTION_NAMES = frozenset({"exec_module", "locate", "run_module", "run_path"})
+_LOADING_FUNCTION_NAMES = frozenset(
+    {"exec_module", "getmodule", "locate", "run_module", "run_path"}
+)
 _COMPREHENSION_NAMES = frozenset({"<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"})
 # These, and formulas such as "y ~ np.log(x)", read their caller's globals by the names in a string.
 _EVALUATING_FUNCTION_NAMES = frozenset({"eval", "evaluate", "sql"})
@@ -76,6 +78,8 @@ class CodePaths:
                 not self.names.isdisjoint(_EVALUATING_FUNCTION_NAMES) or {"~", "("} <= set(constant)
             ):
                 self.quoted_names |= dict.fromkeys(IDENTIFIER.findall(constant))
+            if type(constant) is tuple and "allow_pickle" in map(str, constant):
+                self.names.add("allow_pickle")  # The name of a keyword argument.
             if type(constant) is str and constant.partition("://")[0] == "memory":
                 self.names.add("memory://")
             if type(constant) is str and "patch" in self.names and _DOTTED_NAME.fullmatch(constant):

@@ -1,11 +1,22 @@
 """The setup functions of this process, and the globals that they have assigned."""
 
+import contextlib
 import sys
 import types
+from collections.abc import Mapping
+from typing import Any
 
 from caravel.serialization.modules.code_paths import CodePaths, GlobalPath
-from caravel.serialization.modules.locations import get_namespace
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
+
+
+def get_members(value: Any) -> Mapping[Any, object]:
+    """Return the items of a dict, or else the attributes, without running the user's code."""
+    if issubclass(type(value), dict):
+        return dict(dict.items(value))
+    with contextlib.suppress(AttributeError, TypeError):
+        return object.__getattribute__(value, "__dict__")  # type: ignore[no-any-return]
+    return {}
 
 
 class SetupRegistry:
@@ -20,27 +31,33 @@ class SetupRegistry:
         self.callback_roots: dict[object, list[GlobalPath | type | str]] = {}
         self.module_names: set[str] = set()  # The local modules whose top level executors run.
         self.called_names: set[GlobalName] = set()  # Of the functions, if an executor's import did.
-        self._values: dict[GlobalName, object] = {}
+        self.values: dict[GlobalName, object] = {}
         # By `id`, the values that cannot be pickled. Each entry keeps that `id` in use.
         self._unpicklable_values: dict[int, tuple[GlobalName, object]] = {}
 
     def record_values(self, assigned_names: dict[GlobalName, bool]) -> None:
-        """`assigned_names` says of each global whether its value can be pickled."""
+        """`assigned_names` says of each value whether it can be pickled.
+
+        A name with dots, such as "state.connection", selects an attribute or item of a global.
+        """
         self.version += 1
         for key, is_picklable in assigned_names.items():
-            value = self._values[key] = get_namespace(sys.modules.get(key[0])).get(key[1])
+            value: object = sys.modules.get(key[0])
+            for name in key[1].split("."):
+                value = get_members(value).get(name)
+            self.values[key] = value
             if not is_picklable:
                 self._unpicklable_values[id(value)] = key, value
 
     def get_key(self, value: object, binding: GlobalName | None = None) -> GlobalName | None:
         """Return the global in which each executor has its own equivalent of `value`, if any."""
-        if binding in self._values and self._values[binding] is value:
+        if binding in self.values and self.values[binding] is value:
             return binding
         entry = self._unpicklable_values.get(id(value))
         return entry and entry[0]
 
     def list_value_ids(self) -> list[int]:
-        return list(map(id, self._values.values()))
+        return list(map(id, self.values.values()))
 
 
 setups = SetupRegistry()

@@ -24,6 +24,8 @@ _STATE_NAMES = frozenset({"argv", "chdir", "environ", "load_dotenv", "putenv", "
 def import_task_modules(function: Any) -> None:
     while type(function) in (functools.partial, types.MethodType):
         function = function.func if type(function) is functools.partial else function.__func__
+    if get_module_kind(type(function).__module__) in USER_KINDS:
+        function = type(function).__call__
     if type(function) is types.FunctionType:
         function = inspect.unwrap(function)
     if type(function) is types.FunctionType and get_module_kind(function.__module__) in USER_KINDS:

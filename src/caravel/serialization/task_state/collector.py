@@ -65,7 +65,7 @@ from caravel.serialization.task_state.live_state import (
     read_value,
     remove_other_names,
     resolve_namespace,
-    resolve_original,
+    resolve_setup_value,
 )
 from caravel.serialization.task_state.references import (
     ReferenceCollector,
@@ -259,6 +259,8 @@ class StateCollector(ReferenceCollector):
         items: list[object] = []
         if not code_paths.names.isdisjoint(("parse_args", "parse_known_args")):
             items += self._read_global(vars(sys), "argv")
+        if not code_paths.names.isdisjoint(("Unpickler", "allow_pickle", "read_pickle")):
+            self._add_user_classes()
         for name in code_paths.imported_names:
             self._add_root(name)
         for path, is_value in code_paths.paths.items():
@@ -354,15 +356,18 @@ class StateCollector(ReferenceCollector):
         return [Call(installed_changes.assign_attribute, target, value)]
 
     def _check_library_function(self, value: Any) -> None:
-        # A file that a task unpickles may hold instances of any of the user's classes.
         is_function = type(value) in (types.FunctionType, types.BuiltinFunctionType)
         if is_function and _UNPICKLING_FUNCTION.fullmatch(f"{value.__module__}:{value.__name__}"):
-            self._optional_roots += [
-                GlobalPath(module_name, (name,))
-                for module_name in ("__main__", *list_local_modules())
-                for name, item in resolve_namespace(module_name).items()
-                if issubclass(type(item), type) and item.__module__ == module_name
-            ]
+            self._add_user_classes()
+
+    def _add_user_classes(self) -> None:
+        """A file that a task unpickles may hold instances of any of the user's classes."""
+        self._optional_roots += [
+            GlobalPath(module_name, (name,))
+            for module_name in ("__main__", *list_local_modules())
+            for name, item in resolve_namespace(module_name).items()
+            if issubclass(type(item), type) and item.__module__ == module_name
+        ]
 
     def _read_namespace(self, namespace: dict[str, Any]) -> list[object]:
         self.namespaces.append(namespace)
@@ -404,7 +409,7 @@ class StateCollector(ReferenceCollector):
 
     def _refer_to_setup_value(self, key: tuple[str, str]) -> Call:
         self._add_root(key[0])
-        return Call(resolve_original, *key)
+        return Call(resolve_setup_value, *key)
 
     def _add_value(self, owner_name: str | None, name: str, value: object) -> None:
         self.values.append(value)
@@ -511,7 +516,10 @@ class StateCollector(ReferenceCollector):
             self._pending_items += self._read_own_name(cls)
             self._add_annotation_names(cls)
         else:
-            for root in (cls.__module__, *cls.__bases__, type(cls)):
+            user_classes = [
+                item for item in (*cls.__bases__, type(cls)) if _is_user_root(item.__module__)
+            ]
+            for root in (cls.__module__, *user_classes):
                 self._add_root(root)  # type: ignore[arg-type]
             self._read_class_body(cls)
             defaults = class_state.collect_defaults(cls, attributes)

@@ -33,6 +33,7 @@ _REGISTRY_PATHS: dict[str, Sequence[str]] = {
         "yaml", f"{_LOADERS} {_DUMPERS}", "yaml_implicit_resolvers"
     ),
     **dict.fromkeys(("basicConfig", "dictConfig", "fileConfig", "setLevel"), _LOGGING_LEVELS),
+    "addLevelName": [f"logging:{name}.{ANY_ITEM}" for name in ("_levelToName", "_nameToLevel")],
     "add_type": ["mimetypes:_db", "mimetypes:types_map", "mimetypes:inited"],
     "install_opener": ["urllib.request:_opener"],
     "memory://": [f"{__name__}:process_settings.memory_files"],

@@ -14,6 +14,7 @@ from typing import Any
 
 from caravel.serialization.classes import is_copied_class
 from caravel.serialization.modules.locations import get_namespace
+from caravel.serialization.modules.setup_registry import setups
 
 
 class ABSENT:
@@ -149,6 +150,12 @@ def resolve_original(module_name: str, name: str) -> object:
     """Return a global as it is without the client's assignment."""
     original = get_active_state().get_original(resolve_namespace(module_name), name)
     return replaced_functions.get((module_name, name), original)
+
+
+def resolve_setup_value(module_name: str, name: str) -> object:
+    """Return what a setup function, or else its import of that module, has created here."""
+    value = setups.values.get((module_name, name), ABSENT)
+    return resolve_original(module_name, name) if value is ABSENT else value
 
 
 def resolve_instance(index: int) -> object:
