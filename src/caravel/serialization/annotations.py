@@ -1,5 +1,6 @@
 """Reducers for type annotations, which Python evaluates lazily since 3.12 and 3.14."""
 
+import functools
 import sys
 import types
 import typing
@@ -8,6 +9,9 @@ from typing import Any
 
 if sys.version_info >= (3, 14):
     import annotationlib
+
+TYPE_PARAMETER_CLASSES = typing.TypeVar, typing.ParamSpec, typing.TypeVarTuple
+_TYPE_PARAMETER_OPTIONS = "bound", "covariant", "contravariant"
 
 
 def get_annotations(definition: Any) -> dict[str, Any]:
@@ -61,6 +65,14 @@ def create_type_alias(name: str, module_name: str, parameters: list[str], holder
 def set_alias_value(alias: object, state: tuple[list[Any], Any]) -> None:
     holder, value = state
     holder.append(value)
+
+
+def reduce_type_parameter(value: Any) -> Any:
+    """Pickle would name it, and cloudpickle would add a random ID."""
+    options = {name: getattr(value, f"__{name}__", None) for name in _TYPE_PARAMETER_OPTIONS}
+    cls: Any = type(value)
+    constructor = functools.partial(cls, **{k: v for k, v in options.items() if v})
+    return constructor, (value.__name__, *getattr(value, "__constraints__", ()))
 
 
 def _reduce_forward_reference(reference: Any) -> Any:

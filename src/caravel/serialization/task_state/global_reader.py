@@ -1,0 +1,352 @@
+"""Finds the globals and modules that code can reach, and returns their assignments."""
+
+import collections
+import functools
+import importlib
+import itertools
+import pkgutil
+import re
+import sys
+import types
+import typing
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from caravel.serialization.annotations import get_annotations
+from caravel.serialization.modules.code_paths import (
+    ANY_ITEM,
+    ANY_MODULE,
+    IDENTIFIER,
+    CodePaths,
+    GlobalPath,
+    scan_function,
+)
+from caravel.serialization.modules.import_graph import list_unimported_modules
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    ModuleKind,
+    get_module_kind,
+    get_module_replacement,
+    get_namespace,
+    get_registered_name,
+    list_local_modules,
+)
+from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.sources import ModuleSource, get_source
+from caravel.serialization.reducers import (
+    get_global_name,
+    is_installed,
+)
+from caravel.serialization.task_state import class_state, installed_changes
+from caravel.serialization.task_state.live_state import (
+    ABSENT,
+    assign_global,
+    get_class_namespace,
+    read_value,
+    remove_other_names,
+    resolve_namespace,
+    resolve_setup_value,
+)
+from caravel.serialization.task_state.references import (
+    ReferenceCollector,
+    Root,
+)
+from caravel.serialization.task_state.resource_search import (
+    ResourceSearch,
+    find_pickling_error,
+    require_portable_type,
+)
+from caravel.serialization.task_state.resources import (
+    resolve_optional_import,
+)
+from caravel.serialization.task_state.state_reducers import (
+    Call,
+)
+
+# The import system, `warnings`, pytest and IPython bind these.
+_SYSTEM_NAME = re.compile(
+    r"__(\w*annotat\w+|builtins?|cached|loader|name|package|path|spec|warningregistry)__"
+    r"|@.*|_+|_i*\d*|_[iod]h|In|Out|exit|quit|get_ipython"
+)
+_UNPICKLING_FUNCTION = re.compile(r"(_pickle|dill|joblib|torch)[\w.]*:loads?|hydra.*:instantiate")
+
+
+def is_user_root(root: Root) -> bool:
+    name = root.module_name if isinstance(root, GlobalPath) else root
+    return isinstance(name, type) or root == ANY_MODULE or get_module_kind(name) in USER_KINDS
+
+
+class GlobalReader(ReferenceCollector):
+    def __init__(self, other_roots: Iterable[Root], search: ResourceSearch | None) -> None:
+        """With `search`, the objects that cannot be pickled are replaced."""
+        super().__init__()
+        self.values: list[object] = []  # With `lookups` and `namespaces`, all that was read.
+        self.namespaces: list[dict[str, Any]] = []
+        self.fingerprints: list[Callable[[], object]] = []  # They read all other state.
+        self.output_roots: dict[Root, None] = {}  # The code that the function may return.
+        self.sources: dict[str, ModuleSource] = {}
+        self.unimported_names: dict[str, None] = {}  # Local modules that a call may import.
+        self.module_names: dict[str, None] = {}  # The modules that it uses, of any kind.
+        self.submodule_names: dict[str, None] = {}  # See `StoredFunction`.
+        self.code_paths: dict[CodePaths, None] = {}
+        self._search = search
+        self._pending_roots = collections.deque[Root]()
+        self._pending_items: list[object] = []
+        self._optional_roots = list(other_roots)
+        self.output_roots |= dict.fromkeys(filter(is_user_root, self._optional_roots))
+        self._assigned_names: set[tuple[int, str]] = set()
+        self._namespace_references: dict[int, Call] = {}
+        self._called_ids: set[int] = set()
+
+    def _add_root(self, root: Root) -> None:
+        if root not in self.roots:
+            self.roots[root] = None
+            self._pending_roots.append(root)
+
+    def _list_subclasses(self) -> list[type]:
+        if not any("__subclasses__" in item.names for item in self.code_paths):
+            return []
+        classes = [root for root in self.output_roots if isinstance(root, type)]
+        return list(itertools.chain.from_iterable(map(type.__subclasses__, classes)))
+
+    def _add_module(self, name: str) -> None:
+        if name in self.module_names:
+            return
+        self.module_names[name] = None
+        if (replacement := get_module_replacement(name)) is not None:
+            self.values.append(replacement)
+            modules = Call(pkgutil.resolve_name, "sys:modules")
+            self._pending_items.append(Call(assign_global, modules, name, replacement))
+            self.lookups.append((sys.modules, name))
+            return
+        if (module := sys.modules.get(name)) is None:
+            self.unimported_names |= dict.fromkeys(list_unimported_modules(name))
+        elif get_module_kind(name) is ModuleKind.LOCAL and (source := get_source(name)):
+            self.sources[name] = source
+            self.lookups += (sys.modules, name), (get_namespace(module), "__spec__")
+            if type(module) is not types.ModuleType and is_user_root(type(module).__module__):
+                reference = Call(importlib.import_module, name)
+                self._pending_items.append(Call(setattr, reference, "__class__", type(module)))
+        if name in self.sources or name in self.unimported_names:
+            self._add_root(name.rpartition(".")[0])
+
+    def _read_code(self, code_paths: CodePaths, namespace: dict[str, Any]) -> list[object]:
+        """Return the assignments that code with the globals `namespace` needs."""
+        self.code_paths[code_paths] = None
+        items: list[object] = []
+        if not code_paths.names.isdisjoint(("parse_args", "parse_known_args")):
+            items += self._read_global(vars(sys), "argv")
+        if not code_paths.names.isdisjoint(("Unpickler", "allow_pickle", "read_pickle")):
+            self._add_user_classes()
+        for name in code_paths.imported_names:
+            self._add_root(name)
+        for path, is_value in code_paths.paths.items():
+            if not path.module_name:
+                items += self._read_names(namespace, path.names, is_value)
+            elif path.names:
+                items += self._read_path(path, is_value)
+            else:
+                self._optional_roots.append(path)
+        self.output_roots |= dict.fromkeys(filter(is_user_root, code_paths.closure_paths))
+        return items
+
+    def _read_path(self, path: GlobalPath, is_value: bool = True) -> list[object]:
+        if path == ANY_MODULE:
+            self._optional_roots += map(GlobalPath, list_local_modules())
+        self._add_root(path.module_name)
+        if get_module_kind(path.module_name) not in USER_KINDS:
+            return []
+        return self._read_names(resolve_namespace(path.module_name), path.names, is_value)
+
+    def _read_names(
+        self, namespace: dict[str, Any], names: tuple[str, ...], is_value: bool
+    ) -> list[object]:
+        if not names:
+            return self._read_namespace(namespace)
+        items = self._read_global(namespace, names[0])
+        value = namespace.get(names[0], ABSENT)
+        self._check_library_function(value)
+        if value is importlib.import_module and names[0] != "import_module":
+            self._add_root(ANY_MODULE)
+        if module_name := get_registered_name(get_namespace(value)):
+            if get_module_kind(module_name) not in USER_KINDS:
+                return items + self._read_installed_path(module_name, names[1:])
+            if len(names) > 1 and names[1] != "__dict__":
+                return items + self._read_path(GlobalPath(module_name, names[1:]), is_value)
+            self._reduce_module(value)
+        elif value is ABSENT and "__getattr__" in namespace:
+            items += self._read_global(namespace, "__getattr__")
+        elif not is_value:
+            self._called_ids.add(id(value))
+        elif (
+            callable(value) and get_module_kind(get_registered_name(namespace)) is ModuleKind.LOCAL
+        ):
+            self.output_roots[GlobalPath(namespace["__name__"], names[:1])] = None
+        return items
+
+    def _read_installed_path(self, module_name: str, names: tuple[str, ...]) -> list[object]:
+        """`import scipy.ndimage` binds only `scipy`. A function that the user replaced travels."""
+        full_name = module_name
+        for name in names:
+            if f"{full_name}.{name}" not in sys.modules:
+                break
+            full_name += f".{name}"
+        self._add_root(full_name)
+        if full_name != module_name:
+            self.submodule_names[full_name] = None
+        items: list[object] = []
+        namespace = resolve_namespace(full_name)
+        for name in names[full_name.count(".") - module_name.count(".") :][:1]:
+            value = namespace.get(name)
+            self._check_library_function(value)
+            is_patch = type(value) is functools.partial or class_state.is_user_function(
+                class_state.get_plain_function(value)
+            )
+            if is_patch or value is sys.argv:
+                items += self._read_global(namespace, name)
+            elif callable(value):
+                self.lookups.append((namespace, name))
+        return items
+
+    def _read_target(self, target: installed_changes.Target) -> list[object]:
+        """Return the assignments that repeat a change to an installed package."""
+        owner, name = target.resolve_owner(), target.names[-1]
+        if name == ANY_ITEM and type(owner) in (list, set):
+            return self._read_target(target._replace(names=target.names[:-1]))
+        if name == ANY_ITEM and isinstance(owner, dict):
+            self.namespaces.append(owner)
+            items = installed_changes.select_items(owner, target)
+            items = [item for item in items if not find_pickling_error(item)]
+            self.values += items
+            return [Call(installed_changes.assign_items, target, items)]
+        if name == ANY_ITEM or owner is ABSENT:
+            return []
+        if isinstance(owner, dict | type):
+            namespace = owner if isinstance(owner, dict) else get_class_namespace(owner)
+            self.lookups.append((namespace, name))
+        else:
+            self.fingerprints.append(lambda: [read_value(owner, name)])
+        value = read_value(owner, name)
+        if value is ABSENT or installed_changes.is_original_definition(value, target):
+            return []
+        self._add_value(target.module_name, name, value)
+        return [Call(installed_changes.assign_attribute, target, value)]
+
+    def _check_library_function(self, value: Any) -> None:
+        is_function = type(value) in (types.FunctionType, types.BuiltinFunctionType)
+        if is_function and _UNPICKLING_FUNCTION.fullmatch(f"{value.__module__}:{value.__name__}"):
+            self._add_user_classes()
+
+    def _add_user_classes(self) -> None:
+        """A file that a task unpickles may hold instances of any of the user's classes."""
+        self._optional_roots += [
+            GlobalPath(module_name, (name,))
+            for module_name in ("__main__", *list_local_modules())
+            for name, item in resolve_namespace(module_name).items()
+            if issubclass(type(item), type) and item.__module__ == module_name
+        ]
+
+    def _read_namespace(self, namespace: dict[str, Any]) -> list[object]:
+        self.namespaces.append(namespace)
+        names = sorted(filter(_SYSTEM_NAME.fullmatch, namespace))
+        items: list[object] = []
+        for name in [name for name in namespace if name not in names]:
+            names.append(name)
+            items += self._read_global(namespace, name, is_optional=True)
+            items += self._read_names(namespace, (name,), True)
+        return [*items, Call(remove_other_names, self._get_reference(namespace), names)]
+
+    def _read_global(
+        self, namespace: dict[str, Any], name: str, is_optional: bool = False
+    ) -> list[object]:
+        if (id(namespace), name) in self._assigned_names:
+            return []
+        self._assigned_names.add((id(namespace), name))
+        self.lookups.append((namespace, name))
+        value = namespace.get(name, ABSENT)
+        module_name = get_registered_name(namespace)
+        is_local = get_module_kind(module_name) is ModuleKind.LOCAL
+        if name == "__builtins__" or (is_local and name in ("__file__", "__path__", "__spec__")):
+            return []
+        reference = self._get_reference(namespace)
+        imported_name = get_registered_name(get_namespace(value))
+        if (key := setups.get_key(value, (module_name or "", name))) is not None:
+            value = self._refer_to_setup_value(key)
+        elif is_optional and get_module_kind(imported_name) is ModuleKind.INSTALLED:
+            value = Call(resolve_optional_import, imported_name)
+        elif is_optional and callable(value) and is_installed(value):
+            value = Call(resolve_optional_import, f"{value.__module__}:{value.__qualname__}")
+        elif imported_name:
+            self._add_root(imported_name)
+            value = Call(importlib.import_module, imported_name)
+        else:
+            self._add_value(module_name, name, value)
+            value = self._search.replacements.get(id(value), value) if self._search else value
+        return [Call(assign_global, reference, name, value)]
+
+    def _refer_to_setup_value(self, key: tuple[str, str]) -> Call:
+        self._add_root(key[0])
+        return Call(resolve_setup_value, *key)
+
+    def _add_value(self, owner_name: str | None, name: str, value: object) -> None:
+        self.values.append(value)
+        if self._search is not None:
+            self._search.search_value(value, f"{owner_name}.{name}" if owner_name else name)
+        else:
+            require_portable_type(value)  # The pickler would copy a `numpy.memmap` by itself.
+
+    def _get_reference(self, namespace: dict[str, Any]) -> Call:
+        if id(namespace) not in self._namespace_references:
+            module_name = get_registered_name(namespace)
+            names = {name: namespace.get(name) for name in ("__name__", "__package__")}
+            reference = Call(resolve_namespace, module_name) if module_name else Call(dict, names)
+            self._namespace_references[id(namespace)] = reference
+            self._add_root(module_name or "")
+        return self._namespace_references[id(namespace)]
+
+    def _reduce_module(self, module: types.ModuleType) -> Any:
+        namespace = get_namespace(module)
+        if (name := get_registered_name(namespace)) is not None:
+            self._optional_roots.append(GlobalPath(name))
+            if get_module_kind(name) is ModuleKind.LOCAL:
+                self.output_roots[GlobalPath(name)] = None
+            return importlib.import_module, (name,)
+        self._namespace_references.setdefault(id(namespace), Call(vars, module))
+        state = {name: item for name, item in namespace.items() if not _SYSTEM_NAME.fullmatch(name)}
+        return types.ModuleType, (module.__name__,), state
+
+    def _read_function_globals(self, function: types.FunctionType) -> list[object]:
+        module_name = get_registered_name(function.__globals__)
+        if get_module_kind(module_name) is ModuleKind.INSTALLED:
+            return []
+        code_paths = scan_function(function, module_name or "")
+        self._add_quoted_names(module_name or "", code_paths.quoted_names)
+        self._add_annotation_names(function)
+        return self._read_code(code_paths, function.__globals__)
+
+    def _read_own_name(self, value: object) -> list[object]:
+        """A function must be the one of its name, or a task could not pickle it."""
+        name = get_global_name(value)
+        if name is None or get_module_kind(name[0]) not in USER_KINDS:
+            return []
+        if "." in name[1]:
+            self._add_root(GlobalPath(name[0], (name[1].partition(".")[0],)))
+            return []
+        return self._read_path(GlobalPath(name[0], name[1:]), id(value) not in self._called_ids)
+
+    def _add_annotation_names(self, definition: Any) -> None:
+        """`typing.get_type_hints` evaluates text in the module's namespace."""
+        for annotation in get_annotations(definition).values():
+            text = (
+                annotation.__forward_arg__ if type(annotation) is typing.ForwardRef else annotation
+            )
+            self._add_quoted_names(
+                definition.__module__, IDENTIFIER.findall(text) if type(text) is str else ()
+            )
+
+    def _add_quoted_names(self, module_name: str, names: Iterable[str]) -> None:
+        if get_module_kind(module_name) in USER_KINDS:
+            namespace = resolve_namespace(module_name)
+            self._optional_roots += [
+                GlobalPath(module_name, (name,)) for name in names if name in namespace
+            ]
