@@ -20,7 +20,7 @@ from caravel.serialization.values import deserialize_value
 from caravel.worker.execution.executor_launcher import ExecutorLauncher
 from caravel.worker.execution.spawner_requests import SpawnerRequests
 from tests.runner_harness import open_harness
-from tests.support import wait_until
+from tests.support import wait_until, wait_until_async
 
 SOURCES = {
     "plain": "",
@@ -204,3 +204,21 @@ def test_templates_are_bounded(fork_server):
         lambda: not psutil.pid_exists(oldest.pid) or psutil.Process(oldest.pid).status() == "zombie"
     )
     assert psutil.pid_exists(newest.pid)
+
+
+def test_function_is_loaded_before_its_task_has_a_slot(fork_server, tmp_path):
+    class CreatedDirectory:
+        def __reduce__(self):
+            return os.mkdir, (str(tmp_path / "loaded"),)
+
+    async def run_task():
+        async with open_harness(fork_server, tmp_path, 1, 64 * limits.MIB) as harness:
+            directory = CreatedDirectory()
+            spec = harness.build_spec(lambda: directory)
+            if not harness.runner.fetch_inputs(spec, 1.0):
+                await harness.events.get()
+            await wait_until_async((tmp_path / "loaded").exists)
+            await harness.produce_output(spec)  # A second load would fail.
+            assert harness.runner.get_metrics()["worker_executors_started_total"] == 1
+
+    uvloop.run(run_task())

@@ -47,6 +47,7 @@ class FunctionCache:
         self._environment: Environment | None = None
         self._pending_setups: list[StoredSetup] = []
         self._functions: dict[BlobId, PrivateFunction] = {}
+        self.preloaded_ids: set[BlobId] = set()  # No task has brought their code yet.
         self._run_ids: dict[BlobId, RunId] = {}  # Of each function's last call.
         self._buffer_files = weakref.WeakValueDictionary[BlobId, _BufferFile]()
 
@@ -59,14 +60,12 @@ class FunctionCache:
     ) -> Callable[..., Any]:
         """Apply the function's context and state, and return the function, for one call."""
         function_id, _ = key
-        if code is not None:
-            if code.user_key != self._user_key:
-                select_temporary_directory(code.user_key)
-                self._user_key = code.user_key
+        if code is not None and function_id in self.preloaded_ids:
+            self.preloaded_ids.remove(function_id)
+        elif code is not None:
+            self._add_environment(code)
             self._functions[function_id] = PrivateFunction(self._copy_data(code.function))
             self._run_ids.pop(function_id, None)
-            if code.environment is not None and self._environment is None:
-                self._environment_data = self._copy_data(code.environment)
         environment = self._environment or self._load_environment()
         assert self.context is not None
         self.context.prepare_task()
@@ -80,6 +79,27 @@ class FunctionCache:
             function.discard_cached_results()
             self._run_ids[function_id] = run_id
         return function.prepare_call()
+
+    def preload_function(
+        self, key: FunctionKey, code: FunctionCode, run_id: RunId, may_run_setups: bool
+    ) -> None:
+        """Do what `prepare_function` would do for a task without literals, as far as allowed."""
+        self._add_environment(code)
+        environment = self._environment or self._load_environment()
+        assert self.context is not None
+        self.context.prepare_task()
+        if self._pending_setups and may_run_setups:
+            self._run_setups(environment, self.context)
+        if code.function and not self._pending_setups:
+            self.prepare_function(key, code, run_id)
+            self.preloaded_ids.add(key[0])
+
+    def _add_environment(self, code: FunctionCode) -> None:
+        if code.user_key != self._user_key:
+            select_temporary_directory(code.user_key)
+            self._user_key = code.user_key
+        if code.environment is not None and self._environment is None:
+            self._environment_data = self._copy_data(code.environment)
 
     def _load_environment(self) -> Environment:
         data = self._environment_data

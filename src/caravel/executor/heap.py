@@ -29,7 +29,6 @@ TRIM_INTERVAL_S = 3.0
 # Per second of the last task, so faulting the pages in again costs a few percent of it. Other
 # executors then reuse them instead of fresh pages. See journal/fresh-pages.md.
 _RELEASED_SIZE_PER_S = 256 * MIB
-_MIN_COLLAPSED_HEAP_SIZE = 64 * MIB
 _MIN_TRIM_SIZE = 512 * KIB
 # Total size by object size: one entry for malloc, and one for each size class of pymalloc.
 _FILLER_SIZES = {KIB: 2048 * KIB} | dict.fromkeys(range(8, 480, 16), 96 * KIB)
@@ -65,10 +64,9 @@ def release_free_pages() -> None:
 
 
 def collapse_heap() -> int:
-    """Copy a large heap into huge pages, whose page tables are cheaper to fork. Return its size."""
+    """Copy the heap into huge pages, whose page tables are cheaper to fork. Return its size."""
     with open("/proc/self/statm", "rb") as file:
-        if (size := measure_anonymous_size(file.fileno())) < _MIN_COLLAPSED_HEAP_SIZE:
-            return 0
+        size = measure_anonymous_size(file.fileno())
     with open("/proc/self/maps", "rb") as file:
         mappings = [line.split() for line in file]
     for addresses, permissions, _, _, _, *path in mappings:

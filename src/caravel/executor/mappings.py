@@ -21,8 +21,8 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _mmap = _libc.mmap
 _mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
 _mmap.restype = ctypes.c_void_p
-madvise = _libc.madvise
-madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+madvise, mprotect = _libc.madvise, _libc.mprotect
+madvise.argtypes = mprotect.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 
 def create_memfd(name: bytes) -> int:

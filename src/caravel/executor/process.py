@@ -31,6 +31,7 @@ from caravel.protocol.executor_messages import (
     FileRange,
     FunctionStarted,
     Leaks,
+    LoadFunction,
     OutputAllocated,
     TaskFailed,
     TaskSucceeded,
@@ -83,6 +84,13 @@ class Executor:
         request = self._channel.receive_request()
         if type(request) is ExecuteTask:
             reply = self.run_task(request)
+        elif type(request) is LoadFunction:
+            try:
+                contextvars.Context().run(self.preload_function, request, True)
+            except BaseException as error:
+                if os.getpid() != self.pid:
+                    exit_forked_child(error)
+            return
         else:
             assert type(request) is ExecuteBatch
             reply = self.run_task(request.tasks[0])
@@ -91,6 +99,11 @@ class Executor:
                     break
                 reply = self.run_task(task)
         self._send_last_reply(reply)
+
+    def preload_function(self, request: LoadFunction, may_run_setups: bool) -> None:
+        if not (request.requires_isolation and self._secret_exposure.describe_exposure()):
+            key, code, run_id = request.function_key, request.code, request.run_id
+            self.functions.preload_function(key, code, run_id, may_run_setups)
 
     def _send_last_reply(self, reply: TaskSucceeded | TaskFailed) -> None:
         try:

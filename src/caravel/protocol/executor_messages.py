@@ -27,10 +27,12 @@ FunctionKey = tuple[BlobId, BlobId | None]
 
 
 class ExecutorGreeting(Record):
-    """The first message of a new executor, after it has received the worker's descriptors."""
+    """A spawner's answer to a connection. The worker then sends the executor its descriptors."""
 
     pid: int
     exit_socket_path: str  # Its parent reports its exit code here.
+    has_function: bool = False
+    needs_code: bool = False  # The client's spawner asks for a `LoadFunction`.
 
 
 class Leaks(enum.IntEnum):
@@ -46,6 +48,15 @@ class FunctionCode(Record):
     environment: DataSource | None
     evicted_key: FunctionKey | None  # The worker mirrors the cache, so it decides on eviction.
     user_key: bytes = b""  # Empty for the operator.
+
+
+class LoadFunction(Message):
+    """Has no reply. The function's first task brings `code` again, and reports any error."""
+
+    function_key: FunctionKey
+    code: FunctionCode  # An empty function selects only the environment.
+    run_id: RunId
+    requires_isolation: bool
 
 
 class ExecuteTask(Message):
@@ -106,7 +117,7 @@ class TaskFailed(Message):
     should_retire: bool = False
 
 
-ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated
+ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated | LoadFunction
 ExecutorReply = FunctionStarted | ExecutorChanged | AllocateOutput | TaskSucceeded | TaskFailed
 
 

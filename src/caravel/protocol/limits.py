@@ -186,7 +186,9 @@ EXECUTOR_IDLE_TIMEOUT_S = 60.0
 # A spawner exits when it has had no child for this long. That of a template is slower to replace.
 SPAWNER_IDLE_TIMEOUT_S = 30.0
 TEMPLATE_SPAWNER_IDLE_TIMEOUT_S = 120.0
-MAX_SPARE_EXECUTOR_COUNT = 4  # Per worker, and one per template.
+MACHINE_MEMORY_PER_CLIENT_SPAWNER = 256 * MIB  # Each has about 8 MiB of its own.
+MAX_SPAWNER_FUNCTION_COUNT = 64
+MAX_PRELOADED_FUNCTION_SIZE = 64 * KIB  # A larger one is loaded only for a task that has a slot.
 MAX_CACHED_ENVIRONMENT_COUNT = 256  # Those whose module names and variables a worker keeps.
 
 # --- Executor templates ---

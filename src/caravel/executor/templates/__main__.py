@@ -11,11 +11,16 @@ import socket
 import sys
 
 from caravel.executor.cpu_priority import EXECUTOR_NICENESS, lower_cpu_priority
+from caravel.executor.templates.contiguous_heap import (
+    call_with_contiguous_heap,
+    restore_arena_allocator,
+)
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
-from caravel.executor.templates.template import run_root_template
 
 
 def main() -> None:
+    from caravel.executor.templates.template import run_root_template  # Into the contiguous heap.
+
     listener = socket.socket(fileno=int(sys.argv.pop()))
     lower_cpu_priority(EXECUTOR_NICENESS)
     importlib.import_module("caravel.graph.nodes")  # Shipped modules use `caravel.task`.
@@ -28,6 +33,7 @@ def main() -> None:
             listener.close()
             registry_end.close()
             run_root_template(root_listener, root_end)
+    restore_arena_allocator()
     # After the fork, because `asyncio` would make every executor's fork more expensive.
     from caravel.executor.templates.registry_server import run_registry
 
@@ -35,4 +41,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    call_with_contiguous_heap(main)

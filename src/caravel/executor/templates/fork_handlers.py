@@ -1,7 +1,7 @@
-"""Defers the fork handlers of the threading and logging modules. Import it before them.
+"""Defers the fork handlers of the standard library. Import it before those modules.
 
-The handlers reset the state of other threads, and the fork server has none. Running them would copy
-0.2 MiB of pages in each executor. See journal/process-memory.md.
+The fork server has no threads, and an executor seeds `random` itself. Running the handlers would
+copy 0.3 MiB of pages in each executor. See journal/process-memory.md.
 """
 
 import importlib
@@ -23,6 +23,7 @@ def _import_modules() -> None:
     importlib.import_module("threading")
     importlib.import_module("logging")
     importlib.import_module("concurrent.futures.thread")
+    importlib.import_module("random")
     os.register_at_fork = register_at_fork
 
 

@@ -17,7 +17,7 @@ _SAFE_FILE_NAME = "proj.db"
 
 
 class ForkSafetyCheck:
-    """Construct it before the first import of this process.
+    """Construct it before the imports or the load to check.
 
     A fork lacks the threads and children of its parent. It shares open files, sockets and shared
     memory with it, and so with the executors of other users.
@@ -25,11 +25,12 @@ class ForkSafetyCheck:
 
     def __init__(self) -> None:
         self._descriptors = set(filter(_is_open, os.listdir("/proc/self/fd")))
+        self._had_children = has_child_processes()  # A spawner's executors.
         self._had_numexpr = "numexpr" in sys.modules
 
     def is_fork_safe(self) -> bool:
         descriptors = filter(_is_open, set(os.listdir("/proc/self/fd")) - self._descriptors)
-        if not all(map(_is_shareable, descriptors)) or has_child_processes():
+        if not all(map(_is_shareable, descriptors)) or has_child_processes() > self._had_children:
             return False
         with open("/proc/self/maps", "rb") as file:
             if b" rw-s " in file.read():

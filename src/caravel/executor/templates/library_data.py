@@ -9,11 +9,19 @@ import ctypes
 import mmap
 import re
 
-from caravel.executor.mappings import create_memfd, replace_mapping
+from caravel.executor.mappings import create_memfd, mprotect, replace_mapping
 from caravel.file_system import write_fully
 
 _MODIFIED_MAPPING = re.compile(
     rb"^(\w+)-(\w+) r([w-])-p \S+ \S+ \d+ +(/.*\.so\b.*)\n(?:[A-Z].*\n)*?Anonymous: +[1-9]", re.M
+)
+# The interpreter may write to these between the copy of a mapping and its replacement.
+_INTERPRETER_PATH = re.compile(rb"/(ld[-.]|libc[-.]|libpthread|libpython|libffi|_ctypes\.)[^/]*$")
+# A library's headers, code and constants, which are consecutive in its file.
+_CODE_MAPPINGS = re.compile(
+    rb"^(\w+)-\w+ r--p 0+ \S+ (\d+) +/.*\.so\b.*\n"
+    rb".* r-xp \S+ \S+ \2 .*\n\w+-(\w+) r--p \S+ \S+ \2 ",
+    re.M,
 )
 
 
@@ -22,20 +30,24 @@ def _list_modified_mappings() -> list[tuple[bytes, bytes, bytes, bytes]]:
         return _MODIFIED_MAPPING.findall(file.read())
 
 
-# The interpreter may write to these between the copy of a mapping and its replacement.
-_INTERPRETER_PATHS = frozenset(path for *_, path in _list_modified_mappings())
-
-
 def remap_library_data() -> None:
     """Call this with one thread and after `gc.freeze`, so that no code of a library can run."""
     with open(create_memfd(b"caravel-library-data"), "r+b", buffering=0) as file:
         offset = 0
         for start, stop, write_flag, path in _list_modified_mappings():
             is_writable = write_flag == b"w"
-            if is_writable and path in _INTERPRETER_PATHS:
+            if is_writable and _INTERPRETER_PATH.search(path):
                 continue
             address, size = int(start, 16), int(stop, 16) - int(start, 16)
             write_fully(file.fileno(), ctypes.string_at(address, size), offset)
             protection = mmap.PROT_READ | is_writable * mmap.PROT_WRITE
             replace_mapping(address, size, protection, mmap.MAP_PRIVATE, file.fileno(), offset)
             offset += size
+
+
+def merge_library_mappings() -> None:
+    """Give each library the layout of `ld -z noseparate-code`. Call `remap_library_data` first."""
+    with open("/proc/self/maps", "rb") as file:
+        matches = _CODE_MAPPINGS.findall(file.read())
+    for start, _, stop in matches:
+        mprotect(int(start, 16), int(stop, 16) - int(start, 16), mmap.PROT_READ | mmap.PROT_EXEC)

@@ -8,8 +8,6 @@ import os
 import socket
 from typing import NoReturn
 
-import msgspec
-
 from caravel.executor.leaks import LeakDetector
 from caravel.executor.prctl import become_subreaper
 from caravel.executor.process import Executor
@@ -17,7 +15,6 @@ from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import pop_secret_exposure
 from caravel.executor.templates.unseeded_generators import unseeded_generators
 from caravel.executor.thread_pools import reset_thread_pools
-from caravel.protocol.executor_messages import ExecutorGreeting
 from caravel.serialization.random_seeds import task_seeder
 
 _ANCILLARY_SIZE = socket.CMSG_SPACE(64)
@@ -31,7 +28,7 @@ class PreparedExecutor:
         self._log_descriptor = os.open(os.devnull, os.O_RDONLY)
         faulthandler.enable()
         self._process_state = ProcessState(self._log_descriptor)
-        self._executor = Executor(
+        self.executor = Executor(
             self._connection,
             memory_share,
             self._arena_descriptor,
@@ -39,16 +36,15 @@ class PreparedExecutor:
             pop_secret_exposure(),
         )
 
-    def run_executor(self, connection_descriptor: int, exit_socket_path: str) -> NoReturn:
+    def run_executor(self, connection_descriptor: int) -> NoReturn:
         """Serve a worker in a fork. Raise `ConnectionError` when it closes the connection."""
-        connection, executor = self._connection, self._executor
+        connection, executor = self._connection, self.executor
         os.dup2(connection_descriptor, connection.fileno(), False)
         os.close(connection_descriptor)
         executor.pid = os.getpid()
         _, ancillary_items, _, _ = connection.recvmsg(1, _ANCILLARY_SIZE, socket.MSG_CMSG_CLOEXEC)
         if not ancillary_items:
             raise ConnectionResetError("the worker sent no descriptors")
-        connection.sendall(msgspec.msgpack.encode(ExecutorGreeting(executor.pid, exit_socket_path)))
         arena, log, liveness, executor.batch_descriptor = memoryview(ancillary_items[0][2]).cast(
             "i"
         )

@@ -4,7 +4,7 @@ import os
 import socket
 
 # The kernel lowers this to `net.core.somaxconn`. `socket.SOMAXCONN` is 128 in some builds.
-_BACKLOG = 65_535
+BACKLOG = 65_535
 
 
 def generate_socket_path(directory: str) -> str:
@@ -14,6 +14,10 @@ def generate_socket_path(directory: str) -> str:
 
 def open_listener(path: str) -> socket.socket:
     listener = socket.socket(socket.AF_UNIX)
-    listener.bind(path)
-    listener.listen(_BACKLOG)
+    try:
+        listener.bind(path)
+    except OSError:
+        listener.close()
+        raise
+    listener.listen(BACKLOG)
     return listener

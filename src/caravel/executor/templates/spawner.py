@@ -1,7 +1,9 @@
-"""A spawner: a fork of a template that is set up as an executor, and forks executors."""
+"""A spawner: a process that is set up as an executor, and forks executors.
+
+A template's spawner serves all clients. It forks a spawner for each that starts many executors.
+"""
 
 import _signal  # type: ignore[import-not-found]
-import _socket
 import contextlib
 import gc
 import os
@@ -13,6 +15,9 @@ import traceback
 from collections.abc import Callable
 from typing import NoReturn
 
+import msgspec
+
+from caravel.configuration.machine_capacity import get_memory_capacity
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.heap import (
     collapse_heap,
@@ -24,12 +29,17 @@ from caravel.executor.leaks import track_user_threads
 from caravel.executor.process_setup import configure_standard_streams
 from caravel.executor.scratch_directories import scratch_directories
 from caravel.executor.templates import fork_handlers
-from caravel.executor.templates.library_data import remap_library_data
+from caravel.executor.templates.client_code import ClientCode
+from caravel.executor.templates.client_spawners import ClientSpawners
+from caravel.executor.templates.contiguous_heap import restore_arena_allocator
+from caravel.executor.templates.library_data import merge_library_mappings, remap_library_data
 from caravel.executor.templates.prepared_executor import PreparedExecutor
-from caravel.executor.templates.sockets import generate_socket_path, open_listener
+from caravel.executor.templates.sockets import BACKLOG, generate_socket_path, open_listener
+from caravel.executor.templates.spawn_requests import CLIENT_DIGEST, CODE_PREFIX, FUNCTION_ID
 from caravel.executor.templates.warm_up import warm_up_spawner
 from caravel.executor.thread_pools import track_thread_pools
 from caravel.protocol import limits
+from caravel.protocol.executor_messages import ExecutorGreeting
 from caravel.protocol.template_messages import ExecutorSettings, TemplateReady, encode_line
 
 # A fork takes 1 to 10 ms, so a spawner with a backlog forks clones that share its socket.
@@ -40,7 +50,7 @@ _MAX_EXIT_CODE_COUNT = 4096
 _QUERY_TIMEOUT_S = 1.0
 _EPOLLEXCLUSIVE = 1 << 28  # Missing from `select` in conda-forge's Python.
 
-_close_socket = _socket.socket.close
+_encode_message = msgspec.msgpack.Encoder().encode
 
 
 class Spawner:
@@ -51,46 +61,51 @@ class Spawner:
     """
 
     def __init__(
-        self,
-        spawn_listener: socket.socket,
-        registry_connection: socket.socket,
-        executor: PreparedExecutor,
+        self, spawn_listener: socket.socket, owner: socket.socket, executor: PreparedExecutor
     ) -> None:
-        spawn_listener.setblocking(False)
-        self._spawn_listener = spawn_listener
-        self._registry_connection = registry_connection
         self._executor = executor
+        self._socket_path: str = spawn_listener.getsockname()
+        self._max_client_count = get_memory_capacity() // limits.MACHINE_MEMORY_PER_CLIENT_SPAWNER
+        core_count = len(os.sched_getaffinity(0))
+        self._max_clone_count = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1
+        self._client_code: ClientCode | None = None  # Set in a client's spawner.
+        self._start_process(spawn_listener, owner)
+        self._idle_timeout_s = limits.TEMPLATE_SPAWNER_IDLE_TIMEOUT_S
+
+    def _start_process(self, spawn_listener: socket.socket, owner: socket.socket) -> None:
+        """Create the state that no two spawners share. Spawning ends when `owner` closes."""
+        spawn_listener.setblocking(False)
+        self._spawn_listener, self._owner = spawn_listener, owner
+        self._idle_timeout_s = limits.SPAWNER_IDLE_TIMEOUT_S
         self._backlog_poller = select.poll()
         self._backlog_poller.register(spawn_listener, select.POLLIN)
-        core_count = len(os.sched_getaffinity(0))
-        self._clone_budget = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1
+        self._clone_budget = self._max_clone_count
         self._clone_time: float | None = None
-        self._idle_timeout_s = limits.TEMPLATE_SPAWNER_IDLE_TIMEOUT_S
-        self._open_descriptors()
-
-    def _open_descriptors(self) -> None:
         self._child_pids: set[int] = set()
         self._exit_codes: dict[int, int] = {}
-        directory = os.path.dirname(self._spawn_listener.getsockname())
-        scratch_directories.parent_directory = directory
+        self._client_spawners = ClientSpawners(self._socket_path, self._max_client_count)
+        self._own_end, self._client_end = socket.socketpair()
+        directory = scratch_directories.parent_directory = os.path.dirname(self._socket_path)
         self._exit_socket_path = generate_socket_path(directory)
         self._exit_listener = open_listener(self._exit_socket_path)
         self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._signal_writer, warn_on_full_buffer=False)
         self._handlers: dict[int, Callable[[int], None]] = {
-            self._spawn_listener.fileno(): self._spawn_executor,
-            self._registry_connection.fileno(): self._stop_spawning,
+            spawn_listener.fileno(): self._accept_request,
+            owner.fileno(): self._stop_spawning,
             self._exit_listener.fileno(): self._report_exit_code,
             self._signal_reader: self._reap_exited_children,
         }
         self._poller = select.epoll()
         for descriptor in self._handlers:
-            is_listener = descriptor == self._spawn_listener.fileno()
+            is_listener = descriptor == spawn_listener.fileno()
             self._poller.register(descriptor, select.EPOLLIN | is_listener * _EPOLLEXCLUSIVE)
+        others = (self._poller, self._own_end, self._client_end)
+        self._descriptors = [*self._handlers, self._signal_writer, *(x.fileno() for x in others)]
 
-    def serve_requests(self) -> None:
-        """Return once no child is left, if idle or if the registry has closed its connection."""
+    def serve_requests(self) -> NoReturn:
+        """Exit once no child is left, if idle or if the owner has closed its connection."""
         while self._child_pids or self._spawn_listener.fileno() >= 0:
             events = self._poller.poll(None if self._child_pids else self._idle_timeout_s, 1)
             if not events:
@@ -102,19 +117,31 @@ class Spawner:
                     continue  # The requester sees a closed connection, and reports or retries it.
         with contextlib.suppress(FileNotFoundError):
             os.unlink(self._exit_socket_path)
+        os._exit(self._client_code is not None and not self._client_code.is_forkable)
 
     def _stop_spawning(self, _: int) -> None:
-        for connection in (self._spawn_listener, self._registry_connection):
+        self._own_end.close()
+        for connection in (self._spawn_listener, self._owner):
             self._poller.unregister(connection)
             del self._handlers[connection.fileno()]
             connection.close()
 
-    def _spawn_executor(self, _: int) -> None:
-        descriptor, _ = self._spawn_listener._accept()  # type: ignore[attr-defined]
+    def _accept_request(self, _: int) -> None:
+        descriptor, address = self._spawn_listener._accept()  # type: ignore[attr-defined]
         try:
-            if (pid := os.fork()) == 0:
-                self._become_executor(descriptor)
-            self._child_pids.add(pid)
+            if (code := self._client_code) is None:
+                self._serve_any_client(descriptor, address[CLIENT_DIGEST])
+            elif address[CLIENT_DIGEST] != code.client_digest:
+                return
+            elif address.startswith(CODE_PREFIX):
+                code.receive_code(descriptor)
+                if not code.is_forkable:
+                    self._stop_spawning(0)
+                return
+            else:
+                function_id = address[FUNCTION_ID]
+                has_function = code.has_function(function_id)
+                self._spawn_executor(descriptor, has_function, code.count_request(function_id))
         finally:
             os.close(descriptor)
         if self._clone_budget <= 0 or not self._backlog_poller.poll(0):
@@ -124,6 +151,39 @@ class Spawner:
         elif time.process_time() >= self._clone_time:
             self._fork_clones()
 
+    def _serve_any_client(self, descriptor: int, client_digest: bytes) -> None:
+        listener = self._client_spawners.count_start(client_digest) if client_digest else None
+        if listener is None:
+            self._spawn_executor(descriptor, False, False)
+            return
+        with listener:
+            if pid := os.fork():
+                self._child_pids.add(pid)
+                self._client_spawners.client_digests[pid] = client_digest
+            else:
+                self._become_client_spawner(listener.detach(), client_digest)
+                return
+        self._spawn_executor(descriptor, False, True)
+
+    def _become_client_spawner(self, listener_descriptor: int, client_digest: bytes) -> None:
+        os.setpgid(0, 0)
+        listener = socket.socket(fileno=listener_descriptor)
+        owner = socket.socket(fileno=self._client_end.detach())
+        listener.listen(BACKLOG)  # Makes this process the peer that `SO_PEERCRED` reports.
+        self._spawn_listener.close()
+        self._owner.close()
+        self._client_code = ClientCode(client_digest, self._executor.executor)
+        self._restart_process(listener, owner)
+
+    def _spawn_executor(self, descriptor: int, has_function: bool, needs_code: bool) -> None:
+        if (pid := os.fork()) == 0:
+            self._become_executor(descriptor)
+        self._child_pids.add(pid)
+        os.setpgid(pid, pid)
+        # The worker answers while the executor starts.
+        greeting = ExecutorGreeting(pid, self._exit_socket_path, has_function, needs_code)
+        os.write(descriptor, _encode_message(greeting))
+
     def _fork_clones(self) -> None:
         """Clones have no clones, because each further ancestor makes a fork more expensive."""
         while self._clone_budget > 0 and self._backlog_poller.poll(0):
@@ -131,26 +191,29 @@ class Spawner:
             if pid := os.fork():
                 self._child_pids.add(pid)
             else:
-                self._clone_budget, self._idle_timeout_s = 0, limits.SPAWNER_IDLE_TIMEOUT_S
-                self._close_descriptors()
-                self._open_descriptors()
+                self._restart_process(self._spawn_listener, self._owner)
+                self._clone_budget = 0
 
-    def _close_descriptors(self) -> None:
-        signal.set_wakeup_fd(-1)
-        _signal.signal(_signal.SIGCHLD, _signal.SIG_DFL)
-        os.close(self._signal_reader)
-        os.close(self._signal_writer)
-        _close_socket(self._exit_listener)
-        self._poller.close()
+    def _restart_process(self, spawn_listener: socket.socket, owner: socket.socket) -> None:
+        """A fork that fails here must not go on with its parent's state."""
+        try:
+            signal.set_wakeup_fd(-1)
+            os.close(self._signal_reader)
+            os.close(self._signal_writer)
+            for item in (self._exit_listener, self._poller, self._own_end, self._client_end):
+                item.close()
+            self._start_process(spawn_listener, owner)
+        except OSError:
+            os._exit(1)
 
     def _become_executor(self, connection_descriptor: int) -> NoReturn:
         try:
-            os.setpgid(0, 0)
-            self._close_descriptors()
-            _close_socket(self._spawn_listener)
-            _close_socket(self._registry_connection)
+            _signal.set_wakeup_fd(-1)
+            _signal.signal(_signal.SIGCHLD, _signal.SIG_DFL)
+            for descriptor in self._descriptors:  # Their objects are never used or freed.
+                os.close(descriptor)
             fork_handlers.register_deferred_handlers()
-            self._executor.run_executor(connection_descriptor, self._exit_socket_path)
+            self._executor.run_executor(connection_descriptor)
         except ConnectionError:
             pass
         except BaseException:
@@ -182,15 +245,16 @@ class Spawner:
             os.killpg(pid, signal.SIGKILL)
         self._child_pids.discard(pid)
         scratch_directories.remove_directories(pid)
-        self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        exit_code = self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        self._client_spawners.handle_exit(pid, exit_code)
         if len(self._exit_codes) > _MAX_EXIT_CODE_COUNT:
             del self._exit_codes[next(iter(self._exit_codes))]
 
 
 def run_spawner(
     listener: socket.socket, registry_connection: socket.socket, settings: ExecutorSettings
-) -> None:
-    """Turn a fork of a template into a spawner. Return when it has no more work."""
+) -> NoReturn:
+    """Turn a fork of a template into a spawner."""
     configure_standard_streams()
     configure_multiprocessing()
     configure_allocator(settings.memory_share)
@@ -202,7 +266,9 @@ def run_spawner(
     _fillers = occupy_free_blocks()
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
+    restore_arena_allocator()
     remap_library_data()
+    merge_library_mappings()
     # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
     release_free_pages()
     registry_connection.sendall(encode_line(TemplateReady(frozenset(), None, collapse_heap())))

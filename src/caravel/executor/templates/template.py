@@ -49,7 +49,6 @@ def run_root_template(listener: socket.socket, connection: socket.socket) -> NoR
             listener = open_listener(request.path)
             if request.is_spawner:
                 run_spawner(listener, connection, request.settings)
-                break
             connection.sendall(encode_line(_import_modules(request, connection)))
     except (ConnectionError, msgspec.DecodeError):
         pass  # The registry has exited.

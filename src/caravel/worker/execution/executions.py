@@ -11,6 +11,7 @@ from caravel.protocol.executor_messages import (
     FunctionKey,
     TaskSucceeded,
 )
+from caravel.protocol.plan import USER_KEY_SIZE
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.worker.execution.executor_connection import ExecutorConnection, ExecutorKey
 from caravel.worker.execution.task_timer import TaskTimer
@@ -33,8 +34,16 @@ class Execution(msgspec.Struct, eq=False):
     def __post_init__(self) -> None:
         template = self.spec.template
         self.function_key = template.function_blob_id, template.environment_blob_id
-        owner = template.client_key or self.spec.run_id
-        self.executor_key = owner, template.environment_blob_id, template.cpu_count
+        self.executor_key = build_executor_key(self.spec)
+
+    def get_user_key(self) -> bytes:
+        template = self.spec.template
+        return template.client_key[:USER_KEY_SIZE] if template.requires_isolation else b""
+
+
+def build_executor_key(spec: TaskSpec) -> ExecutorKey:
+    template = spec.template
+    return template.client_key or spec.run_id, template.environment_blob_id, template.cpu_count
 
 
 ExecutionT_contra = TypeVar("ExecutionT_contra", bound=Execution, contravariant=True)

@@ -30,6 +30,7 @@ ExecutorKey = tuple[bytes | RunId, BlobId | None, int]
 
 
 class ExecutorConnection(asyncio.Protocol):
+    key: ExecutorKey
     on_reply: Callable[["ExecutorConnection", ExecutorReply], None]
     on_close: Callable[["ExecutorConnection"], None]
 
@@ -45,7 +46,9 @@ class ExecutorConnection(asyncio.Protocol):
         self.log = TaskLog(log_descriptor)
         self.batch_channel = batch_channel
         self.is_killed = False
-        self.key: ExecutorKey | None = None
+        self.has_first_function = greeting.has_function
+        self.has_environment = False
+        self.loading_run_id: RunId | None = None  # Of a `LoadFunction` that no task has followed.
         self.exclusive_run_id: RunId | None = None  # It serves only this run, and ends with it.
         self.idle_since: float | None = None
         self.memory_size = MIN_EXECUTOR_SIZE

@@ -11,14 +11,18 @@ import msgspec
 
 from caravel.executor.fork_server import read_fork_server_pid
 from caravel.executor.templates.pauses import kill_if_paused
+from caravel.executor.templates.spawn_requests import build_request_address, get_client_socket_path
 from caravel.protocol.executor_messages import ExecutorGreeting
 from caravel.protocol.template_messages import SpawnerAddress, SpawnerRequest, encode_line
 from caravel.worker.execution.batch_channel import BatchChannel
+from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.executor_connection import ExecutorConnection, connect_socket
+from caravel.worker.execution.executor_orders import ExecutorOrder
 
 # The repeated request also tells the fork server that the template is in use.
 _ADDRESS_LIFETIME_S = 10.0
 _MAX_REPLY_SIZE = 1024
+_SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 
 _decode_greeting = msgspec.msgpack.Decoder(ExecutorGreeting).decode
 _decode_address = msgspec.json.Decoder(SpawnerAddress).decode
@@ -33,6 +37,10 @@ class ExecutorLauncher:
         self._loop = asyncio.get_running_loop()
         self._lookups: dict[SpawnerRequest, asyncio.Task[SpawnerAddress]] = {}
         self._expiry_time = 0.0
+        self._coroutines = CoroutineGroups()
+
+    def close(self) -> None:
+        self._coroutines.cancel_all()
 
     async def find_spawner(self, request: SpawnerRequest) -> SpawnerAddress:
         """Wait until the machine has a template for `request`."""
@@ -53,28 +61,56 @@ class ExecutorLauncher:
             await self._loop.sock_sendall(connection, encode_line(request))
             return _decode_address(await self._receive_reply(connection))
 
-    async def spawn_executor(self, spawner: SpawnerAddress) -> ExecutorConnection:
-        with (
-            contextlib.ExitStack() as executor_ends,
-            contextlib.ExitStack() as worker_ends,
-            kill_if_paused(spawner.pid),
-        ):
-            connection = worker_ends.enter_context(socket.socket(socket.AF_UNIX))
+    async def spawn_executor(
+        self, spawner: SpawnerAddress, order: ExecutorOrder, may_use_client_spawner: bool
+    ) -> ExecutorConnection:
+        connection = socket.socket(socket.AF_UNIX, _SOCKET_TYPE)
+        try:
+            connection.bind(build_request_address(order.client_digest, order.function_id, False))
+            client_path = get_client_socket_path(spawner.path, order.client_digest)
+            if may_use_client_spawner and connection.connect_ex(client_path) == 0:
+                pid = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
+            else:
+                pid = spawner.pid
+                await connect_socket(connection, spawner.path)
+            with kill_if_paused(pid):
+                greeting = _decode_greeting(await self._receive_reply(connection))
+            executor = self._send_descriptors(connection, greeting)
+        except BaseException:
+            connection.close()
+            raise
+        if greeting.needs_code:
+            self._coroutines.start_coroutine("code", self._send_code(client_path, order))
+        return executor
+
+    def _send_descriptors(
+        self, connection: socket.socket, greeting: ExecutorGreeting
+    ) -> ExecutorConnection:
+        with contextlib.ExitStack() as executor_ends, contextlib.ExitStack() as worker_ends:
             log_reader, log_writer = os.pipe()
             worker_ends.callback(os.close, log_reader)
             executor_ends.callback(os.close, log_writer)
             liveness_reader, liveness_writer = os.pipe()
             worker_ends.callback(os.close, liveness_writer)
             executor_ends.callback(os.close, liveness_reader)
-            batch_channel = worker_ends.enter_context(contextlib.closing(BatchChannel()))
+            _arm_liveness_pipe(liveness_reader, greeting.pid)
+            batch_channel = BatchChannel()
+            worker_ends.callback(batch_channel.close)
             batch_descriptor = batch_channel.executor_end.fileno()
             descriptors = [self._arena_descriptor, log_writer, liveness_reader, batch_descriptor]
-            await connect_socket(connection, spawner.path)
             socket.send_fds(connection, [b"\0"], descriptors)
-            greeting = _decode_greeting(await self._receive_reply(connection))
-            _arm_liveness_pipe(liveness_reader, greeting.pid)
             worker_ends.pop_all()
         return ExecutorConnection(connection, greeting, log_reader, liveness_writer, batch_channel)
+
+    async def _send_code(self, path: str, order: ExecutorOrder) -> None:
+        # After an error, the client's spawner asks again.
+        with (
+            contextlib.suppress(OSError),
+            socket.socket(socket.AF_UNIX, _SOCKET_TYPE) as connection,
+        ):
+            connection.bind(build_request_address(order.client_digest, b"", True))
+            connection.connect(path)
+            await self._loop.sock_sendall(connection, msgspec.msgpack.encode(order.load_request))
 
     async def _receive_reply(self, connection: socket.socket) -> bytes:
         if data := await self._loop.sock_recv(connection, _MAX_REPLY_SIZE):

@@ -5,7 +5,8 @@ import functools
 import itertools
 import signal
 import socket
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
 
 from caravel.configuration.worker_settings import WorkerSettings
@@ -31,17 +32,19 @@ from caravel.protocol.limits import (
     MIN_TASK_LOAD_TIMEOUT_S,
     SLOT_MEMORY_PER_CACHED_FUNCTION,
 )
-from caravel.protocol.plan import USER_KEY_SIZE
-from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.protocol.template_messages import SpawnerRequest
 from caravel.transport.framing import FrameError
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
-from caravel.worker.execution.executions import Execution, ExecutionListener
+from caravel.worker.execution.executions import Execution, ExecutionListener, build_executor_key
 from caravel.worker.execution.executor_connection import ExecutorConnection, ExecutorKey
 from caravel.worker.execution.executor_monitor import ExecutorMonitor
+from caravel.worker.execution.executor_orders import ExecutorOrder
 from caravel.worker.execution.executor_supply import ExecutorSupply
 from caravel.worker.execution.spawner_requests import SpawnerRequests
 from caravel.worker.execution.task_timer import TaskTimer
+from caravel.worker.execution.upcoming_tasks import UpcomingTasks
 
 # The tasks of a batch that have not started by then return to the scheduler.
 BATCH_TIMEOUT_S = 0.01
@@ -57,6 +60,7 @@ class ExecutorPool(Generic[ExecutionT]):
         settings: WorkerSettings,
         arena_descriptor: int,
         listener: ExecutionListener[ExecutionT],
+        get_code: Callable[[TaskTemplate], tuple[bytes, bytes | None] | None],
     ) -> None:
         memory_share = settings.memory_limit // settings.slots
         function_count = memory_share // SLOT_MEMORY_PER_CACHED_FUNCTION
@@ -64,7 +68,13 @@ class ExecutorPool(Generic[ExecutionT]):
             max(function_count, MIN_CACHED_FUNCTION_COUNT), MAX_CACHED_FUNCTION_COUNT
         )
         self._requests = SpawnerRequests(memory_share, arena_descriptor)
-        self._supply = ExecutorSupply(settings, arena_descriptor, self._handle_spawn)
+        self._slot_count = settings.slots
+        self._get_code = get_code
+        self.upcoming_tasks = UpcomingTasks(settings.slots)
+        self._preparation: asyncio.Handle | None = None
+        self._supply = ExecutorSupply(
+            settings, arena_descriptor, self.upcoming_tasks, self._handle_spawn
+        )
         self._monitor = ExecutorMonitor(self._supply, self._handle_pause)
         self._listener = listener
         self._executions: dict[ExecutorConnection, ExecutionT] = {}
@@ -73,19 +83,54 @@ class ExecutorPool(Generic[ExecutionT]):
         self._waiting_executions: list[ExecutionT] = []
         self._starting_keys: list[ExecutorKey] = []
         self._coroutines = CoroutineGroups()
-        self.started_executor_count = 0
+        self._started_executor_count = 0
 
     async def start(self) -> None:
         """Wait for the fork server."""
         await self._supply.launcher.find_spawner(SpawnerRequest(self._requests.build_settings(1)))
 
+    def get_metrics(self) -> dict[str, float]:
+        return {
+            "worker_executors_started_total": self._started_executor_count,
+            "worker_executors_unused_total": self._supply.unused_executor_count,
+        }
+
     def close(self) -> None:
         self._coroutines.cancel_all()
+        self.upcoming_tasks.entries.clear()
         for _, timer in self._batches.values():
             timer.cancel()
         for executor in list(self._executions):
             self._detach_execution(executor)
         self._supply.close()
+
+    def expect_task(self, spec: TaskSpec) -> None:
+        """Have an executor ready for `spec`, unless it starts in this turn of the event loop."""
+        key = build_executor_key(spec)
+        if self._supply.executor_counts.get(key, 0) < self._slot_count:
+            self.upcoming_tasks.add_task(spec, key)
+            self.schedule_preparation()
+
+    def schedule_preparation(self) -> None:
+        if self._preparation is None:
+            self._preparation = asyncio.get_running_loop().call_soon(self._prepare_executors)
+
+    def _prepare_executors(self) -> None:
+        self._preparation = None
+        if not self.upcoming_tasks.entries:
+            return
+        busy_counts = Counter([item.key for item in (*self._executions, *self._batches)])
+        busy_counts.update([item.executor_key for item in self._waiting_executions])
+        executor_counts = self._supply.executor_counts.copy()
+        executor_counts.update(self._starting_keys)
+        for spec in self.upcoming_tasks.iterate_unserved_tasks(executor_counts, busy_counts):
+            if code := self._get_code(spec.template):
+                self._order_executor(Execution(spec, *code, ()))
+
+    def _order_executor(self, execution: Execution) -> None:
+        self._starting_keys.append(execution.executor_key)
+        order = ExecutorOrder(execution, self._requests.build_request(execution))
+        self._coroutines.start_coroutine("starts", self._add_executor(order))
 
     def submit_execution(self, execution: ExecutionT) -> None:
         if executor := self._supply.take_idle_executor(execution):
@@ -94,9 +139,7 @@ class ExecutorPool(Generic[ExecutionT]):
         key = execution.executor_key
         self._waiting_executions.append(execution)
         if len(self._list_waiting_executions(key)) > self._starting_keys.count(key):
-            self._starting_keys.append(key)
-            request = self._requests.build_request(execution)
-            self._coroutines.start_coroutine("starts", self._add_executor(key, request))
+            self._order_executor(execution)
 
     def submit_batch(self, executions: Iterator[ExecutionT]) -> int:
         """Give a prefix of `executions` to one idle executor, and return its length."""
@@ -173,6 +216,7 @@ class ExecutorPool(Generic[ExecutionT]):
             for execution in batch:
                 if execution.spec.run_id == run_id:
                     execution.abort_failure = failure  # It takes effect when the batch ends.
+        self.upcoming_tasks.remove_run(run_id)
         self._supply.remove_run_executors(run_id)
         for execution in [item for item in self._waiting_executions if item.spec.run_id == run_id]:
             self._waiting_executions.remove(execution)
@@ -185,9 +229,8 @@ class ExecutorPool(Generic[ExecutionT]):
         code = None
         cached_functions = executor.cached_functions
         if not cached_functions.pop(key, False):
-            code = FunctionCode(execution.function, execution.environment, None)
-            if template.requires_isolation:
-                code.user_key = template.client_key[:USER_KEY_SIZE]
+            environment = None if executor.has_environment else execution.environment
+            code = FunctionCode(execution.function, environment, None, execution.get_user_key())
             if len(cached_functions) >= self._max_function_count:
                 code.evicted_key = next(iter(cached_functions))
                 del cached_functions[code.evicted_key]
@@ -265,7 +308,9 @@ class ExecutorPool(Generic[ExecutionT]):
             return
         self._detach_execution(executor)
         log_text = executor.log.take_text()
-        if not isinstance(reply, TaskSucceeded):
+        if isinstance(reply, TaskSucceeded):
+            executor.has_environment = True
+        else:
             # The function may not have loaded, so the next task brings the code again.
             executor.cached_functions[execution.function_key] = False
         if reply.should_retire:
@@ -286,7 +331,7 @@ class ExecutorPool(Generic[ExecutionT]):
                 execution.timer.cancel()
                 execution.timer = None
 
-    def _list_waiting_executions(self, key: ExecutorKey | None) -> list[ExecutionT]:
+    def _list_waiting_executions(self, key: ExecutorKey) -> list[ExecutionT]:
         return [item for item in self._waiting_executions if item.executor_key == key]
 
     def _release_executor(self, executor: ExecutorConnection) -> None:
@@ -298,28 +343,35 @@ class ExecutorPool(Generic[ExecutionT]):
                     return
         self._supply.add_idle_executor(executor)
 
-    async def _add_executor(self, key: ExecutorKey, request: SpawnerRequest) -> None:
+    async def _add_executor(self, order: ExecutorOrder) -> None:
+        key = order.key
         try:
-            executor = await self._supply.acquire_new_executor(request)
+            executor = await self._supply.acquire_new_executor(order)
         except OSError as error:
             self._starting_keys.remove(key)
             message = f"host={socket.gethostname()} cannot start an executor: {error!r}"
-            for execution in self._list_waiting_executions(key)[:1]:
+            for execution in self._list_waiting_executions(key)[self._starting_keys.count(key) :]:
                 self._waiting_executions.remove(execution)
                 failure = TaskFailure("worker_fault", type(error).__name__, message)
                 self._listener.handle_execution_failure(execution, failure)
             return
         self._starting_keys.remove(key)
-        executor.key = key
         if isinstance(key[0], RunId):
             executor.exclusive_run_id = key[0]
         self._release_executor(executor)
+        if (
+            executor.idle_since is not None
+            and order.load_request
+            and not executor.has_first_function
+        ):
+            executor.loading_run_id = order.load_request.run_id
+            executor.send(order.load_request)
         self._supply.evict_executors()
 
     def _handle_spawn(self, executor: ExecutorConnection) -> None:
         executor.on_reply = self._handle_reply
         executor.on_close = self._handle_close
-        self.started_executor_count += 1
+        self._started_executor_count += 1
         self._monitor.start()
 
     def _handle_pause(self, executor: ExecutorConnection) -> None:

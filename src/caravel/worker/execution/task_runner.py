@@ -21,6 +21,7 @@ from caravel.protocol.limits import (
     MAX_TASK_BATCH_SIZE,
     MIB,
 )
+from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
@@ -42,7 +43,7 @@ from caravel.worker.execution.returned_graphs import decode_returned_graph, has_
 from caravel.worker.scheduling.runner import RunnerListener
 
 # No task waits for the outputs of a draining worker, so they rank with a large run's inputs.
-HAND_OVER_DEADLINE_S = 1.0
+HAND_OVER_URGENCY_KEY = 8.0
 # Outputs vary around their mean size. The unused part is never touched, so it needs no pages.
 _PREALLOCATION_FACTOR = 2
 # Beside the copy of a larger output, the round trip of `AllocateOutput` is negligible.
@@ -72,7 +73,7 @@ class TaskRunner:
         self.blobs = BlobCache(blob_client, self._store)
         self._builder = ExecutionBuilder(self._store, self.blobs)
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
-            settings, self._store.arena.descriptor, self
+            settings, self._store.arena.descriptor, self, self._get_loadable_code
         )
         self.clear_suspicion = self.data_plane.fetcher.sources.clear_loss
         self.list_running_logs = self._pool.list_running_logs
@@ -89,27 +90,35 @@ class TaskRunner:
         self._pool.close()
         self.data_plane.close()
 
-    def fetch_inputs(self, spec: TaskSpec, deadline_s: float) -> bool:
+    def fetch_inputs(self, spec: TaskSpec, urgency_key: float) -> bool:
         start = time.monotonic()
+        self._pool.expect_task(spec)
         if not self.blobs.has_blobs(spec):
-            fetch = self._start_fetch(spec.run_id, spec.inputs, deadline_s, spec.relay)
+            fetch = self._start_fetch(spec.run_id, spec.inputs, urgency_key, spec.relay)
             self._start_coroutine(spec, self._complete_fetch(spec, fetch, start))
             return False
         on_done = functools.partial(self._handle_fetch_end, spec, start)
         return self.data_plane.fetcher.fetch_inputs(
-            spec.run_id, spec.inputs, deadline_s, on_done, spec.task_index, spec.relay
+            spec.run_id, spec.inputs, urgency_key, on_done, spec.task_index, spec.relay
         )
 
+    def _get_loadable_code(self, template: TaskTemplate) -> tuple[bytes, bytes | None] | None:
+        if self._packages.check_versions(template.package_versions):
+            return None
+        return self.blobs.get_template_code(template)
+
     def prefetch_outputs(
-        self, run_id: RunId, references: list[OutputReference], deadline_s: float
+        self, run_id: RunId, references: list[OutputReference], urgency_key: float
     ) -> None:
-        self.data_plane.fetcher.prefetch_outputs(run_id, references, deadline_s)
+        self.data_plane.fetcher.prefetch_outputs(run_id, references, urgency_key)
 
     def release_inputs(self, spec: TaskSpec) -> None:
+        self._pool.upcoming_tasks.remove_task(spec)
         self.data_plane.fetcher.release_inputs(spec.run_id, spec.inputs, spec.task_index)
         self.blobs.release_literals(spec)
 
     def execute_task(self, spec: TaskSpec) -> None:
+        self._pool.upcoming_tasks.remove_task(spec)
         if failure := self._packages.check_versions(spec.template.package_versions):
             self._start_coroutine(spec, self._report_failure(spec, failure))
             return
@@ -148,6 +157,7 @@ class TaskRunner:
                     return
                 if (execution := self._builder.build_heap_execution(spec)) is None:
                     return
+                self._pool.upcoming_tasks.remove_task(spec)
                 yield execution
 
         return self._pool.submit_batch(build_executions())
@@ -165,7 +175,7 @@ class TaskRunner:
         self, run_id: RunId, references: list[OutputReference]
     ) -> list[OutputReference]:
         """Fetch another worker's outputs, and return those now held here as primary copies."""
-        if fetch := self._start_fetch(run_id, references, HAND_OVER_DEADLINE_S):
+        if fetch := self._start_fetch(run_id, references, HAND_OVER_URGENCY_KEY):
 
             async def wait_for_fetch() -> None:
                 await fetch
@@ -204,7 +214,7 @@ class TaskRunner:
 
     def get_metrics(self) -> dict[str, float]:
         return {
-            "worker_executors_started_total": self._pool.started_executor_count,
+            **self._pool.get_metrics(),
             "worker_slot_held_seconds_total": self._slot_held_s,
             "worker_function_seconds_total": self._function_s,
             **self.data_plane.get_metrics(),
@@ -297,7 +307,7 @@ class TaskRunner:
         self,
         run_id: RunId,
         references: list[OutputReference],
-        deadline_s: float,
+        urgency_key: float,
         relay: WorkerId | None = None,
     ) -> asyncio.Future[_FetchResult] | None:
         """Return None if all `references` are local."""
@@ -307,7 +317,7 @@ class TaskRunner:
                 fetch.set_result((missing, error))
 
         if self.data_plane.fetcher.fetch_inputs(
-            run_id, references, deadline_s, set_result, relay=relay
+            run_id, references, urgency_key, set_result, relay=relay
         ):
             return None
         fetch: asyncio.Future[_FetchResult] = asyncio.get_running_loop().create_future()
@@ -321,6 +331,7 @@ class TaskRunner:
         except StorageFullError as error:
             self._handle_fetch_end(spec, start, [], error)
             return
+        self._pool.schedule_preparation()
         missing, fetch_error = ([], None) if fetch is None else await fetch
         self._handle_fetch_end(spec, start, missing, fetch_error)
 
