@@ -16,6 +16,7 @@ VIEW_BUILDERS = {
     "no_base": lambda image: [image[:3], image[2:]],
     "other_dtype": lambda image: [image, image.view("u1")[1]],
     "windows": lambda image: [image, np.lib.stride_tricks.sliding_window_view(image, (2, 2))],
+    "fields": lambda image: [(rows := image.view("f8,f8"))["f1"], rows],
     "columns": lambda image: [image[:, 0], image[:, 1]],
 }
 
@@ -45,6 +46,23 @@ def test_views_in_one_value_stay_views(compute_outputs, holder):
     }
 
 
+@pytest.mark.parametrize("holder", ["argument", "closure"])
+def test_views_in_a_long_list_stay_views(compute_outputs, holder):
+    scene = types.SimpleNamespace(image=np.zeros((1100, 2)), rows=[0] * 1100)
+
+    def write_image(scene):
+        scene.image[...] = 1
+        return np.sum(scene.rows[-1])
+
+    function, arguments = write_image, [scene]
+    if holder == "closure":
+        function, arguments = lambda: write_image(scene), []
+    nodes = [caravel.task(function).bind(*arguments) for _ in range(3)]
+    scene.rows[:] = scene.image
+    nodes += [caravel.task(function).bind(*arguments) for _ in range(3)]
+    assert compute_outputs(nodes) == [0] * 3 + [2] * 3
+
+
 def test_gap_between_views_is_not_copied(compute_outputs):
     image = create_image()
     read_base = caravel.task(lambda views: views[0].base.view(float).tolist())
@@ -64,7 +82,7 @@ def test_dataframes_that_share_memory_stay_independent(compute_outputs):
     assert compute_outputs(node) == write_first_frame(create_frames())
 
 
-@pytest.mark.parametrize("holder", ["arguments", "parts", "masked", "closure", "sparse"])
+@pytest.mark.parametrize("holder", ["arguments", "parts", "list", "masked", "closure", "sparse"])
 def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder):
     image = np.ones((100, 100))
     row = image[0]
@@ -73,6 +91,7 @@ def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder
         function, *arguments = {
             "arguments": (lambda first, _: use_array(first), image, image[0]),
             "parts": (lambda item, _: use_array(item.row), types.SimpleNamespace(row=image), image),
+            "list": (lambda rows, _: use_array(rows[0]), [*image, *image], image),
             "masked": (lambda items: use_array(items[0]), [np.ma.MaskedArray(image), image[0]]),
             "closure": (lambda array: use_array(array) * row[0], image),
             "sparse": (lambda items: use_array(items[0]), [image[:, 0], image[1:, 0]]),

@@ -42,14 +42,14 @@ class ArgumentPickler(CodePickler):
         self._aliases: Any = None
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
         # Each entry holds its object, so that the `id` is not reused.
-        self.checked_collections: dict[int, tuple[bool, object]] = {}
+        self.checked_collections: dict[int, tuple[list[Any] | None, object]] = {}
 
     def pickle_argument(
         self, value: object, overrides: Collection[Any] = ()
     ) -> tuple[bytes, list[Any]]:
         """Return a pickle, and the parts of which its persistent IDs are the indices."""
         data, parts = self._pickle_parts(value)
-        arrays = parts and list(filter(is_array, parts))
+        arrays = parts and [array for part in parts for array in self.list_arrays(part)]
         self.arrays = arrays and list(map(weakref.ref, arrays))
         if len(arrays) < 2 and not overrides:
             return data, parts
@@ -60,6 +60,17 @@ class ArgumentPickler(CodePickler):
             return self._pickle_parts(value) if self._aliases else (data, parts)
         finally:
             self._aliases = None
+
+    def list_arrays(self, part: object) -> list[Any]:
+        """Return the arrays of a value for which `is_shareable` was true."""
+        if is_array(part):
+            return [part]
+        return self.checked_collections.get(id(part), (None,))[0] or []
+
+    def _has_aliases(self, part: object) -> bool:
+        return bool(self._aliases) and any(
+            map(self._aliases.find_reduction, self.list_arrays(part))
+        )
 
     def reducer_override(self, value: Any) -> Any:
         reduction = self._aliases and self._aliases.find_reduction(value)
@@ -84,7 +95,7 @@ class ArgumentPickler(CodePickler):
         if value_type is SharedValue:
             value = value.value
         elif not isinstance(value, Dependency) and (
-            not self.is_shareable(value) or (self._aliases and self._aliases.find_reduction(value))
+            not self.is_shareable(value) or self._has_aliases(value)
         ):
             return None
         index = self._part_indices.setdefault(id(value), len(self._parts))
@@ -105,25 +116,31 @@ class ArgumentPickler(CodePickler):
             return False
         entry = self.checked_collections.get(id(value))
         if entry is None:
-            entry = self.checked_collections[id(value)] = self.is_plain_data(value), value
-        return entry[0]
+            entry = self.checked_collections[id(value)] = self.scan_plain_data(value), value
+        return entry[0] is not None
 
-    def is_plain_data(self, collection: Any) -> bool:
-        """Return whether `collection` holds no dependency and no object with an identity."""
+    def scan_plain_data(self, collection: Any) -> list[Any] | None:
+        """Return its arrays, or None if it holds a dependency or an object with an identity."""
+        pickler = _PlainDataPickler(types.SimpleNamespace(write=len), PICKLE_PROTOCOL)
+        pickler.arrays = []
         try:
-            _PlainDataPickler(types.SimpleNamespace(write=len), PICKLE_PROTOCOL).dump(collection)
+            pickler.dump(collection)
         except Exception:
-            return False
-        return True
+            return None
+        return pickler.arrays
 
 
 class _PlainDataPickler(pickle.Pickler):
+    arrays: list[Any]
+
     def reducer_override(self, value: Any) -> Any:
         """The pickler calls this for all but the built-in scalars and containers."""
         if value is tuple:
             return NotImplemented
         cls: Any = type(value)
         if _is_value_type(cls):
+            if is_array(value):
+                self.arrays.append(value)
             return tuple, ()
         if issubclass(cls, tuple):
             return tuple, (list(value),)

@@ -13,7 +13,6 @@ from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
-from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -83,13 +82,13 @@ class _SnapshotPickler(ArgumentPickler):
             return _has_no_dependency(value)
         return super().is_shareable(value)
 
-    def is_plain_data(self, collection: Any) -> bool:
+    def scan_plain_data(self, collection: Any) -> list[Any] | None:
         """Avoid a scan, at every bind, of a large part that was plain before."""
         snapshot = _snapshots_by_id.get(id(collection))
-        is_known = snapshot is not None and snapshot.monitor is not None and snapshot.parts is None
-        return (is_known and id(collection) != self.argument_id) or super().is_plain_data(
-            collection
-        )
+        is_known = snapshot and snapshot.monitor and snapshot.parts is None and not snapshot.arrays
+        if is_known and id(collection) != self.argument_id:
+            return []
+        return super().scan_plain_data(collection)
 
 
 def _has_no_dependency(value: object) -> bool:
@@ -203,10 +202,10 @@ def _serialize_argument(
     references = pickler.references
     references.argument_type_name = type(value).__name__
     if not overrides and pickler.is_shareable(value):
-        if is_whole_array := is_array(value):
-            _refuse_writable_map(value)
+        for array in (arrays := pickler.list_arrays(value)):
+            _refuse_writable_map(array)
         snapshot = _serialize_whole_value(value, references)
-        snapshot.arrays = [weakref.ref(value)] if is_whole_array else ()
+        snapshot.arrays = list(map(weakref.ref, arrays))
     else:
         snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, overrides))
         snapshot.arrays = pickler.arrays
@@ -216,7 +215,9 @@ def _serialize_argument(
         root_sets.append(intern_roots(references.roots))
         if references.has_code:
             register_shipped_code(snapshot.data, ())
-    pickler.checked_collections.clear()
+    checks = pickler.checked_collections
+    arrayless_ids = [key for key in checks if not checks[key][0]] if checks else ()
+    checks.clear()
     picklers.append(pickler)
     if parts := snapshot.parts:
         for index, part in enumerate(parts[:]):  # The copy keeps each `id` in use.
@@ -224,7 +225,10 @@ def _serialize_argument(
                 root_sets.append(part.output_roots)
             elif type(part) not in DEFERRED_TYPES:
                 parts[index] = _take_snapshot(part)
-                if parts[index].parts is not None:  # It is no longer plain.
+                # The scan that `scan_plain_data` skipped would have had another result.
+                if parts[index].parts is not None or (
+                    parts[index].arrays and id(part) in arrayless_ids
+                ):
                     return _serialize_argument(value, picklers, overrides)
                 root_sets += parts[index].root_sets
     if root_sets:

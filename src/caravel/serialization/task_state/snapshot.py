@@ -20,7 +20,7 @@ from caravel.serialization.modules.code_paths import scan_function
 from caravel.serialization.modules.locations import get_namespace, get_registered_name
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed, is_process_singleton
-from caravel.serialization.task_state.buffers import get_array_monitor, is_array
+from caravel.serialization.task_state.buffers import find_memory_owner, get_array_monitor, is_array
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.state_reducers import has_default_pickling
@@ -241,6 +241,7 @@ class StateSnapshot(Comparison):
             self.add_references(referents)  # Keeps that `id` in use.
         elif is_array(value) and value.dtype.kind != "T":
             self.add_array(value)
+            self.mutable_ids.add(id(find_memory_owner(value)))
             referents += value.ravel().tolist() if value.dtype.hasobject else []
         elif _is_traversable_type(value_type):
             referents += self.add_references(value)
