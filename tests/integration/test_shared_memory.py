@@ -63,6 +63,15 @@ def test_views_in_a_long_list_stay_views(compute_outputs, holder):
     assert compute_outputs(nodes) == [0] * 3 + [2] * 3
 
 
+def test_record_argument_is_writable(compute_outputs):
+    def increment_area(record):
+        record["area"] += 1
+        return record["area"]
+
+    record = np.zeros(2, [("area", float)])[0]
+    assert compute_outputs(caravel.task(increment_area).bind(record)) == 1
+
+
 def test_gap_between_views_is_not_copied(compute_outputs):
     image = create_image()
     read_base = caravel.task(lambda views: views[0].base.view(float).tolist())
@@ -82,16 +91,19 @@ def test_dataframes_that_share_memory_stay_independent(compute_outputs):
     assert compute_outputs(node) == write_first_frame(create_frames())
 
 
-@pytest.mark.parametrize("holder", ["arguments", "parts", "list", "masked", "closure", "sparse"])
+@pytest.mark.parametrize(
+    "holder", ["arguments", "parts", "list", "objects", "masked", "closure", "sparse"]
+)
 def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder):
     image = np.ones((100, 100))
-    row = image[0]
+    row, objects = image[0], np.ones(3, object)
 
     def bind_call(use_array):
         function, *arguments = {
             "arguments": (lambda first, _: use_array(first), image, image[0]),
             "parts": (lambda item, _: use_array(item.row), types.SimpleNamespace(row=image), image),
             "list": (lambda rows, _: use_array(rows[0]), [*image, *image], image),
+            "objects": (lambda items: use_array(items[0]), [objects, objects[1:]]),
             "masked": (lambda items: use_array(items[0]), [np.ma.MaskedArray(image), image[0]]),
             "closure": (lambda array: use_array(array) * row[0], image),
             "sparse": (lambda items: use_array(items[0]), [image[:, 0], image[1:, 0]]),

@@ -133,7 +133,8 @@ class AliasTable:
         start, stop = min(bounds)[0], max(item[1] for item in bounds)
         is_sparse = sum(item.nbytes for item in group) < (stop - start) * _MIN_FILLED_FRACTION
         if is_sparse or any(
-            type(item) is not np.ndarray or id(item) in self._overridden_ids for item in group
+            type(item) is not np.ndarray or item.dtype.hasobject or id(item) in self._overridden_ids
+            for item in group
         ):
             for item in group:
                 self._add_read_only_array(item)
@@ -158,7 +159,7 @@ def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
         entries = [
             (*_get_bounds(item), index, item)
             for index, item in enumerate(views)
-            if item.nbytes and not item.dtype.hasobject and not is_writable_map(item)
+            if item.nbytes and not is_writable_map(item)
         ]
         groups: list[list[Any]] = []
         group_stop = 0

@@ -16,7 +16,8 @@ from caravel.serialization.task_state.buffers import is_array
 
 _MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
-_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("pandas", "NDFrame")})
+# NumPy's own pickle of a record loads as one that ignores writes.
+_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("numpy", "void"), ("pandas", "NDFrame")})
 _VALUE_BASE_CLASSES = frozenset(
     {("pathlib", "PurePath"), ("enum", "Enum"), ("decimal", "Decimal"), ("uuid", "UUID")}
     | {("datetime", "date"), ("datetime", "timedelta"), ("builtins", "complex")}
