@@ -22,7 +22,7 @@ decision to reuse still rests on the digest of all instructions, so a flaw in th
 |---|---|---|
 | A global instance | The list of instances was pickled as a dict view, with the dict's keys, which were addresses. | Pickle a list. |
 | A Numba function | A random ID in its nested pickle | The digest omits it. Our own reduction would lose Numba's cache of compiled functions across loads. |
-| A Pydantic class | Its schema names it with its address. | The digest omits that. |
+| A Pydantic class | Its schema names it with its address. | The pickler omits that. |
 | A boto3 client | Its user agent lists features in set order. | Not sent |
 | A package installed after the workers started | The new run's version was unpinned, and so unequal. | It is pinned to the earlier run's build, if the client has that. |
 | One more import | The set of imports, the new library's options, and its warning filters | Imports and default options do not count. |

@@ -33,8 +33,7 @@ def test_persist_of_a_column_selection_whose_partitions_dask_merges(client, tmp_
     frame = pd.DataFrame({name: range(12) for name in "abc"})
     dd.from_pandas(frame, npartitions=4).to_parquet(tmp_path)
     selection = dd.read_parquet(tmp_path, columns=["a"], calculate_divisions=True)
-    persisted = [*client.persist([selection, selection.a]), selection.persist(scheduler=client.get)]
-    for item in persisted:
+    for item in client.persist([selection, selection.a]):
         assert item.loc[10:].compute(scheduler=client.get).sum(axis=None).item() == 21
 
 

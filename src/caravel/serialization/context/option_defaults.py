@@ -11,12 +11,16 @@ from typing import Any
 from caravel.serialization.context.option_table import export_plot_options
 
 _NUMPY_ERRORS = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+_NUMPY_PRINT_OPTIONS = {
+    **{"edgeitems": 3, "threshold": 1000, "floatmode": "maxprec", "precision": 8, "sign": "-"},
+    **{"suppress": False, "linewidth": 75, "nanstr": "nan", "infstr": "inf", "legacy": False},
+    **{"formatter": None, "override_repr": None},
+}
 _POLARS_DEFAULTS = None, "", ".", "mixed", False
 
 
 def _check_numpy(numpy: Any, options: dict[str, Any]) -> bool:
-    defaults = sys.modules["numpy._core.printoptions"].default_format_options_dict
-    is_unchanged = numpy._core.arrayprint.format_options.get() == defaults
+    is_unchanged = _NUMPY_PRINT_OPTIONS.items() >= options["print"].items()
     return is_unchanged and (options["errors"], options["callback"]) == (_NUMPY_ERRORS, None)
 
 

@@ -26,7 +26,10 @@ from caravel.serialization.task_state.stored_function import StoredFunction, dec
 _MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
 _VARIABLE_ACCESS_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
 _SET_OR_CODE = re.compile(rb"[\x8f\x91]\x94|_create_code")  # Other pickles need no parsing.
-_TOOL_VARIABLE = re.compile(rb"_$|KMP_|OLDPWD$|PYTEST_|PYTHON")
+# Shells, tools and the imports of libraries set these.
+_TOOL_VARIABLE = re.compile(
+    rb"(GDAL|PROJ)_\w*(DATA|LIB|PATH|CA_BUNDLE)$|_$|KMP_|OLDPWD$|PYTEST_|PYTHON"
+)
 
 
 class HashedArguments(NamedTuple):

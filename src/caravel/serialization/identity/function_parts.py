@@ -8,7 +8,7 @@ import pickletools
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from caravel.serialization.identity.pickles import CLASS_ADDRESS, PickleHasher
+from caravel.serialization.identity.pickles import PickleHasher
 
 _MUTATING_OPCODES = frozenset({"ADDITEMS", "APPEND", "APPENDS", "BUILD", "SETITEM", "SETITEMS"})
 
@@ -100,8 +100,6 @@ def _hash_part(root: _Node, names: dict[_Node, str]) -> PartDigests:
             content_hash.update(ascii(indices.get(node, names.get(node))).encode())
             continue
         value = hasher.hash_bytes(node.value) if type(node.value) is bytes else node.value
-        if type(value) is str and (match := CLASS_ADDRESS.fullmatch(value)):
-            value = match[1]
         if type(value) is bytes and value.endswith(b"code"):
             code_hash.update(value)
         content_hash.update(ascii((node.opcode, value, len(node.children))).encode())

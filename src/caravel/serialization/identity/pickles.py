@@ -20,8 +20,6 @@ _CODE_PREFIX = re.compile(
 # A Numba function is a pickle inside the pickle, and has a random ID in each process.
 _NUMBA_PREFIX = re.compile(rb"\x80.{1,64}?numba\.", re.S)
 _NUMBA_ID = re.compile(rb"(?<=\x8c\x04uuid\x94\x8c\$)[0-9a-f-]{36}")
-_SCHEMA_NAME = "__pydantic_core_schema__"
-CLASS_ADDRESS = re.compile(r"(([\w.]+)\.(\w+)):\d{9,}")  # How such a schema names a class.
 _OMITTED_OPCODES = frozenset({"FRAME", "PROTO"})
 _CONSTANT_OPCODES = frozenset({"NONE", "NEWTRUE", "NEWFALSE"})
 _TUPLE_LENGTHS = {"TUPLE1": 1, "TUPLE2": 2, "TUPLE3": 3}
@@ -79,18 +77,11 @@ class PickleHasher:
             elif type(argument) is str:
                 name = "scalar"
                 self.strings.add(argument)
-                argument = self._remove_class_address(argument)
             elif name.startswith(("BININT", "LONG", "BINFLOAT")):
                 is_line_number = ("scalar", "__firstlineno__") in tokens[-2:]
                 name, argument = "scalar", 0 if is_line_number else argument
             tokens.append((name, argument))
         return tokens
-
-    def _remove_class_address(self, text: str) -> str:
-        """Only for a Pydantic class of this pickle, since the user's text may look alike."""
-        if _SCHEMA_NAME in self.strings and (match := CLASS_ADDRESS.fullmatch(text)):
-            return match[1] if {match[2], match[3]} <= self.strings else text
-        return text
 
     def hash_bytes(self, data: bytes | memoryview) -> bytes:
         if _CODE_PREFIX.match(data):
