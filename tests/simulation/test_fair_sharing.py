@@ -40,7 +40,7 @@ def test_small_run_takes_at_most_twice_its_idle_time(shape, task_duration_s, idl
 
 
 def test_missing_slot_reservation_exceeds_the_limit(monkeypatch):
-    monkeypatch.setattr(Dispatcher, "_should_reserve_slot", lambda *_: False)
+    monkeypatch.setattr(Dispatcher, "_is_slot_reserved", lambda *_: False)
     assert measure_small_run(build_chain(30), 0.1, seed=0) / 3.0 > MAX_SLOWDOWN
 
 
@@ -52,7 +52,7 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
     duration_s, idle_duration_s = measure_total_duration(), 2.0 * len(SEEDS)
     assert duration_s / idle_duration_s < MAX_MEAN_LAYERS_SLOWDOWN
     monkeypatch.setattr(assignment, "_count_batch", lambda *_: SLOTS_PER_WORKER)
-    monkeypatch.setattr(policy, "MOVE_COST_S", 1.0)
+    monkeypatch.setattr(policy, "MOVE_COST_FACTOR", 100.0)
     assert duration_s < measure_total_duration()
 
 

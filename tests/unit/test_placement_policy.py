@@ -28,7 +28,7 @@ def count_assignments(profile, loads, task_count=1, link_rate=LINK_RATE, tasks_p
         [profile],
         candidates,
         candidates[0],
-        build_cost_model(link_rate, tasks_per_slot, 0.4),
+        build_cost_model(link_rate, 0.005, tasks_per_slot),
     )
     return [len(candidate.handles) for candidate in candidates]
 
@@ -76,7 +76,7 @@ def test_join_goes_to_the_worker_with_most_of_its_bytes(collector, expected_coun
 @pytest.mark.parametrize(("tasks_per_slot", "expected_counts"), [(0.01, [0, 1]), (5.0, [1, 0])])
 def test_task_of_a_wide_run_waits_longer_for_its_input(tasks_per_slot, expected_counts):
     profile = TaskProfile(0.4, 0, [InputSummary(0, "a", 30_000_000, 1)])
-    loads = [build_load("a", 1.0), build_load("b")]
+    loads = [build_load("a", 0.4), build_load("b")]
     assert count_assignments(profile, loads, tasks_per_slot=tasks_per_slot) == expected_counts
 
 
@@ -128,7 +128,7 @@ def test_wide_reduction_is_divided_into_whole_subtrees():
     handles = build_leaf_handles(1024)
     owner = Candidate(build_load("a", slot_count=2), URGENCY_KEY, is_owner=True)
     peer = Candidate(build_load("b", slot_count=2), URGENCY_KEY)
-    cost_model = build_cost_model(LINK_RATE, 256, 0.0)
+    cost_model = build_cost_model(LINK_RATE, 0.005, 256)
     assign_handles(handles, [TaskProfile(0.4, 0, [])], [owner, peer], owner, cost_model)
     assert len(owner.handles) == pytest.approx(512, abs=8)
     for start in range(0, 768, 64):

@@ -35,8 +35,6 @@ class RunSummary(Record):
     priority: int  # Orders the runs of `user` only.
     urgency_key: float  # A natural logarithm. Queues serve the lowest first.
     tasks_per_slot: float = 0.0  # The run's uncommitted tasks per slot of its pool.
-    mean_duration_s: float = 0.0  # Of those tasks.
-    remaining_task_count: int = 0
 
 
 class InputSummary(Record):
@@ -91,6 +89,18 @@ class Load(Message):
     transfer_s: float = 0.0  # The time that its requested inputs still need on its link.
     stored_size: int = 0  # Outputs that a task has yet to read.
     age_s: float = 0.0  # Since the leader received the report.
+    # Of the most urgent run of the recipient's shard whose tasks wait long for a slot here.
+    waiting_key: float | None = None
+
+    def is_vacant(self, urgency_key: float) -> bool:
+        """Return whether no queued task would take a slot before one with `urgency_key`."""
+        max_key, slot_count = urgency_key + URGENCY_MARGIN, 0
+        for backlog in self.backlogs:
+            if backlog.urgency_key <= max_key:
+                slot_count += backlog.slot_count
+        return not slot_count or (
+            slot_count < self.slot_count and not self.slot_times_s[slot_count]
+        )
 
 
 def list_task_epochs(handles: Iterable[TaskHandle]) -> list[tuple[int, int]]:

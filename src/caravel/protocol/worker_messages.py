@@ -159,6 +159,12 @@ class CommandResult(Message):
     is_pinned: bool = False  # See `Offer`.
 
 
+class PeerLoads(Message):
+    """Workers that would start a waiting task of the recipient with their next free slot."""
+
+    loads: list[Load]
+
+
 class CodeBlobs(Message):
     """Functions and environments of the specs that follow. It saves the worker a blob read."""
 
@@ -256,6 +262,7 @@ class Offer(Message):
 StoreToWorker = (
     CommandResult
     | CodeBlobs
+    | PeerLoads
     | OutputsMoved
     | OutputsConsumed
     | JoinInputsCommitted

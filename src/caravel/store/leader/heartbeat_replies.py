@@ -58,6 +58,6 @@ def build_ownership(
         if heartbeat.is_draining and (outputs := list_needed_outputs(hints.run, worker_id)):
             ownership.needed_outputs[run_id] = outputs
         ownership.runs.append(report)
-    if session.needs_sample or heartbeat.deferred_run_ids or ownership.needed_outputs:
+    if heartbeat.deferred_run_ids or ownership.needed_outputs:
         ownership.loads = session.list_peer_loads(session.group.sample_sessions(LOAD_SAMPLE_SIZE))
     return ownership

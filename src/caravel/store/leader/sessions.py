@@ -21,7 +21,6 @@ logger = logging.getLogger(__name__)
 
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
-MIN_SAMPLE_INTERVAL_S = 0.08  # Between the samples that a worker's queue earns it.
 
 
 def get_minor_version(python_version: str) -> str:
@@ -38,14 +37,12 @@ class WorkerSession:
     heartbeat_at: float = 0.0
     silent_tick_count: int = 0
     load_at: float = 0.0
-    next_sample_at: float = 0.0
     taskless_tick_count: int = 0  # The start of that silence, in which it owned no task.
     overdue_tick_count: int = 0  # At the last check: the part of it in which a message was due.
     is_available: bool = True  # Connected, and not draining.
     is_suspected: bool = False  # The leader closed the connection, because the worker was silent.
     local_failure_count: int = 0  # See `WorkerInfo`.
     local_failure_text: str | None = None
-    needs_sample: bool = False  # It has reported a queue since its last sample of loads.
     run_ids: set[RunId] = dataclasses.field(default_factory=set)  # Those that it may take part in.
     known_blob_ids: set[BlobId | None] = dataclasses.field(default_factory=set)
     # The tasks whose claims have no result yet: those that it delegated, and those sent to it.
@@ -67,9 +64,6 @@ class WorkerSession:
 
     def set_load(self, load: Load) -> None:
         self.load, self.load_at = load, time.monotonic()
-        if load.backlogs and self.load_at >= self.next_sample_at:
-            queued_count = sum([backlog.slot_count for backlog in load.backlogs])
-            self.needs_sample = queued_count > load.slot_times_s.count(0.0)
         if self.incoming.slot_count:
             self._extend_load(self.incoming)
 
@@ -95,7 +89,6 @@ class WorkerSession:
 
     def list_peer_loads(self, peers: Iterable["WorkerSession"]) -> list[Load]:
         loads, now = [], time.monotonic()
-        self.needs_sample, self.next_sample_at = False, now + MIN_SAMPLE_INTERVAL_S
         for peer in dict.fromkeys(peers):
             if peer is not self and (
                 peer.silent_tick_count < MAX_SAMPLED_SILENCE_TICK_COUNT

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.limits import LOAD_SAMPLE_SIZE, MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
+from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
 from caravel.protocol.worker_messages import (
     CollectInputs,
@@ -42,6 +42,7 @@ from caravel.store.leader.silence_limit import (
     LATE_TICK_COUNT,
     SilenceLimit,
 )
+from caravel.store.leader.waiting_workers import WaitingWorkers
 from caravel.store.leader.worker_reports import WorkerReports
 from caravel.store.state import BatchEffects, ShardState
 from caravel.transport.connection import Connection
@@ -74,6 +75,7 @@ class WorkerGateway:
         self._directed_offers = DirectedOffers(
             state.table, self.registry, self.send_offer, batcher.add_command
         )
+        self._waiting_workers = WaitingWorkers()
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
         self.running_tasks = RunningTaskReader(self.registry)
         self.reports = WorkerReports(self.registry)
@@ -156,13 +158,10 @@ class WorkerGateway:
                     or template.environment_blob_id not in known_ids
                 ):
                     session.send_code(template, hints.run.record.plan.inline_blobs)
-        if session.needs_sample and result.request_id >= 0:
-            session.needs_sample = False
-            peers = () if result.loads else session.group.sample_sessions(LOAD_SAMPLE_SIZE)
-            result.loads += session.list_peer_loads(peers)
         if handles := result.handles:
             result.handles = []
         session.connection.send(result)
+        self._waiting_workers.handle_result(session, result)
         if handles:
             session.run_ids.add(result.run_id)
             self.send_offer(session, result.run_id, handles, result.is_pinned)
@@ -193,6 +192,7 @@ class WorkerGateway:
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
         self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
         self._directed_offers.send_due_offers(offer_delay_s)
+        self._waiting_workers.send_overdue_samples()
         if self._shards != (shards := self._get_shards()):
             self._shards = shards
             for session in self.registry.sessions.values():
@@ -243,6 +243,7 @@ class WorkerGateway:
         match message:
             case Load():
                 session.set_load(message)
+                self._waiting_workers.handle_load(session)
             case Heartbeat():
                 session.heartbeat, session.heartbeat_at = message, time.time()
                 if message.is_starved:
@@ -254,6 +255,7 @@ class WorkerGateway:
                     self._answer_heartbeat(session)
             case Delegate():
                 self._relay.relay_delegations(session, message)
+                self._waiting_workers.reset_backoff(session)
             case RequestOffer():
                 self._return_tasks(session, message)
             case HandOver():

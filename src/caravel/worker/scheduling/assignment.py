@@ -12,8 +12,6 @@ from caravel.protocol.placement import TaskHandle, TaskProfile
 from caravel.worker.scheduling import policy
 from caravel.worker.scheduling.policy import Candidate, CostModel
 
-# A queued task does not move to a peer that has work for longer: a later sample decides better.
-MOVE_HORIZON_S = 2.0
 # Long ranges keep subtrees on one worker, but set workers far apart in the depth-first order.
 MAX_BATCH_TASKS_PER_SLOT = 16
 MAX_CUT_SHIFT = 8
@@ -68,7 +66,7 @@ def assign_handles(
         stop = position + 1
         if selected is not None:
             tasks_per_slot = (len(handles) - stop) / total_slot_count
-            batch_count = _count_batch(selected, profile, tasks_per_slot)
+            batch_count = _count_batch(selected, profile, tasks_per_slot, cost_model.move_s)
             max_stop = _align_cut(handles, position, position + batch_count, can_extend)
             stop = _find_profile_end(handles, stop, max_stop)
             if stop == max_stop and tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT:
@@ -114,14 +112,16 @@ def _find_profile_end(handles: Sequence[TaskHandle], stop: int, max_stop: int) -
     return stop
 
 
-def _count_batch(candidate: Candidate, profile: TaskProfile, tasks_per_slot: float) -> int:
+def _count_batch(
+    candidate: Candidate, profile: TaskProfile, tasks_per_slot: float, move_s: float
+) -> int:
     """Return how many equal tasks follow one decision, with `tasks_per_slot` still to assign."""
     if profile.is_fan_out:
         return 0
     slot_count = candidate.load.slot_count
     times_s = candidate.slot_times_s
     batch_slot_count = max(
-        bisect_right(times_s, times_s[0] + policy.MOVE_COST_S),
+        bisect_right(times_s, times_s[0] + move_s),
         slot_count * min(tasks_per_slot / 2, MAX_BATCH_TASKS_PER_SLOT),
     )
     return int(batch_slot_count / candidate.count_task_slots(profile))
@@ -171,15 +171,14 @@ class _LeastLoaded:
 
 
 def count_surplus_tasks(
-    owner: Candidate, peers: Iterable[Candidate], task_count: int, task_work_s: float
+    owner: Candidate, peers: Iterable[Candidate], task_count: int, task_work_s: float, move_s: float
 ) -> int:
     """Return how many of a run's `task_count` queued tasks could start sooner on `peers`."""
     wait_s = (
-        min(owner.slot_times_s[0], owner.slot_times_s[-1] - task_work_s) - policy.MOVE_COST_S
+        min(owner.slot_times_s[0], owner.slot_times_s[-1] - task_work_s) - move_s
     ) / policy.WAIT_TOLERANCE
     surplus_count = 0
     for peer in peers:
-        if peer.slot_times_s[0] < min(wait_s, MOVE_HORIZON_S + 2 * task_work_s):
-            for time_s in peer.slot_times_s[: bisect_right(peer.slot_times_s, wait_s)]:
-                surplus_count += 1 + int((wait_s - time_s) / max(2 * task_work_s, 1e-6))
+        for time_s in peer.slot_times_s[: bisect_right(peer.slot_times_s, wait_s)]:
+            surplus_count += 1 + int((wait_s - time_s) / max(2 * task_work_s, 1e-6))
     return min(surplus_count, task_count)

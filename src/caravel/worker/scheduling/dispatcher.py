@@ -9,6 +9,7 @@ from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.inputs import InputRequests
 from caravel.worker.scheduling.placement import Placer
+from caravel.worker.scheduling.reservations import list_reservation_ends
 from caravel.worker.scheduling.restores import RestoreTracker
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.short_tasks import ShortTaskBatcher
@@ -17,6 +18,7 @@ from caravel.worker.scheduling.tasks import (
     ABSENT,
     BATCHED,
     DEFERRED,
+    FETCHING,
     QUEUED,
     REPORTING,
     RESERVING,
@@ -29,19 +31,11 @@ from caravel.worker.scheduling.tasks import (
 )
 
 # Beyond those that a slot is free for, this many tasks per slot fetch their inputs.
-PREFETCHED_TASKS_PER_SLOT = 0.5
+PREFETCHED_TASKS_PER_SLOT = 0.25
 # While those fetch, a free slot goes to one of this many later tasks whose inputs are local.
 MAX_SCANNED_TASK_COUNT = 16
-COMMIT_LATENCY_S = 0.005
-MAX_RESERVATION_S = 0.1
-# The last input of a narrow join on this worker is probably the last of all.
-MIN_JOIN_PROBABILITY = 1 / 16
-LAST_SIBLING_PROBABILITY = 0.6
-# A later run does not get the slot of a task whose inputs are due, or overdue, by less than this.
-FETCH_RESERVATION_S = 0.03
-# A run with few tasks per slot of the pool keeps few slots idle, so it may keep them for longer.
-NARROW_TASKS_PER_SLOT = 0.25
-NARROW_FETCH_RESERVATION_S = 0.4
+MAX_BACKPRESSURE_S = 0.1
+TIMER_MARGIN_S = 0.001  # The event loop rounds delays to milliseconds.
 
 
 class Dispatcher:
@@ -66,6 +60,7 @@ class Dispatcher:
         self._commands = commands
         self._placer = placer
         self._on_change = on_change
+        self._wake_time = math.inf
         self._prefetch_count = math.ceil(PREFETCHED_TASKS_PER_SLOT * state.slot_count)
 
     def start_tasks(self) -> None:
@@ -100,10 +95,8 @@ class Dispatcher:
         if free_count and self.short_tasks.function_ids and self.short_tasks.start_batch():
             return True
         fetch_count = free_count + self._prefetch_count
-        run, due_count = None, 0
+        fetching_tasks: list[LocalTask] = []
         for rank, task in enumerate(state.queue.iterate_tasks()):
-            if task.run is not run:
-                run, free_count, due_count = task.run, max(free_count - due_count, 0), 0
             if rank >= fetch_count + (MAX_SCANNED_TASK_COUNT if free_count else 0):
                 break
             if task.state is QUEUED:
@@ -120,17 +113,33 @@ class Dispatcher:
                 if (
                     task.cpu_count <= free_count
                     and task.spec.template.memory_size <= state.unreserved_memory_size
+                    and not self._is_slot_reserved(task, fetching_tasks)
                 ):
                     self._start_task(task)
                     return True
                 free_count = 0  # Smaller tasks that passed this one could starve it.
-            elif free_count:
-                due_count += abs(task.inputs_due_at - self._host.get_time()) < (
-                    NARROW_FETCH_RESERVATION_S
-                    if task.run.tasks_per_slot < NARROW_TASKS_PER_SLOT
-                    else FETCH_RESERVATION_S
-                )
+            elif free_count and task.state is FETCHING:
+                fetching_tasks.append(task)
         return False
+
+    def _is_slot_reserved(self, task: LocalTask, fetching_tasks: list[LocalTask]) -> bool:
+        state = self._state
+        if not (fetching_tasks or state.finished_tasks):
+            return False
+        now = self._host.get_time()
+        end_times = list_reservation_ends(state, task, fetching_tasks, now)
+        if len(end_times) + task.cpu_count <= state.free_slot_count:
+            return False
+        if min(end_times) < self._wake_time:
+            self._wake_time = min(end_times)
+            self._host.call_later(
+                self._wake_time - now + TIMER_MARGIN_S, self._handle_reservation_end
+            )
+        return True
+
+    def _handle_reservation_end(self) -> None:
+        self._wake_time = math.inf
+        self._on_change()
 
     def _start_task(self, task: LocalTask) -> None:
         spec, state = task.spec, self._state
@@ -209,9 +218,13 @@ class Dispatcher:
         if output.inline_data is None or task.run.output_sizes:
             stored_size = 0 if spec.is_durable or is_restore else output.size
             state.outputs.set_output_size(task.run, spec.task_index, stored_size)
-        if task.state is RUNNING and self._should_reserve_slot(task):
-            state.set_task_state(task, RESERVING, self._host.get_time() + MAX_RESERVATION_S)
+        if not is_batched:
+            task.finished_at = self._host.get_time()
+        if task.state is RUNNING and self._needs_backpressure(task):
+            state.set_task_state(task, RESERVING, task.finished_at + MAX_BACKPRESSURE_S)
         else:
+            if task.state is RUNNING and spec.successor_probability:
+                state.finished_tasks.append(task)
             state.set_task_state(task, REPORTING)
         command = CommitTask(
             state.worker_id,
@@ -227,23 +240,10 @@ class Dispatcher:
         if not is_batched:
             self._on_change()
 
-    def _should_reserve_slot(self, task: LocalTask) -> bool:
-        """Return whether a successor's expected wait for another slot exceeds the idle time."""
+    def _needs_backpressure(self, task: LocalTask) -> bool:
+        """Return whether outputs would pile up faster than commits release them."""
         is_store_behind = len(self._commands.pending) >= self._state.slot_count
-        if is_store_behind and task.spec.task_index in task.run.output_sizes:
-            return True  # Outputs would otherwise pile up faster than commits release them.
-        probability = task.spec.successor_probability
-        if MIN_JOIN_PROBABILITY <= probability < 1 and not any(
-            other.state is RUNNING and other.spec.join_index == task.spec.join_index
-            for other in self._state.slot_holders
-            if other.run is task.run and other is not task
-        ):
-            probability = LAST_SIBLING_PROBABILITY
-        next_task = self._state.queue.get_first_task()
-        if next_task is None:
-            return probability > 0.5 and task.estimate.duration_s > COMMIT_LATENCY_S
-        wait_s = next_task.estimate.duration_s / self._state.slot_count
-        return task.run.precedes(next_task.run) and probability * wait_s > COMMIT_LATENCY_S
+        return is_store_behind and task.spec.task_index in task.run.output_sizes
 
     def handle_task_failure(self, spec: TaskSpec, failure: TaskFailure) -> None:
         if task := self._find_task(spec):
@@ -260,6 +260,9 @@ class Dispatcher:
         if task.state is ABSENT:
             return
         run, task_index = task.run, task.spec.task_index
+        if task.finished_at and task.output:
+            latency_s = self._host.get_time() - task.finished_at
+            self._state.record_commit_latency(run.shard_index, latency_s)
         if result.are_receipts_stale and task.output:
             self._state.set_task_state(task, UPLOADING)
             self._runner.upload_output(task.spec, task.output)

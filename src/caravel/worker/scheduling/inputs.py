@@ -43,8 +43,9 @@ class InputRequests:
         if self._runner.fetch_inputs(spec, run.urgency_key):
             state.set_task_state(task, RUNNABLE)
         else:
-            transfer_s = self._record_requests(run, self._list_unrequested(run, spec.inputs))
-            task.inputs_due_at = state.link_idle_at
+            outputs = self._list_unrequested(run, spec.inputs)
+            transfer_s = self._record_requests(run, outputs)
+            task.inputs_due_at, task.has_transfer = state.link_idle_at, bool(outputs)
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
             state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
 

@@ -5,10 +5,14 @@ import itertools
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
 from caravel.protocol.placement import Backlog, Load
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.slot_times import add_tasks
 from caravel.worker.scheduling.state import WorkerState
-from caravel.worker.scheduling.tasks import RESERVING
+from caravel.worker.scheduling.tasks import REPORTING, RESERVING
 
 MIN_REPORT_INTERVAL_S = 0.01
+# A task asks to move if it would wait this many times the shard's commit latency.
+MIN_WAIT_FACTOR = 3
+MAX_SCANNED_RUN_COUNT = 8
 
 
 def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
@@ -36,10 +40,32 @@ def measure_load(state: WorkerState, now: float) -> Load:
         state.slot_count,
         state.memory_limit,
         _measure_slot_times(state, now),
-        _list_backlogs(state) if state.queue.first_runs else [],
+        _list_successor_backlogs(state) + (_list_backlogs(state) if state.queue.first_runs else []),
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size,
     )
+
+
+def _list_successor_backlogs(state: WorkerState) -> list[Backlog]:
+    """A report shares the write of a commit, whose slot is rarely free for long."""
+    return [
+        Backlog(task.run.urgency_key, 1, task.estimate.duration_s)
+        for task in state.finished_tasks
+        if task.state is REPORTING and task.spec.successor_probability == 1
+    ]
+
+
+def _find_waiting_key(state: WorkerState, load: Load, shard_index: int) -> float | None:
+    slot_times_s = load.slot_times_s.copy()
+    min_wait_s = MIN_WAIT_FACTOR * state.commit_latencies_s[shard_index]
+    for run in itertools.islice(state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT):
+        task_s = run.estimate_queued_work_s() / run.queued_slot_count
+        if run.queued_slot_count > 1:
+            add_tasks(slot_times_s, run.queued_slot_count - 1, (run.queued_slot_count - 1) * task_s)
+        if run.shard_index == shard_index and slot_times_s[0] > min_wait_s:
+            return run.urgency_key
+        add_tasks(slot_times_s, 1, task_s)
+    return None
 
 
 def _list_backlogs(state: WorkerState) -> list[Backlog]:
@@ -68,7 +94,10 @@ class LoadReporter:
     def send_load(self, shard_index: int) -> None:
         now = self._report_times[shard_index] = self._host.get_time()
         self._reported_counts[shard_index] = self._count_spare_slots()
-        self._host.send_to_store(shard_index, measure_load(self._state, now))
+        load = measure_load(self._state, now)
+        if self._state.queue.task_count > self._state.free_slot_count:
+            load.waiting_key = _find_waiting_key(self._state, load, shard_index)
+        self._host.send_to_store(shard_index, load)
 
     def refresh_report(self, shard_index: int, now: float) -> None:
         if now - self._report_times.get(shard_index, 0.0) >= MIN_REPORT_INTERVAL_S:

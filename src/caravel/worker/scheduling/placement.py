@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Sequence
 
 from caravel.protocol.identifiers import get_cpu_type
-from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT, MAX_REPORTED_BACKLOG_COUNT
+from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT
 from caravel.protocol.placement import (
     URGENCY_MARGIN,
     Load,
@@ -21,11 +21,11 @@ from caravel.worker.scheduling.assignment import (
     defragment_handles,
 )
 from caravel.worker.scheduling.host import SchedulerHost
-from caravel.worker.scheduling.loads import measure_load
+from caravel.worker.scheduling.loads import MAX_SCANNED_RUN_COUNT, measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.policy import (
-    MOVE_COST_S,
     Candidate,
+    CostModel,
     build_cost_model,
     is_expedited,
 )
@@ -43,10 +43,8 @@ from caravel.worker.scheduling.tasks import (
 
 # The tasks that move are chosen from the surplus at the end of a queue, and this many more.
 EXTRA_MOVABLE_TASK_COUNT = 32
-PAST_WAIT_SHARE = 1.0
-# Workers' first duration estimates differ widely, and a moved range interrupts the recipient's
-# subtree. So a wide run's queued tasks move only to peers with at most this many tasks per slot.
-MAX_RECIPIENT_TASKS_PER_SLOT = 32
+# A task for which bytes were fetched moves only after it has waited this long with its inputs.
+FETCHED_TASK_TIMEOUT_S = 1.0
 
 
 class Placer:
@@ -54,7 +52,6 @@ class Placer:
 
     def __init__(self, state: WorkerState, host: SchedulerHost, runner: Runner) -> None:
         self.delegation_count = 0
-        self.rebalanced_at = 0.0
         self._state = state
         self._host = host
         self._runner = runner
@@ -87,8 +84,7 @@ class Placer:
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
         owner = self._build_owner(run, run.urgency_key)
-        # These tasks have not settled here, so the owner's wait counts in full.
-        cost_model = build_cost_model(self._runner.get_link_rate(), run.tasks_per_slot, 0.0)
+        cost_model = self._build_cost_model(run)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
         if owner and is_pinned:
             movable_handles = []
@@ -117,15 +113,14 @@ class Placer:
             assign_handles(handles, profiles, candidates, owner, cost_model)
         self._send_delegations(run, candidates, is_pinned)
 
-    def rebalance_tasks(self, loads: list[Load]) -> None:
-        """Move the waiting tasks whose cost is lower on a worker of `loads`."""
-        state = self._state
-        if not state.queue.first_runs and not state.deferred_tasks:
-            return
-        self.rebalanced_at = self._host.get_time()
-        for run in list(itertools.islice(state.queue.iterate_runs(), MAX_REPORTED_BACKLOG_COUNT)):
-            self._move_queued_tasks(run, loads)
-        for run in list(itertools.islice(state.deferred_tasks, MAX_REPORTED_BACKLOG_COUNT)):
+    def move_waiting_tasks(self, shard_index: int, loads: list[Load]) -> None:
+        """Move the shard's queued tasks whose cost is lower on a worker of `loads`."""
+        for run in list(itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT)):
+            if run.shard_index == shard_index:
+                self._move_queued_tasks(run, [x for x in loads if x.is_vacant(run.urgency_key)])
+
+    def move_deferred_tasks(self, loads: list[Load]) -> None:
+        for run in list(itertools.islice(self._state.deferred_tasks, MAX_SCANNED_RUN_COUNT)):
             self._move_deferred_tasks(run, loads)
 
     def remove_task(self, task: LocalTask) -> None:
@@ -146,36 +141,27 @@ class Placer:
                 state.add_task(run, spec, is_pinned)
 
     def _move_queued_tasks(self, run: LocalRun, loads: list[Load]) -> None:
-        now = self._host.get_time()
-        load = measure_load(self._state, now)
-        if (first_index := run.queued_tasks[0].spec.task_index) != run.first_task_index:
-            run.first_task_index, run.first_task_seen_at = first_index, now
-        elif run.tasks_per_slot < 1:  # Successors of more urgent runs may keep taking the slots.
-            delay_s = PAST_WAIT_SHARE * (now - run.first_task_seen_at)
-            load.slot_times_s = [time_s and time_s + delay_s for time_s in load.slot_times_s]
-        owner = Candidate(load, run.urgency_key, is_owner=True)
-        if owner.estimate_wait_s() < 2 * MOVE_COST_S:
+        if not loads:
             return
-        peers, task_count = (
-            self._list_candidates(run, loads, run.urgency_key),
-            len(run.queued_tasks),
-        )
-        if run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT:
-            peers = [peer for peer in peers if not _has_long_queue(peer.load, run.urgency_key)]
+        now, move_s = self._host.get_time(), self._build_cost_model(run).move_s
+        load = measure_load(self._state, now)
+        owner = Candidate(load, run.urgency_key, is_owner=True)
+        peers = self._list_candidates(run, loads, run.urgency_key)
+        task_count = len(run.queued_tasks)
         task_work_s = run.estimate_queued_work_s() / task_count
-        surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s)
+        surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s, move_s)
         if not (surplus_count := min(surplus_count, MAX_CLAIM_HANDLE_COUNT)):
             return
         # Any task that leaves shortens the queue alike, so those with the fewest bytes here do.
         last_tasks = itertools.islice(
             reversed(run.queued_tasks), surplus_count + EXTRA_MOVABLE_TASK_COUNT
         )
-        tasks = [task for task in last_tasks if not task.is_pinned and task.state is not FETCHING]
+        tasks = [task for task in last_tasks if _is_movable(task, now)]
         tasks = sorted(tasks, key=self._measure_local_size)[:surplus_count]
         if not tasks:
             return
         # The policy sees this worker without the tasks, and may assign them to it again.
-        backlog = min(load.backlogs, key=lambda item: abs(item.urgency_key - run.urgency_key))
+        backlog = min(load.backlogs[::-1], key=lambda item: abs(item.urgency_key - run.urgency_key))
         backlog.slot_count -= sum([task.slot_count for task in tasks])
         backlog.work_s -= len(tasks) * task_work_s
         owner = Candidate(load, run.urgency_key, run.fetched_indices, is_owner=True)
@@ -205,6 +191,10 @@ class Placer:
             for task_index in self._place_specs(run, specs, [peer], None):
                 self.remove_task(run.tasks[task_index])
 
+    def _build_cost_model(self, run: LocalRun) -> CostModel:
+        latency_s = self._state.commit_latencies_s[run.shard_index]
+        return build_cost_model(self._runner.get_link_rate(), latency_s, run.tasks_per_slot)
+
     def _build_owner(self, run: LocalRun, urgency_key: float) -> Candidate | None:
         if self._state.is_draining:
             return None
@@ -231,9 +221,7 @@ class Placer:
         ]
         profiles = [_build_profile(run, spec) for spec in specs]
         candidates = [*peers, owner] if owner else peers
-        cost_model = build_cost_model(
-            self._runner.get_link_rate(), run.tasks_per_slot, run.mean_duration_s
-        )
+        cost_model = self._build_cost_model(run)
         self._exclude_other_cpu_types(profiles, peers)
         assign_handles(handles, profiles, candidates, owner, cost_model)
         is_wide_run = run.tasks_per_slot >= MIN_SUBTREE_TASKS_PER_SLOT
@@ -268,10 +256,10 @@ class Placer:
             self._host.send_to_store(run.shard_index, Delegate(run.run_id, delegations, is_pinned))
 
 
-def _has_long_queue(load: Load, urgency_key: float) -> bool:
-    max_key = urgency_key + URGENCY_MARGIN
-    slot_count = sum(item.slot_count for item in load.backlogs if item.urgency_key <= max_key)
-    return slot_count > MAX_RECIPIENT_TASKS_PER_SLOT * load.slot_count
+def _is_movable(task: LocalTask, now: float) -> bool:
+    if task.is_pinned or task.state is FETCHING:
+        return False
+    return not task.has_transfer or now > task.inputs_due_at + FETCHED_TASK_TIMEOUT_S
 
 
 def _build_profile(run: LocalRun, spec: TaskSpec) -> TaskProfile:

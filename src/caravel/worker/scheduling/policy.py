@@ -10,18 +10,13 @@ from caravel.protocol.placement import Backlog, Load, TaskHandle, TaskProfile
 from caravel.protocol.tasks import TaskSpec
 from caravel.worker.scheduling.slot_times import add_tasks, estimate_slot_times
 
-# A move takes a store round, may fork an executor, and relies on a load that is already old.
-MOVE_COST_S = 0.01
-MAX_COUNTED_MOVE_COUNT = 5
+# Times the commit latency: a move takes a log round, and relies on a load that is already old.
+MOVE_COST_FACTOR = 1.5
 # A transfer also delays other transfers, and costs CPU time at both ends. Against that, one task's
 # wait matters less the more tasks per slot of the pool its run has left.
-MIN_LINK_WEIGHT = 1.0
-MAX_LINK_WEIGHT = 8.0
-LINK_WEIGHT_SLOPE = 3.0
-# A run with several tasks per slot queues anyway. Up to this share of that time, a wait on the
-# owner counts only `SLACK_WAIT_WEIGHT`.
-SLACK_SHARE = 0.7
-SLACK_WAIT_WEIGHT = 0.1
+MIN_LINK_WEIGHT = 2.0
+MAX_LINK_WEIGHT = 15.0
+LINK_WEIGHT_SLOPE = 5.0
 # Times the slot count and `tasks_per_slot`: the readers that share one copy of an input. A busy
 # worker gets few tasks of a fan-out.
 READERS_PER_SLOT = 0.25
@@ -33,17 +28,16 @@ WAIT_TOLERANCE = 1.25
 class CostModel(NamedTuple):
     link_rate: float  # Bytes per second.
     link_weight: float
-    slack_s: float
+    move_s: float
     readers_per_slot: float
 
 
-def build_cost_model(link_rate: float, tasks_per_slot: float, mean_duration_s: float) -> CostModel:
-    """`tasks_per_slot` and `mean_duration_s` are those of `RunSummary`."""
+def build_cost_model(link_rate: float, commit_latency_s: float, tasks_per_slot: float) -> CostModel:
     link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_SLOPE * tasks_per_slot, MAX_LINK_WEIGHT)
     return CostModel(
         link_rate,
         link_weight,
-        SLACK_SHARE * max(tasks_per_slot - 1, 0) * mean_duration_s,
+        MOVE_COST_FACTOR * commit_latency_s,
         READERS_PER_SLOT * max(tasks_per_slot, 1),
     )
 
@@ -127,7 +121,6 @@ class Candidate:
         cost_s = self.estimate_wait_s(self.count_task_slots(profile))
         if not self.is_owner:
             cost_s += (WAIT_TOLERANCE - 1) * min(cost_s, profile.duration_s)
-        cost_s = max(cost_s - self.is_owner * cost_model.slack_s, SLACK_WAIT_WEIGHT * cost_s)
         if missing_size:
             cost_s = max(cost_s, self.transfer_s + missing_size / cost_model.link_rate)
             cost_s += cost_model.link_weight * charged_size / cost_model.link_rate
@@ -138,7 +131,7 @@ class Candidate:
             cost_s += min(excess_size, new_size) / SPILL_BYTES_PER_S
         if not self.is_owner:
             # The epoch counts earlier moves, whose estimates were too low.
-            cost_s += MOVE_COST_S * (min(epoch, MAX_COUNTED_MOVE_COUNT) ** 2 + (not self.handles))
+            cost_s += cost_model.move_s * max(epoch, 1)
         return cost_s
 
     def add_handles(
@@ -150,7 +143,7 @@ class Candidate:
         self.backlog.work_s += slot_count * profile.duration_s
         add_tasks(self.slot_times_s, slot_count, slot_count * profile.duration_s)
         if profile.is_fan_out:  # An unknown `output_size` is 0, and must still justify a move.
-            self.upload_s += max(profile.output_size / cost_model.link_rate, 3 * MOVE_COST_S)
+            self.upload_s += max(profile.output_size / cost_model.link_rate, 2 * cost_model.move_s)
         for item in profile.inputs:
             if (
                 item.holder != self.load.worker_id

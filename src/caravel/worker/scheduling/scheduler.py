@@ -12,6 +12,7 @@ from caravel.protocol.worker_messages import (
     OutputsConsumed,
     OutputsMoved,
     Ownership,
+    PeerLoads,
     StoreToWorker,
     WideJoinOpened,
 )
@@ -28,9 +29,9 @@ from caravel.worker.scheduling.state import WorkerState
 PEER_SEARCH_TIMEOUT_S = 5.0
 # A repeated hand-over goes to the peer that is already copying, for this long.
 HAND_OVER_TIMEOUT_S = 5.0
-# While tasks wait and no commit brings a sample of loads, the worker asks for one, with backoff.
+# While tasks wait for memory, the worker asks for their runs' needs and for peers, with backoff.
 MIN_POLL_DELAY_S = 0.1
-MIN_DEFERRED_POLL_DELAY_S = 0.01
+MIN_IDLE_POLL_DELAY_S = 0.01
 
 
 class Scheduler:
@@ -64,9 +65,7 @@ class Scheduler:
         self._heartbeats.handle_connect(shard_index)
 
     def handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
-        loads = None
         if type(message) is CommandResult:
-            loads = message.loads
             if message.request_id < 0:
                 self.placer.accept_delegation(message)
                 self._loads.record_delegation(shard_index, len(message.specs))
@@ -81,18 +80,18 @@ class Scheduler:
         elif type(message) is JoinInputsCommitted:
             self.dispatcher.inputs.handle_join_inputs(message)
         elif type(message) is Ownership:
-            loads = message.loads
             self._heartbeats.handle_ownership(shard_index, message)
             if self.state.is_draining:
                 self._hand_over_outputs(shard_index, message)
+            self.placer.move_deferred_tasks(message.loads)
+        elif type(message) is PeerLoads:
+            self.placer.move_waiting_tasks(shard_index, message.loads)
         elif type(message) is Offer:
             self.placer.place_offer(message)
         elif type(message) is WideJoinOpened:
             self.dispatcher.inputs.handle_wide_join(message)
         elif type(message) is OutputsMoved and (run := self.state.runs.get(message.run_id)):
             self.dispatcher.restores.handle_outputs_moved(run, message.outputs)
-        if loads:
-            self.placer.rebalance_tasks(loads)
         self._advance()
 
     def handle_tick(self) -> None:
@@ -142,24 +141,21 @@ class Scheduler:
             return
         dispatcher.start_tasks()
         self._loads.schedule_corrections()
-        if not self._has_poll_timer and (state.queue.first_runs or state.deferred_tasks):
+        if not self._has_poll_timer and state.deferred_tasks:
             self._schedule_poll(0.0)
 
     def _schedule_poll(self, delay_s: float) -> None:
         state = self.state
-        is_idle = state.free_slot_count > 0 and state.deferred_tasks
-        delay_s = max(delay_s, MIN_DEFERRED_POLL_DELAY_S if is_idle else MIN_POLL_DELAY_S)
-        scheduled_at, executed_count = self._host.get_time(), self.dispatcher.executed_task_count
+        is_idle = state.free_slot_count > 0
+        delay_s = max(delay_s, MIN_IDLE_POLL_DELAY_S if is_idle else MIN_POLL_DELAY_S)
+        executed_count = self.dispatcher.executed_task_count
 
         def poll_shards() -> None:
             self._advance()
-            runs = [*state.queue.first_runs[:1], *state.deferred_tasks]
             self._has_poll_timer = False
-            lacks_slots = state.queue.task_count > state.free_slot_count
-            if (lacks_slots and self.placer.rebalanced_at <= scheduled_at) or state.deferred_tasks:
-                for shard_index in sorted({run.shard_index for run in runs}):
-                    self._heartbeats.send_heartbeat(shard_index)
-            if runs:
+            for shard_index in sorted({run.shard_index for run in state.deferred_tasks}):
+                self._heartbeats.send_heartbeat(shard_index)
+            if state.deferred_tasks:
                 has_progress = self.dispatcher.executed_task_count != executed_count
                 self._schedule_poll(0.0 if has_progress else min(2 * delay_s, HEARTBEAT_INTERVAL_S))
 

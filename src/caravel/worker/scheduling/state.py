@@ -24,6 +24,10 @@ from caravel.worker.scheduling.tasks import (
     TaskState,
 )
 
+INITIAL_COMMIT_LATENCY_S = 0.005
+LATENCY_SMOOTHING = 0.2
+MAX_LATENCY_GROWTH = 4  # Per sample, so that an election does not count as the usual latency.
+
 _get_task_index = attrgetter("spec.task_index")
 
 
@@ -41,6 +45,9 @@ class WorkerState:
         self.queue = TaskQueue()
         self.outputs = OutputBudget(slot_count, memory_limit)
         self.slot_holders: dict[LocalTask, None] = {}
+        # Each has left a slot that is still free, and has a successor. Oldest first.
+        self.finished_tasks: list[LocalTask] = []
+        self.commit_latencies_s = defaultdict[int, float](lambda: INITIAL_COMMIT_LATENCY_S)
         self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # In index order.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
@@ -64,10 +71,7 @@ class WorkerState:
             self.queue.detach_run(run)
             run.user, run.priority = summary.user, summary.priority
             run.urgency_key = summary.urgency_key
-            run.tasks_per_slot, run.mean_duration_s = (
-                summary.tasks_per_slot,
-                summary.mean_duration_s,
-            )
+            run.tasks_per_slot = summary.tasks_per_slot
             self.queue.attach_run(run)
         return run
 
@@ -85,7 +89,13 @@ class WorkerState:
             self.set_task_state(task, ABSENT)
         self.outputs.release_outputs(run, list(run.output_sizes))
         run.blocked_tasks.clear()
+        self.finished_tasks = [task for task in self.finished_tasks if task.run is not run]
         del self.runs[run.run_id], self.runs_by_shard[run.shard_index][run.run_id]
+
+    def record_commit_latency(self, shard_index: int, sample_s: float) -> None:
+        latency_s = self.commit_latencies_s[shard_index]
+        sample_s = min(sample_s, MAX_LATENCY_GROWTH * max(latency_s, INITIAL_COMMIT_LATENCY_S))
+        self.commit_latencies_s[shard_index] += LATENCY_SMOOTHING * (sample_s - latency_s)
 
     def can_run(self, spec: TaskSpec) -> bool:
         template = spec.template
@@ -111,6 +121,10 @@ class WorkerState:
             is_pinned,
         )
         self.task_counts[run.shard_index] += 1
+        for finished_task in self.finished_tasks:
+            if finished_task.run is run:  # From now on, `task` reserves that slot.
+                self.finished_tasks.remove(finished_task)
+                break
         self.set_task_state(task, QUEUED)
 
     def set_task_state(self, task: LocalTask, state: TaskState, expiry_time: float = 0.0) -> None:
@@ -130,6 +144,8 @@ class WorkerState:
         elif state in SLOT_STATES:
             self.slot_holders[task] = None
             self.free_slot_count -= task.cpu_count
+            if len(self.finished_tasks) > self.free_slot_count:
+                del self.finished_tasks[: len(self.finished_tasks) - self.free_slot_count]
             self.unreserved_memory_size -= task.spec.template.memory_size
         if previous_state is FETCHING or previous_state is RESERVING:
             del self.expiry_times[task]

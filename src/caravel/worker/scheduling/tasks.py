@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from caravel.protocol.identifiers import RunId, WorkerId
-from caravel.protocol.placement import TaskEstimate
+from caravel.protocol.placement import URGENCY_MARGIN, TaskEstimate
 from caravel.protocol.tasks import OutputReference, TaskOutput, TaskSpec
 
 
@@ -23,7 +23,7 @@ class TaskState(enum.IntEnum):
     RUNNING = enum.auto()
     BATCHED = enum.auto()  # It runs in the slot of another task.
     UPLOADING = enum.auto()
-    RESERVING = enum.auto()  # Its commit is unanswered, and its slot waits for a successor.
+    RESERVING = enum.auto()  # Its commit is unanswered, as are many, so it keeps its slot.
     REPORTING = enum.auto()  # Its commit or failure is unanswered.
 
 
@@ -72,13 +72,9 @@ class LocalRun:
     priority: int = 0
     urgency_key: float = 0.0
     tasks_per_slot: float = 0.0
-    mean_duration_s: float = 0.0
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
     queued_tasks: deque["LocalTask"] = field(default_factory=deque)  # In their order.
     queued_slot_count: int = 0
-    # The first queued task at the last rebalancing, and when it was first seen there.
-    first_task_index: int = -1
-    first_task_seen_at: float = 0.0
     estimates: dict[int, TaskEstimate] = field(default_factory=dict)  # By template index.
     # The shard may have released this worker, so no task starts until it answers a heartbeat.
     is_suspended: bool = False
@@ -103,10 +99,10 @@ class LocalRun:
     def list_waiting_tasks(self) -> list["LocalTask"]:
         return [task for task in self.tasks.values() if task.state in WAITING_STATES]
 
-    def precedes(self, other: "LocalRun") -> bool:
+    def clearly_precedes(self, other: "LocalRun") -> bool:
         if self.user == other.user and self.priority != other.priority:
             return self.priority > other.priority
-        return self.urgency_key < other.urgency_key
+        return self.urgency_key + URGENCY_MARGIN < other.urgency_key
 
     def estimate_queued_work_s(self) -> float:
         first, last = self.queued_tasks[0].estimate, self.queued_tasks[-1].estimate
@@ -123,7 +119,9 @@ class LocalTask(msgspec.Struct, eq=False):
     is_pinned: bool  # Only a drain moves it.
     state: TaskState = ABSENT
     started_at: float = 0.0
-    inputs_due_at: float = 0.0  # While it fetches.
+    finished_at: float = 0.0
+    inputs_due_at: float = 0.0
+    has_transfer: bool = False  # It was the first to request one of its inputs.
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
 

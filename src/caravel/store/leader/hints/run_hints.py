@@ -155,7 +155,6 @@ class RunHints:
             header.priority,
             urgency_key,
             task_count / slot_count,
-            self.work_s / task_count,
         )
 
     def _estimate_path_s(self) -> float:

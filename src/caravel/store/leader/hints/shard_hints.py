@@ -94,8 +94,7 @@ class ShardHints:
         if result.request_id < 0:  # Another worker has just placed these tasks.
             return
         if (
-            (peer_ids and session.needs_sample)
-            or (len(specs) > 1 and len(specs) > session.load.slot_times_s.count(0.0))
+            (len(specs) > 1 and len(specs) > session.load.slot_times_s.count(0.0))
             or hints.has_resource_needs
             or not session.is_available
         ):
