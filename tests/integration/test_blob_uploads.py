@@ -2,13 +2,14 @@
 
 import asyncio
 import os
+from unittest.mock import patch
 
 import pytest
 
 from caravel.protocol.blob_messages import WriteChunk
 from caravel.protocol.identifiers import build_output_blob_id, compute_digest, generate_run_id
 from caravel.protocol.limits import MIB
-from caravel.store.blobs import majority_upload, server
+from caravel.store.blobs import link_scheduler, majority_upload, server
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.files import PartialFile
 from caravel.store.blobs.link import BlobLink
@@ -99,16 +100,18 @@ async def test_silent_replica_is_passed_over_whatever_the_size(tmp_path, monkeyp
 
 
 @run_in_event_loop
-async def test_small_run_overtakes_the_tiles_of_a_large_run(tmp_path, monkeypatch, without_hedging):
+async def test_small_run_overtakes_the_tiles_of_a_large_run(
+    tmp_path, monkeypatch, mocker, without_hedging
+):
     tiles = dict(generate_blob(2 * MIB) for _ in range(90))
     data = os.urandom(2 * MIB)
     small_blobs = {build_output_blob_id(generate_run_id(0), compute_digest(data)): data}
     async with open_blob_shard(tmp_path) as shard:
-        schedulers = [replica.service._scheduler for replica in shard.replicas]
+        open_flow = mocker.spy(LinkScheduler, "open_flow")
         gate = block_method(monkeypatch, PartialFile, "write_chunks")
         uploads = [asyncio.create_task(shard.upload_blobs(dict([tile]))) for tile in tiles.items()]
         small_upload = asyncio.create_task(shard.upload_blobs(small_blobs))
-        await wait_until_async(lambda: sum(len(item._flows) for item in schedulers) > len(tiles))
+        await wait_until_async(lambda: open_flow.call_count > len(tiles))
         gate.opened.set()
         await small_upload
         assert sum(not upload.done() for upload in uploads) > len(tiles) / 3
@@ -132,16 +135,19 @@ async def test_grants_are_bounded_and_pass_over_silent_senders():
 
 
 @run_in_event_loop
-async def test_late_sender_gets_more_grants_only_while_the_link_has_no_queue():
-    scheduler, flow = LinkScheduler(), Flow(0, 100 * MIB, lambda _: None)
-    with scheduler.open_flow(flow):
-        initial_size = flow.granted_size
-        scheduler.adjust_window(has_queue=True)
-        assert flow.granted_size == initial_size
-        for _ in range(20):
-            assert scheduler.is_window_full.is_set()
-            scheduler.adjust_window(has_queue=False)
-        assert flow.granted_size > 4 * initial_size
+async def test_late_sender_gets_more_grants_and_a_prompt_one_does_not():
+    async def measure_grant(latency_s):
+        scheduler, flow = LinkScheduler(), Flow(0, 100 * MIB, lambda _: None)
+        with scheduler.open_flow(flow):
+            initial_size = flow.granted_size
+            clock.return_value += latency_s
+            scheduler.record_arrival(flow, 1)
+            return flow.granted_size / initial_size
+
+    with patch.object(link_scheduler, "time") as time_module:
+        (clock := time_module.monotonic).return_value = 0
+        assert await measure_grant(latency_s=0) == 1
+        assert await measure_grant(latency_s=0.02) > 4
 
 
 @run_in_event_loop

@@ -5,7 +5,8 @@ from functools import partial
 from unittest.mock import patch
 
 from caravel.protocol.limits import MIB
-from caravel.worker.data import link_budget, sender, wire
+from caravel.transport.flow_control import link_budget
+from caravel.worker.data import sender, wire
 from caravel.worker.data.arena import ExtentAllocator, round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters

@@ -12,7 +12,7 @@ import pytest
 
 from caravel.protocol.identifiers import build_output_blob_id, generate_worker_id
 from caravel.protocol.limits import KIB, MIB
-from caravel.protocol.transfer_limits import MAX_DIRECT_READER_COUNT, MAX_STORED_OUTPUT_READ_COUNT
+from caravel.protocol.transfer_limits import MAX_STORED_OUTPUT_READ_COUNT, MIN_DIRECT_READER_COUNT
 from caravel.worker.data import file_download, sender, sources, wire
 from caravel.worker.data.buffers import Buffer
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
@@ -317,13 +317,13 @@ async def test_broadcast_survives_a_fault_in_mid_transfer(tmp_path, uses_tls, fa
 
 @run_in_event_loop
 async def test_holder_replaces_relays_that_lost_their_copy(tmp_path):
-    async with start_nodes(tmp_path, MAX_DIRECT_READER_COUNT + 2) as (holder, reader, *relays):
+    async with start_nodes(tmp_path, MIN_DIRECT_READER_COUNT + 2) as (holder, reader, *relays):
         reference = await holder.add_output(0, MIB)
         for relay in relays:
             await relay.fetch_and_verify([reference])
             relay.store.discard_object(build_key(reference))
         await reader.fetch_and_verify([reference])
-        assert reader.counters.redirects == MAX_DIRECT_READER_COUNT
+        assert reader.counters.redirects == MIN_DIRECT_READER_COUNT
 
 
 @run_in_event_loop

@@ -8,11 +8,11 @@ from hypothesis import given, strategies
 
 from caravel.protocol.limits import MIB
 from caravel.protocol.transfer_limits import MIN_WINDOW_SIZE
-from caravel.worker.data.link_meter import LinkMeter
+from caravel.transport.flow_control.grant_window import GrantWindow
+from caravel.transport.flow_control.link_meter import LinkMeter
 from caravel.worker.data.object_fetch import ObjectFetch
 from caravel.worker.data.relay_tree import RelayTree
 from caravel.worker.data.send_window import SendWindow
-from caravel.worker.data.window import FetchWindow
 
 worker_ids = strategies.sampled_from("abcdefghij")
 
@@ -26,7 +26,7 @@ def measure_depth(parents, reader):
 
 
 def test_relay_tree_is_binary_and_balanced():
-    tree = RelayTree()
+    tree = RelayTree(arity=2)
     parents = {reader: tree.select_relay(reader, []) for reader in map(str, range(1000))}
     assert max(Counter(parents.values()).values()) == 2
     assert max(measure_depth(parents, reader) for reader in parents) == 9
@@ -34,7 +34,7 @@ def test_relay_tree_is_binary_and_balanced():
 
 @given(strategies.lists(strategies.tuples(worker_ids, strategies.lists(worker_ids, max_size=4))))
 def test_relay_tree_has_no_cycle_and_avoids_failed_relays(requests):
-    tree, parents = RelayTree(), {}
+    tree, parents = RelayTree(arity=2), {}
     for reader, failed_relays in requests:
         parents[reader] = tree.select_relay(reader, failed_relays)
         assert parents[reader] not in failed_relays
@@ -54,21 +54,22 @@ def test_link_rate_ignores_idle_time_slow_sources_and_bursts(rate):
 
 def test_fetch_window_admits_more_sources_only_while_the_link_idles():
     meter = LinkMeter()
-    window = FetchWindow(meter)
+    window = GrantWindow(meter)
     fetches = [ObjectFetch(None, None, index, index, MIB, source=index // 2) for index in range(40)]
     for fetch in reversed(fetches):
-        window.add_fetch(fetch)
+        window.add_flow(fetch)
     for step in range(1, 6):
-        assert window.select_fetches(now=step) == fetches[::2][:step]
+        assert window.select_flows(now=step) == fetches[::2][:step]
     for step in range(6, 12):
         meter.delivered_size += meter.rate
-        selected = window.select_fetches(now=step)
+        selected = window.select_flows(now=step)
     assert selected == fetches[:1]
 
 
 def test_send_window_holds_back_only_less_urgent_frames_and_not_for_a_stalled_reader():
     window, stalled_queue = SendWindow(LinkMeter()), Mock(get_queued_size=lambda: MIN_WINDOW_SIZE)
     window.add_frame(stalled_queue, due_at=5, size=MIN_WINDOW_SIZE)
-    assert not window.admit_frame(due_at=6, now=0)
-    assert window.admit_frame(due_at=4, now=0)
-    assert window.admit_frame(due_at=6, now=0.1)
+    assert not window.admit_frame(Mock(), due_at=6, now=0)
+    assert window.admit_frame(stalled_queue, due_at=6, now=0)
+    assert window.admit_frame(Mock(), due_at=4, now=0)
+    assert window.admit_frame(Mock(), due_at=6, now=0.1)

@@ -10,17 +10,20 @@ MAX_IDLE_CONNECTION_COUNT = 4096
 # A worker refuses a replayed handshake of this many most recent peers.
 MAX_REMEMBERED_INITIATOR_COUNT = 65_536
 
-# A worker sends an object of at least this size to a few readers, which relay it to the others.
-MIN_RELAYED_OBJECT_SIZE = 512 * KIB
-MAX_DIRECT_READER_COUNT = 2
+# A worker sends an object to as many readers as fill a window, and they relay it to the others.
+MIN_DIRECT_READER_COUNT = 2
+MAX_DIRECT_READER_COUNT = 32
 MAX_FAILED_RELAY_COUNT = 4  # The holder itself serves a reader after that.
-# The square of this many workers of one fan-out relay smaller objects to each other.
+# The square of this many workers of one fan-out relay small objects to each other, unasked by
+# the holder.
 MIN_FAN_OUT_RELAY_COUNT = 8
+MAX_FAN_OUT_OBJECT_SIZE = 512 * KIB
 
 # A window is what one source may have in flight to one reader.
 MIN_WINDOW_SIZE = 512 * KIB
+MAX_WINDOW_SIZE = 32 * MIB
 MAX_WINDOW_COUNT = 64
-MAX_FETCH_COUNT_PER_WINDOW = 32
-MAX_SELECTED_FETCH_COUNT = 256
+MAX_FLOW_COUNT_PER_WINDOW = 32
+MAX_SELECTED_FLOW_COUNT = 256
 MAX_QUEUED_PREFETCH_COUNT = 8192
 MAX_STORED_OUTPUT_READ_COUNT = 16

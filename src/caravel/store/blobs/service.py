@@ -20,7 +20,6 @@ from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, CollectBlobs
 from caravel.store.blobs.link import BlobLink, LinkPool
 from caravel.store.blobs.link_scheduler import LinkScheduler
-from caravel.store.blobs.queue_probe import probe_link_queue
 from caravel.store.blobs.queues import split_ids
 from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.repair import BlobRepairer
@@ -54,7 +53,6 @@ class BlobService:
         self._ledger = ledger
         self._host = host
         self._links = LinkPool(config.credentials)
-        self._probe_links = LinkPool(config.credentials)
         self._is_scan_requested = asyncio.Event()
         self._cleanup = contextlib.ExitStack()
         self._failures = FailureLog()
@@ -103,14 +101,12 @@ class BlobService:
             self._get_peer_links,
         )
         self._cleanup.callback(self._links.close)
-        self._cleanup.callback(self._probe_links.close)
         self._cleanup.callback(server.close)
         coroutines = [
             *self._collector.create_coroutines(),
             self._sweeper.sweep_continuously(),
             self._reader.evict_idle_blobs(),
             self._scan_periodically(),
-            probe_link_queue(self._scheduler, lambda: self._get_peer_links(self._probe_links)),
         ]
         if self._repairer is not None and self._auditor is not None:
             coroutines += self._repairer.create_coroutines() + self._auditor.create_coroutines()
@@ -188,9 +184,9 @@ class BlobService:
             # An entry may have referenced one of them again during the deletion.
             self._repairer.add_unchecked(blob_ids)
 
-    def _get_peer_links(self, pool: LinkPool | None = None) -> list[BlobLink]:
+    def _get_peer_links(self) -> list[BlobLink]:
         return [
-            (pool or self._links).get_link(self._shard_index, replica_index, address)
+            self._links.get_link(self._shard_index, replica_index, address)
             for replica_index, address in enumerate(self._host.get_replica_addresses())
             if replica_index != self._replica_index
         ]

@@ -25,7 +25,7 @@ class IncomingUpload:
         self._has_chunks = asyncio.Event()
 
     def set_available_size(self, size: int) -> None:
-        self._flow.available_size = min(size, self.blob_size)
+        self._flow.unreceived_size = min(size, self.blob_size) - self._flow.received_size
         self._scheduler.send_grants()
 
     def add_chunk(self, data: memoryview) -> None:
@@ -39,6 +39,8 @@ class IncomingUpload:
             self._count_unwritten_size(flow.received_size + len(data) - self.written_size)
             self._has_chunks.set()
         self._scheduler.record_arrival(flow, len(data))
+        if flow.received_size == self.blob_size:  # The link is free while the disk syncs.
+            self._scheduler.close_flow(flow)
 
     async def save_blob(self, storage: BlobStorage) -> None:
         try:

@@ -9,21 +9,20 @@ from caravel.protocol.errors import StorageFullError
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.transfer_limits import MAX_QUEUED_PREFETCH_COUNT
+from caravel.transport.flow_control.grant_window import GrantWindow
+from caravel.transport.flow_control.link_meter import LinkMeter
 from caravel.worker.data import wire
 from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.download import Download
-from caravel.worker.data.link_meter import LinkMeter
 from caravel.worker.data.object_fetch import FetchCallback, FetchWaiter, ObjectFetch
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.data.objects import ObjectKey
 from caravel.worker.data.relay_tree import is_relayed_in_fan_out
 from caravel.worker.data.sources import SourceMonitor
-from caravel.worker.data.window import FetchWindow
 
 # Each may need a handshake, and commits wait for the event loop meanwhile.
 _OPENED_TRANSFERS_PER_UPDATE = 16
-_GRANTS_PER_WINDOW = 3
 # Allows for a stale pooled connection and two resets.
 _MAX_INTERRUPTION_COUNT = 3
 
@@ -79,13 +78,12 @@ class Fetcher:
         self._storage = storage
         self._counters = counters
         self._is_zero_copy = is_zero_copy
-        self._window = FetchWindow(self.meter)
+        self._window = GrantWindow[ObjectFetch](self.meter)
         self._fetches: dict[RunId, dict[ObjectKey, ObjectFetch]] = {}
         self._transfers: dict[int, ObjectFetch] = {}
         self._numbers = itertools.count()
         self._outbox: dict[WorkerId, list[wire.ReaderMessage]] = {}
         self._finished_waiters: list[tuple[RunId, FetchWaiter]] = []
-        self._size_since_selection = 0
         self._is_selection_due = self._is_update_scheduled = self._is_timer_scheduled = False
 
     def fetch_inputs(
@@ -158,9 +156,9 @@ class Fetcher:
 
     def expedite_fetch(self, fetch: ObjectFetch, due_at: float) -> None:
         if due_at < fetch.due_at and fetch.source is not None:
-            self._window.remove_fetch(fetch)
+            self._window.remove_flow(fetch)
             fetch.due_at = due_at
-            self._window.add_fetch(fetch)
+            self._window.add_flow(fetch)
             if fetch.transfer_id is not None:
                 self._extend_grant(fetch, fetch.granted_size)
             self._schedule_update()
@@ -183,15 +181,10 @@ class Fetcher:
     def handle_data(self, transfer_id: int, size: int) -> None:
         """The download of the open transfer `transfer_id` has received `size` more bytes."""
         fetch = self._transfers[transfer_id]
-        self.meter.delivered_size += size
         self._counters.received_bytes += size
         fetch.unreceived_size -= size
         fetch.interruption_count = 0
-        self._size_since_selection += size
-        # Progress alone renews grants in batches, because each message wakes its source.
-        is_due = self._is_selection_due or (
-            self._size_since_selection * _GRANTS_PER_WINDOW >= self._window.budget.window_size
-        )
+        is_due = self._window.record_arrival(size) or self._is_selection_due
         if not fetch.unreceived_size:
             source = fetch.source
             is_retained = self._is_zero_copy and wire.is_bulk_size(fetch.reference.size)
@@ -205,7 +198,7 @@ class Fetcher:
     def handle_disconnect(self, source: WorkerId) -> None:
         """The connection to `source` has ended, and with it the open transfers."""
         is_lost = self.sources.is_lost(source)
-        for fetch in self._window.list_fetches(source):
+        for fetch in [item for item in self._window if item.source == source]:
             if fetch.transfer_id is not None:
                 self._end_transfer(fetch, notifies_source=False)
                 fetch.interruption_count += 1
@@ -277,13 +270,13 @@ class Fetcher:
         if fetch.transfer_id is not None:
             self._end_transfer(fetch, notifies_source=True)
         if fetch.source is not None:
-            self._window.remove_fetch(fetch)
+            self._window.remove_flow(fetch)
         fetch.source, fetch.interruption_count = source, 0
         is_deeper, fetch.depth = depth > fetch.depth, depth
         if is_deeper and fetch.download is not None:
             fetch.download.notify_relays()  # Readers that are no longer deeper must leave.
         if source is not None:
-            self._window.add_fetch(fetch)
+            self._window.add_flow(fetch)
         self._schedule_update()
 
     def _schedule_update(self) -> None:
@@ -304,16 +297,15 @@ class Fetcher:
         self._is_update_scheduled = False
         if self._is_selection_due:
             self._renew_grants()
-        budget = self._window.budget
-        if (budget.is_exhausted or self._size_since_selection) and not self._is_timer_scheduled:
+        if self._window.needs_timer() and not self._is_timer_scheduled:
             self._is_timer_scheduled = True
-            self._clock.call_later(budget.window_s, self._handle_timer)
+            self._clock.call_later(self._window.budget.window_s, self._handle_timer)
 
     def _renew_grants(self) -> None:
-        self._is_selection_due, self._size_since_selection = False, 0
+        self._is_selection_due = False
         now = self._clock.get_time()
         max_transfer_count = len(self._transfers) + _OPENED_TRANSFERS_PER_UPDATE
-        for fetch in self._window.select_fetches(now):
+        for fetch in self._window.select_flows(now):
             self._grant_bytes(fetch)
             if len(self._transfers) == max_transfer_count:
                 self._schedule_update()
@@ -328,15 +320,12 @@ class Fetcher:
         if download is None:
             self._finish_fetch(fetch)
             return
-        offset, window_size = fetch.get_received_size(), self._window.budget.window_size
-        granted_size = min(offset + window_size, download.writable_size)
-        if fetch.transfer_id is None:
-            if granted_size > offset:
-                self._open_transfer(fetch, granted_size)
-        elif granted_size > fetch.granted_size and (
-            granted_size == download.writable_size
-            or granted_size - fetch.granted_size >= window_size // _GRANTS_PER_WINDOW
-        ):
+        offset = fetch.get_received_size()
+        start = offset if fetch.transfer_id is None else fetch.granted_size
+        granted_size = self._window.compute_grant(offset, start, download.writable_size)
+        if granted_size > start and fetch.transfer_id is None:
+            self._open_transfer(fetch, granted_size)
+        elif granted_size > start:
             self._extend_grant(fetch, granted_size)
 
     def _create_download(self, fetch: ObjectFetch) -> Download | None:

@@ -1,6 +1,6 @@
 """The state of one object's fetch, and of the calls that wait for it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
 from caravel.protocol.errors import StorageFullError
@@ -43,6 +43,11 @@ class ObjectFetch:
     start_offset: int = 0
     granted_size: int = 0
     opened_at: float | None = None  # Until the source's first answer.
+
+    @property
+    def queue_key(self) -> Hashable:
+        """A relay may lack one object's bytes, which must not hold back the others."""
+        return self.sequence_number if self.depth else self.source
 
     def get_received_size(self) -> int:
         return self.reference.size - self.unreceived_size

@@ -5,16 +5,15 @@ from collections import Counter, deque
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.transfer_limits import (
-    MAX_DIRECT_READER_COUNT,
     MAX_FAILED_RELAY_COUNT,
+    MAX_FAN_OUT_OBJECT_SIZE,
     MIN_FAN_OUT_RELAY_COUNT,
-    MIN_RELAYED_OBJECT_SIZE,
 )
 
 
 def is_relayed_in_fan_out(output: OutputReference) -> bool:
-    """A small output has no tree, because a redirect would cost its holder as much as a copy."""
-    is_small = output.size < MIN_RELAYED_OBJECT_SIZE
+    """A redirect would cost the holder of a small output nearly as much as a copy."""
+    is_small = output.size < MAX_FAN_OUT_OBJECT_SIZE
     return is_small and output.reader_count >= MIN_FAN_OUT_RELAY_COUNT**2
 
 
@@ -24,13 +23,21 @@ class RelayTree:
     Only a leaf moves to another subtree, so a reader's depth exceeds that of its parent.
     """
 
-    __slots__ = ("_available_parents", "_child_counts", "_depths", "_failed_relays", "_parents")
+    __slots__ = (
+        "_arity",
+        "_available_parents",
+        "_child_counts",
+        "_depths",
+        "_failed_relays",
+        "_parents",
+    )
 
-    def __init__(self) -> None:
+    def __init__(self, arity: int) -> None:
+        self._arity = arity
         self._parents: dict[WorkerId, WorkerId | None] = {}
         self._depths: dict[WorkerId | None, int] = {None: -1}
         self._child_counts: Counter[WorkerId | None] = Counter()
-        self._available_parents: deque[WorkerId | None] = deque([None] * MAX_DIRECT_READER_COUNT)
+        self._available_parents: deque[WorkerId | None] = deque([None] * arity)
         self._failed_relays: set[WorkerId] = set()
 
     def select_relay(self, reader: WorkerId, failed_relays: list[WorkerId]) -> WorkerId | None:
@@ -51,7 +58,7 @@ class RelayTree:
         self._depths[reader] = self._depths[parent] + 1
         self._child_counts[parent] += 1
         if is_new:
-            self._available_parents += [reader] * MAX_DIRECT_READER_COUNT
+            self._available_parents += [reader] * self._arity
         return parent
 
     def get_depth(self, reader: WorkerId) -> int:

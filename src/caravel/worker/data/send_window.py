@@ -3,8 +3,8 @@
 import math
 from typing import Protocol
 
-from caravel.worker.data.link_budget import LinkBudget
-from caravel.worker.data.link_meter import LinkMeter
+from caravel.transport.flow_control.link_budget import LinkBudget
+from caravel.transport.flow_control.link_meter import LinkMeter
 
 
 class SendQueue(Protocol):
@@ -26,10 +26,11 @@ class SendWindow:
     def remove_queue(self, queue: SendQueue) -> None:
         self._queues.pop(queue, None)
 
-    def admit_frame(self, due_at: float, now: float) -> bool:
+    def admit_frame(self, queue: SendQueue, due_at: float, now: float) -> bool:
+        """The reader's grant, not this window, bounds what `queue` itself holds."""
         self._measure_queues(now)
         self._meter.latency_s = self._receive_meter.latency_s
-        budget_size, used_size = self.budget.compute_size(now), self._sum_sizes(due_at)
+        budget_size, used_size = self.budget.compute_size(now), self._sum_sizes(due_at, queue)
         if used_size >= budget_size:
             self.budget.record_demand(used_size, is_exhausted=True)
         return used_size < budget_size
@@ -51,8 +52,10 @@ class SendWindow:
         else:  # The link has been idle for an unknown time.
             self._meter.discard_sample()
 
-    def _sum_sizes(self, max_due_at: float) -> int:
+    def _sum_sizes(self, max_due_at: float, excluded_queue: SendQueue | None = None) -> int:
         window_size = self.budget.window_size
         return sum(
-            min(size, window_size) for due_at, size in self._queues.values() if due_at <= max_due_at
+            min(size, window_size)
+            for queue, (due_at, size) in self._queues.items()
+            if due_at <= max_due_at and queue is not excluded_queue
         )

@@ -10,7 +10,11 @@ from typing import Protocol
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import KIB, MIB
-from caravel.protocol.transfer_limits import MAX_BULK_BODY_SIZE, MIN_RELAYED_OBJECT_SIZE
+from caravel.protocol.transfer_limits import (
+    MAX_BULK_BODY_SIZE,
+    MAX_DIRECT_READER_COUNT,
+    MIN_DIRECT_READER_COUNT,
+)
 from caravel.worker.data import wire
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.clock import Clock
@@ -27,8 +31,8 @@ logger = logging.getLogger(__name__)
 
 # A reader that neither reads nor sends for this long stops retaining buffers. It may resume later.
 READER_TIMEOUT_S = 30.0
-# A frame lasts about this long on the link, which bounds the wait of a more urgent transfer.
-_FRAME_DURATION_S = 0.002
+# Each frame wakes its reader, but a long one delays more urgent transfers and a relay's readers.
+_FRAMES_PER_WINDOW = 4
 _MIN_FRAME_SIZE = 256 * KIB
 _SIZE_PER_ITERATION = 2 * MIB
 _POLLS_PER_WINDOW = 2
@@ -98,8 +102,13 @@ class Sender:
         self._window = SendWindow(fetcher.meter)
         self._is_send_scheduled = self._is_retry_scheduled = self._is_ticking = False
 
-    def _compute_frame_size(self) -> int:
-        size = int(self._fetcher.meter.rate * _FRAME_DURATION_S)
+    def _compute_arity(self, size: int) -> int:
+        """A redirect takes about as long as a window, so the copies that fit one need none."""
+        copy_count = self._window.budget.window_size // size
+        return min(max(copy_count, MIN_DIRECT_READER_COUNT), MAX_DIRECT_READER_COUNT)
+
+    def _compute_frame_size(self, transfer: _Transfer) -> int:
+        size = 0 if transfer.depth else self._window.budget.window_size // _FRAMES_PER_WINDOW
         return min(max(size, _MIN_FRAME_SIZE), MAX_BULK_BODY_SIZE)
 
     def handle_messages(self, reader: Reader, messages: list[wire.ReaderMessage]) -> None:
@@ -143,9 +152,9 @@ class Sender:
         key, transfer_id, download = request.key, request.transfer_id, None
         if stored := self._store.get_object(key):
             content, size, stored.is_cacheable = stored.content, stored.size, True
-            if size >= MIN_RELAYED_OBJECT_SIZE and not request.depth:
+            if wire.is_bulk_size(size) and not request.depth:
                 trees = self.relay_trees.setdefault(key[0], {})
-                tree = trees.get(key) or trees.setdefault(key, RelayTree())
+                tree = trees.get(key) or trees.setdefault(key, RelayTree(self._compute_arity(size)))
                 if relay := tree.select_relay(reader.worker_id, request.failed_relays):
                     depth = tree.get_depth(reader.worker_id)
                     reader.link.send_messages([wire.RedirectTransfer(transfer_id, relay, depth)])
@@ -236,7 +245,7 @@ class Sender:
                 heapq.heappop(ready)
                 transfer.reader.blocked_transfers.append(transfer)
             elif due_at > -math.inf and not self._window.admit_frame(
-                due_at, self._clock.get_time()
+                transfer.reader.link, due_at, self._clock.get_time()
             ):
                 if not self._is_retry_scheduled:
                     self._is_retry_scheduled = True
@@ -257,7 +266,7 @@ class Sender:
             size, transfer.file_data = len(data), b""
             reader.link.send_data(transfer.transfer_id, data, 0, size)
         else:
-            size = self._get_sendable_size(transfer, self._compute_frame_size())
+            size = self._get_sendable_size(transfer, self._compute_frame_size(transfer))
             reader.link.send_data(transfer.transfer_id, transfer.content, transfer.offset, size)
         reader.has_sent, reader.idle_tick_count = True, 0
         transfer.offset += size

@@ -1,14 +1,17 @@
-"""How many bytes one direction of a worker's link may have in flight, without I/O.
+"""How many bytes one direction of a link may have in flight.
 
 More would wait in the network's queues, where they delay or displace commits, heartbeats and more
 urgent transfers. See journal/transfer-scheduling.md.
 """
 
-from caravel.protocol.transfer_limits import MAX_WINDOW_COUNT, MIN_WINDOW_SIZE
-from caravel.worker.data.link_meter import LinkMeter
+from caravel.protocol.transfer_limits import MAX_WINDOW_COUNT, MAX_WINDOW_SIZE, MIN_WINDOW_SIZE
+from caravel.transport.flow_control.link_meter import LinkMeter
 
-# A window covers two round trips, and this much delay in the event loops of both ends.
+# A window covers this much delay in the event loops of both ends, and some of a peer's latencies:
+# a new connection is slower than the link for that long.
 _WINDOW_MARGIN_S = 0.008
+_LATENCY_COUNT = 4
+_UNMEASURED_RATE = 6e7
 # Below this share of the link's rate, the selected peers are too slow to fill the link.
 _MIN_UTILIZATION = 0.8
 
@@ -26,9 +29,9 @@ class LinkBudget:
 
     def compute_size(self, now: float) -> int:
         meter = self._meter
-        self.window_s = _WINDOW_MARGIN_S + 2 * meter.latency_s
-        if meter.has_rate_sample():
-            self.window_size = max(int(meter.rate * self.window_s), MIN_WINDOW_SIZE)
+        self.window_s = _WINDOW_MARGIN_S + _LATENCY_COUNT * meter.latency_s
+        size = int(self.window_s * (meter.rate if meter.has_rate_sample() else _UNMEASURED_RATE))
+        self.window_size = max(min(size, MAX_WINDOW_SIZE), MIN_WINDOW_SIZE)
         start_time, start_size = self._interval_start
         if not self.is_exhausted:
             self._interval_start = now, meter.delivered_size

@@ -1,4 +1,4 @@
-"""Estimates the rate and the latency of a worker's link from its transfers, without I/O."""
+"""Estimates the rate and the latency of a link from its transfers."""
 
 from collections import deque
 
@@ -17,7 +17,7 @@ _QUANTILE = 0.2
 class LinkMeter:
     def __init__(self) -> None:
         self.rate = INITIAL_LINK_RATE  # Bytes per second.
-        self.latency_s = 0.0  # From a request to the start of its answer.
+        self.latency_s = 0.0  # The median time from a request to the start of its answer.
         self.delivered_size = 0
         self._rates: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._latencies_s: deque[float] = deque(maxlen=_SAMPLE_COUNT)
@@ -25,7 +25,7 @@ class LinkMeter:
 
     def record_latency(self, latency_s: float) -> None:
         self._latencies_s.append(latency_s)
-        self.latency_s = sorted(self._latencies_s)[int(_QUANTILE * len(self._latencies_s))]
+        self.latency_s = sorted(self._latencies_s)[(len(self._latencies_s) - 1) // 2]
 
     def has_rate_sample(self) -> bool:
         return bool(self._rates)

@@ -1,0 +1,1 @@
+"""Bounds and orders the bulk bytes on a link, for fetches and uploads alike. It does no I/O."""
