@@ -51,6 +51,19 @@ async def test_writer_sends_a_large_blob_once(
         await wait_until_async(lambda: shard.count_copies(blob_id) == 3)
 
 
+@run_in_event_loop
+async def test_prepared_upload_opens_no_connection(tmp_path, without_hedging):
+    def list_connections():
+        return [link._connection for link in shard.client._links._links.values()]
+
+    async with open_blob_shard(tmp_path) as shard:
+        shard.client.prepare_upload(0)
+        await wait_until_async(lambda: list_connections().count(None) == 1)
+        connections = list_connections()
+        await shard.upload_blobs(dict([generate_blob(MIB)]))
+        assert list_connections() == connections
+
+
 @pytest.mark.parametrize("fault", ["hung", "failing"])
 @pytest.mark.parametrize("position", [0, 1])
 @run_in_event_loop

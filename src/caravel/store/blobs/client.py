@@ -98,6 +98,13 @@ class BlobClient:
             if group.caller_count == 0:
                 group.task.cancel()
 
+    def prepare_upload(self, shard_index: int) -> None:
+        """Start to connect to the replicas of the next upload, which saves it three round trips."""
+        with contextlib.suppress(ClusterUnavailableError):
+            indices = self._order_replicas(shard_index)
+            for index in indices[: len(indices) // 2 + 1]:
+                self._get_link(shard_index, index).start_connecting()
+
     async def read_blob(
         self,
         run_id: RunId,

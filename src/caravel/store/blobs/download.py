@@ -21,6 +21,7 @@ from caravel.protocol.limits import (
 )
 from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.link import BlobLink
+from caravel.store.blobs.link_scheduler import SizeRecorder
 from caravel.store.blobs.verification import BlobVerifier
 
 _MADV_POPULATE_WRITE = 23
@@ -38,7 +39,9 @@ class ReplicaDownload:
         read_token: bytes = b"",
     ) -> None:
         self._read_token = read_token
-        self.reserve_link: Callable[[], AbstractAsyncContextManager[None]] = contextlib.nullcontext
+        self.reserve_link: Callable[[], AbstractAsyncContextManager[SizeRecorder | None]] = (
+            contextlib.nullcontext
+        )
         self._link = link
         self._run_id = run_id
         self._blob_id = blob_id
@@ -60,8 +63,10 @@ class ReplicaDownload:
 
     async def read_chunk(self, offset: int) -> Chunk:
         request = ReadChunk(self._run_id, self._blob_id, offset, self._read_token)
-        async with self.reserve_link(), self._link.read_slots:
+        async with self.reserve_link() as record_size, self._link.read_slots:
             result = await self._link.send_request(request, self._silence_timeout_s)
+            if record_size is not None and isinstance(result, Chunk):
+                record_size(len(result.data))
         if not isinstance(result, Chunk):
             raise BlobMissingError(f"address={self._link.address} has no copy")
         return result

@@ -106,10 +106,7 @@ class BlobLink:
             if since is None or self._loop.time() - since < MAX_SILENCE_S:
                 return
             self._connection.close()
-        if self._connect_task is None or self._connect_task.done():
-            self._connect_task = self._loop.create_task(self._open_connection())
-        # All callers share the task, which outlives the timeout or cancellation of any of them.
-        task = self._connect_task
+        task = self._get_connect_task()
         await asyncio.wait([task], timeout=timeout_s)
         if not task.done() or task.cancelled():
             raise self.record_failure(f"no connection within {timeout_s=}")
@@ -118,6 +115,16 @@ class BlobLink:
             raise error
         if error is not None or self._connection is None or self._connection.is_closed:
             raise self.record_failure(repr(error) if error else "the connection closed")
+
+    def start_connecting(self) -> None:
+        if self._connection is None or self._connection.is_closed:
+            self._get_connect_task()
+
+    def _get_connect_task(self) -> asyncio.Task[Exception | None]:
+        """All callers share the task, which outlives the timeout or cancellation of any of them."""
+        if self._connect_task is None or self._connect_task.done():
+            self._connect_task = self._loop.create_task(self._open_connection())
+        return self._connect_task
 
     def _schedule_silence_check(self, request_id: int, timeout_s: float, delay_s: float) -> None:
         self._silence_timers[request_id] = self._loop.call_later(

@@ -22,6 +22,9 @@ _BACKGROUND_DELAY_S = 2 * _MAX_UPLOAD_DELAY_S
 _OVERDUE_REPAIR_DELAY_S = 100.0
 _MAX_PATH_SIZE = 6 * limits.MIB
 
+SizeRecorder = Callable[[int], object]
+"""Takes the number of bytes that arrived."""
+
 
 @dataclasses.dataclass(eq=False, slots=True)
 class Flow:
@@ -77,7 +80,7 @@ class LinkScheduler:
             self.send_grants()
 
     @contextlib.asynccontextmanager
-    async def reserve_link(self, due_time: float, size: int) -> AsyncIterator[None]:
+    async def reserve_link(self, due_time: float, size: int) -> AsyncIterator[SizeRecorder]:
         """Wait until a repair may request `size` bytes. From `due_time`, large runs yield."""
         is_granted = asyncio.Event()
         for delay_s, timeout_at in (_BACKGROUND_DELAY_S, due_time), (_OVERDUE_REPAIR_DELAY_S, None):
@@ -87,8 +90,7 @@ class LinkScheduler:
                     async with asyncio.timeout_at(timeout_at):
                         await is_granted.wait()
                 if is_granted.is_set():
-                    yield
-                    self._meter.discard_sample()  # The chunk's size is unknown here.
+                    yield self._window.record_arrival
                     return
 
     def record_arrival(self, flow: Flow, size: int) -> None:

@@ -39,3 +39,10 @@ async def attempt_upload(
         if output.receipts is None:
             store.mark_awaited(key)  # The next attempt needs it.
         store.unpin_objects(pinned_objects)
+
+
+def prepare_upload(blob_client: BlobClient, spec: TaskSpec) -> None:
+    """Connect to the store while a durable task runs, if its output is likely to be a blob."""
+    size = max(spec.estimate.output_size, sum(reference.size for reference in spec.inputs))
+    if size > spec.max_inline_size:
+        blob_client.prepare_upload(get_shard_index(spec.run_id))

@@ -38,7 +38,7 @@ from caravel.worker.execution.execution_builder import (
 )
 from caravel.worker.execution.executor_pool import ExecutorPool
 from caravel.worker.execution.installed_packages import InstalledPackages
-from caravel.worker.execution.output_upload import attempt_upload
+from caravel.worker.execution.output_upload import attempt_upload, prepare_upload
 from caravel.worker.execution.returned_graphs import decode_returned_graph, has_new_blobs
 from caravel.worker.scheduling.runner import RunnerListener
 
@@ -126,6 +126,8 @@ class TaskRunner:
         if execution is None:
             self._start_coroutine(spec, self._report_interruption(spec))
             return
+        if spec.is_durable:
+            prepare_upload(self._blob_client, spec)
         execution.submitted_at = time.monotonic()
         if execution.pinned_objects and any(item.is_spilled for item in execution.pinned_objects):
             self._verify_and_submit(execution)
