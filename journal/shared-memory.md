@@ -12,7 +12,7 @@ returned -3332.7 for 0.5. Writes to a `numpy.memmap` argument went to a copy, an
 | Refuse overlapping arrays | Refuses programs that only read, such as overlapping windows of an image. |
 | Make them read-only | Refuses a write to `image` after `return image, image[0]`, also in the client. |
 | **Store the memory once, and rebuild the views** | Chosen within one argument, one output or one function's state, and for an argument that views a global. |
-| **Read-only, with an error that names the cause** | Chosen for the rest: across two arguments, for subclasses, and for views that fill under an eighth of their range. Rebuilding across arguments needs a new argument format. |
+| **Read-only, with an error that names the cause** | Chosen for the rest: across two arguments, for subclasses and object arrays, and for views that fill under an eighth of their range. Rebuilding across arguments needs a new argument format. |
 
 The pickler lists the arrays that it meets, and pickles again only if two of them overlap. Two columns have intersecting
 bounds and no common item, so groups of up to 128 are tested exactly. Gaps between views are stored as zeros, since they
@@ -21,8 +21,10 @@ may hold data that the user did not pass.
 pandas shares memory between frames and copies it before a write, but its pickle omits the sharing. Rebuilt views would
 have made a write to one frame change another, so its arrays stay separate copies.
 
-Not covered: a write to a global that only part of an argument overlaps does not reach that argument. Nor are views
-tracked inside a collection that is stored apart, against arrays outside it.
+Not covered, and still a silent difference from a direct call:
+
+- A write to a global does not reach an argument that became read-only, such as a masked view of it.
+- A dataframe, an Arrow array or a `bytearray` is copied apart from the NumPy array whose memory it shares.
 
 ## Writable maps
 
@@ -33,3 +35,4 @@ and a loader that returns a slice of one is correct as long as nobody writes.
 
 - The arrays of an argument were first taken from its final parts. After views had been rebuilt those held only their
   common base, so the views' overlap with a global went unseen.
+- A list of 128 or more arrays was stored apart as plain data, so its rows stopped being views of the image beside it.

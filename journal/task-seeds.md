@@ -20,20 +20,38 @@ error. A generator in an output was copied to each reader, so 20 simulations dre
 | **In each plan, returned ones too, with the position in that plan** | Chosen. It adds 30 bytes to a task's spec. A task's own seed also reaches the graph that it returns. |
 
 An executor may or may not have imported `numpy.random` for an earlier task, and the numbers must not depend on that. A
-finder seeds the module when a task imports it. Until then `random.Random` substitutes for it: with a key of four words
-both derive the same Mersenne Twister state.
+finder seeds the module when a task imports it. Until then `random.Random` substitutes for it: both are
+Mersenne Twisters, and get the same state.
 
 The client's own backoff drew from `random`, at times that depend on the network. It now uses `SystemRandom`.
 
 ## Cost
 
-`random.seed` takes 4.1 µs, nearly all of it in the twister's initialization. None of these alternatives was built:
+Every task is seeded, since nothing tells in advance whether it draws. These figures are from a 4-core VM, with NumPy loaded.
+
+| Seeding | `timeit` for both generators | Executor CPU per no-op task, seeded / unseeded |
+|---|---|---|
+| `random.seed` and `numpy.random.seed`, with keys of 128 bits | 16.4 µs | 50 to 66 / 41 to 50 µs |
+| **Writing each state directly** | 7.3 µs | 46 to 64 / 43 to 47 µs |
+
+The second column is from `benchmarks.throughput --workers 2 --shards 1 --clients 1 --runs 80`, in three alternating runs.
+With the chosen design that gave 9,600 to 16,600 tasks/s (median 14,300), with its seeding removed 14,100 to 15,900 (14,900), and
+0.3.0 gave 10,800 to 15,000 (14,100). So seeding costs about 4% of a no-op task's 210 µs, which is within the noise of the rate.
+
+The state is a fixed pattern of 2,496 bytes, translated through a table of 256 bytes that SHAKE-128 derives from the seed. That
+takes 2.4 µs, where either the twister's own initialization or 2,496 bytes of SHAKE take 5. The stream then has 2,048 bits of
+entropy, against the seed's 96. For 1,000 adjacent positions with 400 draws each, the values pass a Kolmogorov-Smirnov test, and
+their correlations within and across tasks have the expected spread. In 256 tasks no two of the first 39,936 output bits were
+tied to each other. No larger test battery was run.
+
+None of these alternatives was built:
 
 - Seeding at the first draw needs a wrapper around each function, which `from random import random` keeps for good.
 - Writing a few words of the state leaves the first hundreds of draws equal between tasks.
-- A 32-bit seed for NumPy is cheaper, but two of 6,000 hashed seeds collide in one run of 240.
+- A 32-bit seed for NumPy is cheap, but two of 6,000 hashed seeds collide in one run of 240.
 
-THROUGHPUT
+Dask gives delayed calls random keys, and their inputs were sorted by key, so positions differed between processes. They now
+follow the order of the arguments.
 
 ## Generators in outputs
 
