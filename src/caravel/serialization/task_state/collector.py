@@ -93,6 +93,7 @@ class StateCollector(GlobalReader):
         super().__init__(other_roots, search)
         self._is_shallow = is_shallow
         self._is_complete = False
+        self._started_classes: set[type] = set()
         # The classes that are being pickled, with the methods whose globals must wait for them.
         self._open_classes: list[tuple[type, list[types.FunctionType]]] = []
 
@@ -208,6 +209,7 @@ class StateCollector(GlobalReader):
         resolve_class = copy_class if is_copied else class_state.resolve_module_class
         content = attributes, names, members, definition, defaults
         self._open_classes.append((cls, []))
+        self._started_classes.add(cls)
         state = Call(class_state.set_class_state, cls, content), _Deferred(self._close_class)
         return resolve_class, arguments, state, None, None, class_state.ignore_state
 
@@ -226,6 +228,10 @@ class StateCollector(GlobalReader):
         cls = type(value)
         if is_msgspec_struct(cls) and is_class_pickled_by_value(cls):
             raise SerializationError(describe_class_error(cls, {}))
+        if cls is not object and cls not in self._started_classes:
+            # Its methods may reach this instance, which pickle would then fill twice.
+            self._started_classes.add(cls)
+            return operator.getitem, ([cls, value], 1)
         reduce_code = getattr(cls.__reduce__, "__code__", None)
         if reduce_code and cls.__dictoffset__ and type(name := value.__reduce__()) is str:
             self._add_root(GlobalPath(cls.__module__, (name,)))

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from caravel.serialization.annotations import get_annotations
+from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.modules.code_paths import (
     ANY_ITEM,
     ANY_MODULE,
@@ -60,6 +61,7 @@ from caravel.serialization.task_state.resources import (
     resolve_optional_import,
 )
 from caravel.serialization.task_state.state_reducers import (
+    Assignment,
     Call,
 )
 
@@ -74,6 +76,11 @@ _UNPICKLING_FUNCTION = re.compile(r"(_pickle|dill|joblib|torch)[\w.]*:loads?|hyd
 def is_user_root(root: Root) -> bool:
     name = root.module_name if isinstance(root, GlobalPath) else root
     return isinstance(name, type) or root == ANY_MODULE or get_module_kind(name) in USER_KINDS
+
+
+def _may_hold_instances(item: object) -> bool:
+    """The value of an assignment is a `Call` if it is a module."""
+    return type(item) is not Assignment or type(item.arguments[2]) not in (*SCALAR_TYPES, Call)
 
 
 class GlobalReader(ReferenceCollector):
@@ -94,7 +101,7 @@ class GlobalReader(ReferenceCollector):
         self._pending_items: list[object] = []
         self._optional_roots = list(other_roots)
         self.output_roots |= dict.fromkeys(filter(is_user_root, self._optional_roots))
-        self._assigned_names: set[tuple[int, str]] = set()
+        self._assignments: dict[tuple[int, str], Assignment] = {}
         self._namespace_references: dict[int, Call] = {}
         self._called_ids: set[int] = set()
 
@@ -259,9 +266,8 @@ class GlobalReader(ReferenceCollector):
     def _read_global(
         self, namespace: dict[str, Any], name: str, is_optional: bool = False
     ) -> list[object]:
-        if (id(namespace), name) in self._assigned_names:
-            return []
-        self._assigned_names.add((id(namespace), name))
+        if (assignment := self._assignments.get((id(namespace), name))) is not None:
+            return [assignment] if assignment.is_pending else []
         self.lookups.append((namespace, name))
         value = namespace.get(name, ABSENT)
         module_name = get_registered_name(namespace)
@@ -282,7 +288,8 @@ class GlobalReader(ReferenceCollector):
         else:
             self._add_value(module_name, name, value)
             value = self._search.replacements.get(id(value), value) if self._search else value
-        return [Call(assign_global, reference, name, value)]
+        assignment = self._assignments[id(namespace), name] = Assignment(reference, name, value)
+        return [assignment]
 
     def _refer_to_setup_value(self, key: tuple[str, str]) -> Call:
         self._add_root(key[0])
@@ -322,7 +329,8 @@ class GlobalReader(ReferenceCollector):
         code_paths = scan_function(function, module_name or "")
         self._add_quoted_names(module_name or "", code_paths.quoted_names)
         self._add_annotation_names(function)
-        return self._read_code(code_paths, function.__globals__)
+        # An instance's `__setstate__` may call this function before its later globals have loaded.
+        return sorted(self._read_code(code_paths, function.__globals__), key=_may_hold_instances)
 
     def _read_own_name(self, value: object) -> list[object]:
         """A function must be the one of its name, or a task could not pickle it."""

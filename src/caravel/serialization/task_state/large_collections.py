@@ -12,13 +12,13 @@ from caravel.serialization.task_state.buffers import copy_buffer, is_array
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
-from caravel.serialization.task_state.state_reducers import Call
+from caravel.serialization.task_state.state_reducers import Assignment, Call
 from caravel.serialization.values import deserialize_value, serialize_value
 
 _MIN_LENGTH = 1024
 _COLLECTION_TYPES = frozenset({dict, list, set})
 _DEFINITION_TYPES = frozenset({type, types.FunctionType, types.CellType, types.CodeType})
-_UNREPLACED_TYPES = NUMBER_TYPES | _DEFINITION_TYPES | {Call}
+_UNREPLACED_TYPES = NUMBER_TYPES | _DEFINITION_TYPES | {Assignment, Call}
 _CONSTRUCTOR_PACKAGE_NAMES = frozenset({"caravel.serialization", "cloudpickle", __package__})
 
 
@@ -74,8 +74,8 @@ class StatePickler(ValuePickler):
     def reducer_override(self, value: Any) -> Any:
         # Most objects of a small state are calls and definitions, so they bypass other reducers.
         value_type = type(value)
-        if value_type is Call:
-            reduction = value.reduction
+        if value_type is Call or value_type is Assignment:
+            reduction = value.__reduce__()
         elif value_type in _DEFINITION_TYPES:
             if value_type is types.FunctionType and _is_constructor(value):
                 return NotImplemented

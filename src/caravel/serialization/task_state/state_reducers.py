@@ -19,7 +19,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.serialization.annotations import get_annotations
-from caravel.serialization.task_state.live_state import get_active_state
+from caravel.serialization.task_state.live_state import assign_global, get_active_state
 
 _PICKLING_METHOD_NAMES = (
     *("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"),
@@ -44,6 +44,20 @@ class Call:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return self.reduction
+
+
+class Assignment:
+    """Loads as the assignment of a global, where the first code that needs it is pickled."""
+
+    __slots__ = ("arguments", "is_pending")
+
+    def __init__(self, namespace: Call, name: str, value: object) -> None:
+        self.arguments = namespace, name, value
+        self.is_pending = True
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        self.is_pending = False
+        return assign_global, self.arguments
 
 
 def reduce_function(function: types.FunctionType, namespace: Call, prelude: object) -> Any:
