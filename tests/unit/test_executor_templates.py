@@ -2,8 +2,10 @@
 
 import asyncio
 import os
+import socket
 import sys
 import time
+import types
 from unittest import mock
 
 import msgspec
@@ -189,6 +191,12 @@ def test_only_recent_templates_outlast_their_use(size, expected_count):
 
 
 def test_templates_are_bounded(fork_server):
+    def describe_spawner(address):
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(address.path)
+            pid = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
+        return types.SimpleNamespace(path=address.path, pid=pid)
+
     async def request_spawners():
         launcher = ExecutorLauncher(fork_server.path, -1)
         variables = ((b"TILE_MODE", b"fast"),)
@@ -196,7 +204,7 @@ def test_templates_are_bounded(fork_server):
             SpawnerRequest(ExecutorSettings(limits.MIB), ("reader",), (), variables, str(index))
             for index in range(limits.MAX_TEMPLATE_COUNT + 1)
         ]
-        return [await launcher.find_spawner(request) for request in requests]
+        return [describe_spawner(await launcher.find_spawner(request)) for request in requests]
 
     oldest, *_, newest = uvloop.run(request_spawners())
     wait_until(lambda: not os.path.exists(oldest.path))

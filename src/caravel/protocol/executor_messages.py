@@ -29,10 +29,10 @@ FunctionKey = tuple[BlobId, BlobId | None]
 class ExecutorGreeting(Record):
     """A spawner's answer to a connection. The worker then sends the executor its descriptors."""
 
-    pid: int
+    pid: int  # 0 refers the worker to the client's spawner.
     exit_socket_path: str  # Its parent reports its exit code here.
     has_function: bool = False
-    needs_code: bool = False  # The client's spawner asks for a `LoadFunction`.
+    code_socket_path: str = ""  # If set, the client's spawner asks for a `LoadFunction` there.
 
 
 class Leaks(enum.IntEnum):

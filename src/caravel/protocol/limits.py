@@ -181,7 +181,7 @@ MAX_EXECUTOR_GROWTH_LIMIT = 512 * MIB
 # A worker with more executors than slots ends the idle ones, oldest first, beyond these limits.
 MAX_IDLE_EXECUTOR_COUNT = 64
 IDLE_EXECUTOR_MEMORY_FRACTION = 1 / 8  # Of the worker's memory limit.
-MIN_EXECUTOR_SIZE = 6 * MIB  # The pages that a fork copies, and its page tables.
+MIN_EXECUTOR_SIZE = 4 * MIB  # The pages that a fork copies, and its page tables.
 EXECUTOR_IDLE_TIMEOUT_S = 60.0
 # A spawner exits when it has had no child for this long. That of a template is slower to replace.
 SPAWNER_IDLE_TIMEOUT_S = 30.0

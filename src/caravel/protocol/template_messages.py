@@ -28,7 +28,6 @@ class SpawnerRequest(FrozenRecord, frozen=True):
 
 class SpawnerAddress(FrozenRecord, frozen=True):
     path: str  # Each connection to this socket becomes an executor.
-    pid: int  # Also the ID of its process group.
 
 
 class ForkTemplate(Record):

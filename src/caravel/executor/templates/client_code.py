@@ -2,7 +2,6 @@
 
 import contextvars
 import gc
-import os
 import socket
 import sys
 from types import FrameType
@@ -12,11 +11,11 @@ import msgspec
 from caravel.executor.process import Executor
 from caravel.executor.templates.fork_safety import ForkSafetyCheck
 from caravel.executor.templates.unseeded_generators import unseeded_generators
+from caravel.executor.templates.warm_up import run_sample_tasks
 from caravel.protocol.executor_messages import LoadFunction
 from caravel.protocol.limits import MAX_SPAWNER_FUNCTION_COUNT
 from caravel.serialization.context.user_code import is_user_file
 
-_RECEIVE_TIMEOUT_S = 1.0
 _MAX_COUNTED_FUNCTION_COUNT = 1024
 _WARM_UP_COUNT = 12
 _IMPORTABLE_PACKAGES = sys.stdlib_module_names | {"caravel"}
@@ -39,7 +38,7 @@ class ClientCode:
         return function_id in self._executor.functions.preloaded_ids
 
     def count_request(self, function_id: bytes) -> bool:
-        """Return whether to ask for the code. Another clone may get it, so this repeats."""
+        """Return whether to ask for the code. A worker may fail to send it, so this repeats."""
         known_ids = self._function_ids
         if function_id in known_ids or len(known_ids) > MAX_SPAWNER_FUNCTION_COUNT:
             return False
@@ -48,14 +47,15 @@ class ClientCode:
         count = self._request_counts[function_id] = self._request_counts.get(function_id, 0) + 1
         return count > 1 and count.bit_count() == 1
 
-    def receive_code(self, descriptor: int) -> None:
-        with socket.socket(fileno=os.dup(descriptor)) as connection:
-            connection.settimeout(_RECEIVE_TIMEOUT_S)
-            with connection.makefile("rb") as file:
-                request = _decode_request(file.read())
+    def receive_code(self, connection: socket.socket) -> None:
+        with connection.makefile("rb") as file:
+            request = _decode_request(file.read())
         function_id = request.function_key[0] if request.code.function else b""
-        if function_id not in self._function_ids:
+        if self.is_forkable and function_id not in self._function_ids:
             self._load_code(request)
+            if self.is_forkable and not self._function_ids:
+                run_sample_tasks(1)  # The context has invalidated the interpreter's caches.
+            gc.freeze()
             self._function_ids |= {b"", function_id}
 
     def _load_code(self, request: LoadFunction) -> None:
@@ -72,7 +72,6 @@ class ClientCode:
                 self._preload_function(request)
         except BaseException:  # Each executor gets the error itself, and reports it.
             self.is_forkable = False
-        gc.freeze()
 
     def _preload_function(self, request: LoadFunction) -> None:
         contextvars.Context().run(self._executor.preload_function, request, False)

@@ -23,6 +23,10 @@ class ClientSpawners:
         self._start_counts: dict[bytes, int] = {}
         self.client_digests: dict[int, bytes] = {}  # By process ID.
 
+    def has_spawner(self, client_digest: bytes) -> bool:
+        """A clone may have forked it."""
+        return os.access(self._get_path(client_digest), os.F_OK)
+
     def count_start(self, client_digest: bytes) -> socket.socket | None:
         """Return the listener of a spawner that the client shall now get."""
         if len(self._start_counts) >= _MAX_COUNTED_CLIENT_COUNT:
@@ -30,14 +34,16 @@ class ClientSpawners:
         count = self._start_counts[client_digest] = self._start_counts.get(client_digest, 0) + 1
         if count < _MIN_START_COUNT or len(self.client_digests) >= self._max_count:
             return None
-        del self._start_counts[client_digest]
         try:
-            return open_listener(get_client_socket_path(self._template_socket_path, client_digest))
-        except OSError:  # It already has one.
+            return open_listener(self._get_path(client_digest))
+        except OSError:  # A clone has just forked one.
             return None
+
+    def _get_path(self, client_digest: bytes) -> str:
+        return get_client_socket_path(self._template_socket_path, client_digest)
 
     def handle_exit(self, pid: int, exit_code: int) -> None:
         if (client_digest := self.client_digests.pop(pid, None)) is not None:
             with contextlib.suppress(FileNotFoundError):
-                os.unlink(get_client_socket_path(self._template_socket_path, client_digest))
+                os.unlink(self._get_path(client_digest))
             self._start_counts[client_digest] = -_RETRY_START_COUNT if exit_code else 0

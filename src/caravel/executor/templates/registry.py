@@ -88,7 +88,7 @@ class TemplateRegistry:
             elif template.spawner is None or not template.spawner.is_running():
                 await self._share_fork(template, functools.partial(_add_spawner, template))
             else:
-                return SpawnerAddress(template.spawner.path, template.spawner.pid)
+                return SpawnerAddress(template.spawner.path)
 
     def evict_templates(self) -> None:
         now = time.monotonic()

@@ -7,19 +7,19 @@ reads no byte of a client's code.
 import base64
 import hashlib
 import os
+import socket
 
-CODE_PREFIX = b"\0C"  # The connection carries a `LoadFunction`.
-_SPAWN_PREFIX = b"\0S"  # The connection becomes that of a new executor.
 CLIENT_DIGEST_SIZE = 16
 _NONCE_SIZE = 8
-CLIENT_DIGEST = slice(10, 10 + CLIENT_DIGEST_SIZE)
+CLIENT_DIGEST = slice(1 + _NONCE_SIZE, 1 + _NONCE_SIZE + CLIENT_DIGEST_SIZE)
 FUNCTION_ID = slice(CLIENT_DIGEST.stop, None)
 
 
-def build_request_address(client_digest: bytes, function_id: bytes, has_code: bool) -> bytes:
+def create_request_socket(client_digest: bytes, function_id: bytes) -> socket.socket:
     """An empty `function_id` or `client_digest` means that no spawner may load that code."""
-    prefix = CODE_PREFIX if has_code else _SPAWN_PREFIX
-    return prefix + os.urandom(_NONCE_SIZE) + client_digest + function_id
+    connection = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    connection.bind(b"\0" + os.urandom(_NONCE_SIZE) + client_digest + function_id)
+    return connection
 
 
 def get_client_socket_path(template_socket_path: str, client_digest: bytes) -> str:

@@ -35,7 +35,7 @@ from caravel.executor.templates.contiguous_heap import restore_arena_allocator
 from caravel.executor.templates.library_data import merge_library_mappings, remap_library_data
 from caravel.executor.templates.prepared_executor import PreparedExecutor
 from caravel.executor.templates.sockets import BACKLOG, generate_socket_path, open_listener
-from caravel.executor.templates.spawn_requests import CLIENT_DIGEST, CODE_PREFIX, FUNCTION_ID
+from caravel.executor.templates.spawn_requests import CLIENT_DIGEST, FUNCTION_ID
 from caravel.executor.templates.warm_up import warm_up_spawner
 from caravel.executor.thread_pools import track_thread_pools
 from caravel.protocol import limits
@@ -48,6 +48,7 @@ _CORES_PER_SPAWNER = 2
 _MAX_BACKLOG_CPU_S = 0.015
 _MAX_EXIT_CODE_COUNT = 4096
 _QUERY_TIMEOUT_S = 1.0
+_FIRST_CODE_TIMEOUT_S = 0.1
 _EPOLLEXCLUSIVE = 1 << 28  # Missing from `select` in conda-forge's Python.
 
 _encode_message = msgspec.msgpack.Encoder().encode
@@ -65,6 +66,7 @@ class Spawner:
     ) -> None:
         self._executor = executor
         self._socket_path: str = spawn_listener.getsockname()
+        self._directory = scratch_directories.parent_directory = os.path.dirname(self._socket_path)
         self._max_client_count = get_memory_capacity() // limits.MACHINE_MEMORY_PER_CLIENT_SPAWNER
         core_count = len(os.sched_getaffinity(0))
         self._max_clone_count = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1
@@ -72,7 +74,12 @@ class Spawner:
         self._start_process(spawn_listener, owner)
         self._idle_timeout_s = limits.TEMPLATE_SPAWNER_IDLE_TIMEOUT_S
 
-    def _start_process(self, spawn_listener: socket.socket, owner: socket.socket) -> None:
+    def _start_process(
+        self,
+        spawn_listener: socket.socket,
+        owner: socket.socket,
+        control_listener: socket.socket | None = None,
+    ) -> None:
         """Create the state that no two spawners share. Spawning ends when `owner` closes."""
         spawn_listener.setblocking(False)
         self._spawn_listener, self._owner = spawn_listener, owner
@@ -85,16 +92,17 @@ class Spawner:
         self._exit_codes: dict[int, int] = {}
         self._client_spawners = ClientSpawners(self._socket_path, self._max_client_count)
         self._own_end, self._client_end = socket.socketpair()
-        directory = scratch_directories.parent_directory = os.path.dirname(self._socket_path)
-        self._exit_socket_path = generate_socket_path(directory)
-        self._exit_listener = open_listener(self._exit_socket_path)
+        self._control_listener = control_listener or open_listener(
+            generate_socket_path(self._directory)
+        )
+        self._control_path: str = self._control_listener.getsockname()
         self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._signal_writer, warn_on_full_buffer=False)
         self._handlers: dict[int, Callable[[int], None]] = {
             spawn_listener.fileno(): self._accept_request,
             owner.fileno(): self._stop_spawning,
-            self._exit_listener.fileno(): self._report_exit_code,
+            self._control_listener.fileno(): self._answer_control_request,
             self._signal_reader: self._reap_exited_children,
         }
         self._poller = select.epoll()
@@ -116,7 +124,7 @@ class Spawner:
                 except (OSError, ValueError):
                     continue  # The requester sees a closed connection, and reports or retries it.
         with contextlib.suppress(FileNotFoundError):
-            os.unlink(self._exit_socket_path)
+            os.unlink(self._control_path)
         os._exit(self._client_code is not None and not self._client_code.is_forkable)
 
     def _stop_spawning(self, _: int) -> None:
@@ -131,17 +139,10 @@ class Spawner:
         try:
             if (code := self._client_code) is None:
                 self._serve_any_client(descriptor, address[CLIENT_DIGEST])
-            elif address[CLIENT_DIGEST] != code.client_digest:
-                return
-            elif address.startswith(CODE_PREFIX):
-                code.receive_code(descriptor)
-                if not code.is_forkable:
-                    self._stop_spawning(0)
-                return
-            else:
+            elif address[CLIENT_DIGEST] == code.client_digest:
                 function_id = address[FUNCTION_ID]
-                has_function = code.has_function(function_id)
-                self._spawn_executor(descriptor, has_function, code.count_request(function_id))
+                code_path = self._control_path if code.count_request(function_id) else ""
+                self._spawn_executor(descriptor, code.has_function(function_id), code_path)
         finally:
             os.close(descriptor)
         if self._clone_budget <= 0 or not self._backlog_poller.poll(0):
@@ -152,36 +153,44 @@ class Spawner:
             self._fork_clones()
 
     def _serve_any_client(self, descriptor: int, client_digest: bytes) -> None:
-        listener = self._client_spawners.count_start(client_digest) if client_digest else None
-        if listener is None:
-            self._spawn_executor(descriptor, False, False)
-            return
-        with listener:
-            if pid := os.fork():
-                self._child_pids.add(pid)
-                self._client_spawners.client_digests[pid] = client_digest
-            else:
-                self._become_client_spawner(listener.detach(), client_digest)
-                return
-        self._spawn_executor(descriptor, False, True)
+        spawners = self._client_spawners
+        if client_digest and spawners.has_spawner(client_digest):
+            os.write(descriptor, _encode_message(ExecutorGreeting(0, "")))
+        elif client_digest and (listener := spawners.count_start(client_digest)):
+            control_path = generate_socket_path(self._directory)
+            with listener, open_listener(control_path) as control_listener:
+                if (pid := os.fork()) == 0:
+                    self._become_client_spawner(listener, control_listener, client_digest)
+                    return
+            self._child_pids.add(pid)
+            spawners.client_digests[pid] = client_digest
+            self._spawn_executor(descriptor, False, control_path)
+        else:
+            self._spawn_executor(descriptor, False, "")
 
-    def _become_client_spawner(self, listener_descriptor: int, client_digest: bytes) -> None:
+    def _become_client_spawner(
+        self, listener: socket.socket, control_listener: socket.socket, client_digest: bytes
+    ) -> None:
         os.setpgid(0, 0)
-        listener = socket.socket(fileno=listener_descriptor)
-        owner = socket.socket(fileno=self._client_end.detach())
         listener.listen(BACKLOG)  # Makes this process the peer that `SO_PEERCRED` reports.
         self._spawn_listener.close()
         self._owner.close()
         self._client_code = ClientCode(client_digest, self._executor.executor)
-        self._restart_process(listener, owner)
+        sockets = (listener, self._client_end, control_listener)
+        self._restart_process(*(socket.socket(fileno=item.detach()) for item in sockets))
+        # Each executor that it forked meanwhile would load the code itself.
+        poller = select.poll()
+        poller.register(self._control_listener, select.POLLIN)
+        if poller.poll(1000 * _FIRST_CODE_TIMEOUT_S):
+            self._answer_control_request(0)
 
-    def _spawn_executor(self, descriptor: int, has_function: bool, needs_code: bool) -> None:
+    def _spawn_executor(self, descriptor: int, has_function: bool, code_path: str) -> None:
         if (pid := os.fork()) == 0:
             self._become_executor(descriptor)
         self._child_pids.add(pid)
         os.setpgid(pid, pid)
         # The worker answers while the executor starts.
-        greeting = ExecutorGreeting(pid, self._exit_socket_path, has_function, needs_code)
+        greeting = ExecutorGreeting(pid, self._control_path, has_function, code_path)
         os.write(descriptor, _encode_message(greeting))
 
     def _fork_clones(self) -> None:
@@ -194,15 +203,15 @@ class Spawner:
                 self._restart_process(self._spawn_listener, self._owner)
                 self._clone_budget = 0
 
-    def _restart_process(self, spawn_listener: socket.socket, owner: socket.socket) -> None:
+    def _restart_process(self, *sockets: socket.socket) -> None:
         """A fork that fails here must not go on with its parent's state."""
         try:
             signal.set_wakeup_fd(-1)
             os.close(self._signal_reader)
             os.close(self._signal_writer)
-            for item in (self._exit_listener, self._poller, self._own_end, self._client_end):
+            for item in (self._control_listener, self._poller, self._own_end, self._client_end):
                 item.close()
-            self._start_process(spawn_listener, owner)
+            self._start_process(*sockets)
         except OSError:
             os._exit(1)
 
@@ -221,16 +230,24 @@ class Spawner:
         finally:
             os._exit(1)
 
-    def _report_exit_code(self, _: int) -> None:
-        """Answer a worker whose connection to an executor has closed."""
-        connection, _ = self._exit_listener.accept()
+    def _answer_control_request(self, _: int) -> None:
+        connection, address = self._control_listener.accept()
         with connection:
             connection.settimeout(_QUERY_TIMEOUT_S)
-            pid = int(connection.recv(32))
-            if pid in self._child_pids:
-                self._reap_child(pid)
-            if pid in self._exit_codes:
-                connection.sendall(b"%d" % self._exit_codes.pop(pid))
+            if not address:
+                self._report_exit_code(connection)
+            elif (code := self._client_code) and address[CLIENT_DIGEST] == code.client_digest:
+                code.receive_code(connection)
+                if not code.is_forkable and self._spawn_listener.fileno() >= 0:
+                    self._stop_spawning(0)
+
+    def _report_exit_code(self, connection: socket.socket) -> None:
+        """Answer a worker whose connection to an executor has closed."""
+        pid = int(connection.recv(32))
+        if pid in self._child_pids:
+            self._reap_child(pid)
+        if pid in self._exit_codes:
+            connection.sendall(b"%d" % self._exit_codes.pop(pid))
 
     def _reap_exited_children(self, signal_reader: int) -> None:
         os.read(signal_reader, 4096)

@@ -39,16 +39,21 @@ class _SampleFunctions:
 
 def warm_up_spawner() -> None:
     """Run the code of an executor's start and of its tasks. The process must have one thread."""
-    values: list[object] = [0, bytes(8 * KIB), {"key": (1.0, b"", "text")}]
-    if numpy := sys.modules.get("numpy"):
-        values += [numpy.zeros(8), numpy.zeros(1024), numpy.float64(0)]
-    tasks = [_build_sample_task(value) for value in values]
     # Replacing an inherited entry of the type cache would copy the page of its name.
     ctypes.pythonapi.PyType_ClearCache()
     # Tasks run in empty contexts, which lack the context variables that imports have set.
     contextvars.Context().run(default_options.record_options)
     for _ in range(_REPETITION_COUNT):
         _run_setup_steps()
+    run_sample_tasks(_REPETITION_COUNT)
+
+
+def run_sample_tasks(repetition_count: int) -> None:
+    values: list[object] = [0, bytes(8 * KIB), {"key": (1.0, b"", "text")}]
+    if numpy := sys.modules.get("numpy"):
+        values += [numpy.zeros(8), numpy.zeros(1024), numpy.float64(0)]
+    tasks = [_build_sample_task(value) for value in values]
+    for _ in range(repetition_count):
         _execute_tasks(tasks)
 
 

@@ -11,7 +11,7 @@ import msgspec
 
 from caravel.executor.fork_server import read_fork_server_pid
 from caravel.executor.templates.pauses import kill_if_paused
-from caravel.executor.templates.spawn_requests import build_request_address, get_client_socket_path
+from caravel.executor.templates.spawn_requests import create_request_socket, get_client_socket_path
 from caravel.protocol.executor_messages import ExecutorGreeting
 from caravel.protocol.template_messages import SpawnerAddress, SpawnerRequest, encode_line
 from caravel.worker.execution.batch_channel import BatchChannel
@@ -22,7 +22,6 @@ from caravel.worker.execution.executor_orders import ExecutorOrder
 # The repeated request also tells the fork server that the template is in use.
 _ADDRESS_LIFETIME_S = 10.0
 _MAX_REPLY_SIZE = 1024
-_SOCKET_TYPE = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 
 _decode_greeting = msgspec.msgpack.Decoder(ExecutorGreeting).decode
 _decode_address = msgspec.json.Decoder(SpawnerAddress).decode
@@ -64,23 +63,36 @@ class ExecutorLauncher:
     async def spawn_executor(
         self, spawner: SpawnerAddress, order: ExecutorOrder, may_use_client_spawner: bool
     ) -> ExecutorConnection:
-        connection = socket.socket(socket.AF_UNIX, _SOCKET_TYPE)
-        try:
-            connection.bind(build_request_address(order.client_digest, order.function_id, False))
+        if may_use_client_spawner and order.client_digest:
             client_path = get_client_socket_path(spawner.path, order.client_digest)
-            if may_use_client_spawner and connection.connect_ex(client_path) == 0:
-                pid = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
-            else:
-                pid = spawner.pid
-                await connect_socket(connection, spawner.path)
-            with kill_if_paused(pid):
+            # A connection is refused once the client's spawner has failed to load its code.
+            with contextlib.suppress(ConnectionError):
+                for path in (client_path, spawner.path, client_path):
+                    with contextlib.suppress(FileNotFoundError):
+                        if executor := await self._request_executor(path, order):
+                            return executor
+        executor = await self._request_executor(spawner.path, None)
+        assert executor is not None
+        return executor
+
+    async def _request_executor(
+        self, path: str, order: ExecutorOrder | None
+    ) -> ExecutorConnection | None:
+        """Return None if the spawner refers to that of the client."""
+        names = (order.client_digest, order.function_id) if order else (b"", b"")
+        connection, executor = create_request_socket(*names), None
+        try:
+            await connect_socket(connection, path)
+            # The first field of the credentials is the process ID.
+            with kill_if_paused(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)):
                 greeting = _decode_greeting(await self._receive_reply(connection))
-            executor = self._send_descriptors(connection, greeting)
-        except BaseException:
-            connection.close()
-            raise
-        if greeting.needs_code:
-            self._coroutines.start_coroutine("code", self._send_code(client_path, order))
+            if order and greeting.code_socket_path:
+                self._coroutines.start_coroutine("code", self._send_code(greeting, order))
+            if greeting.pid:
+                executor = self._send_descriptors(connection, greeting)
+        finally:
+            if executor is None:
+                connection.close()
         return executor
 
     def _send_descriptors(
@@ -102,14 +114,13 @@ class ExecutorLauncher:
             worker_ends.pop_all()
         return ExecutorConnection(connection, greeting, log_reader, liveness_writer, batch_channel)
 
-    async def _send_code(self, path: str, order: ExecutorOrder) -> None:
+    async def _send_code(self, greeting: ExecutorGreeting, order: ExecutorOrder) -> None:
         # After an error, the client's spawner asks again.
         with (
             contextlib.suppress(OSError),
-            socket.socket(socket.AF_UNIX, _SOCKET_TYPE) as connection,
+            create_request_socket(order.client_digest, b"") as connection,
         ):
-            connection.bind(build_request_address(order.client_digest, b"", True))
-            connection.connect(path)
+            connection.connect(greeting.code_socket_path)
             await self._loop.sock_sendall(connection, msgspec.msgpack.encode(order.load_request))
 
     async def _receive_reply(self, connection: socket.socket) -> bytes:
