@@ -1,11 +1,13 @@
 """A client that starts many executors gets a spawner, which changes none of its results."""
 
 import dataclasses
+import enum
 import os
 import random
 import signal
 import sys
 import tempfile
+import typing
 
 import psutil
 import pytest
@@ -54,6 +56,19 @@ def test_spawner_loads_the_function_for_one_client_only(cluster):
     assert last[0] != previous[0]
     with cluster.connect("ada") as client:
         assert run_in_new_executors(client, os.getppid, 1) == [first[1]]
+
+
+def test_spawner_loads_instances_of_generated_classes(client):
+    class Window(typing.NamedTuple):
+        size: int
+
+    @dataclasses.dataclass
+    class Settings:
+        window: Window
+
+    values = LoadRecord(), Settings(Window(3)), enum.Enum("Band", "RED").RED
+    results = run_in_new_executors(client, lambda: (values[0] == os.getppid(), values[1].window[0]))
+    assert results[-1] == (True, 3)
 
 
 def test_executors_of_a_spawner_share_no_state(client, monkeypatch):

@@ -78,10 +78,11 @@ class ClientCode:
 
     def _check_call(self, frame: FrameType, event: str, argument: object) -> None:
         """The user's code may expect its own process, and an import may take any time."""
-        code = frame.f_code
+        code, module_name = frame.f_code, str(frame.f_globals.get("__name__"))
+        if module_name.startswith("namedtuple_"):
+            return  # `collections` generates `__new__` in such a namespace, from a string.
         if is_user_file(code.co_filename) or (
-            code.co_name == "<module>"
-            and str(frame.f_globals.get("__name__")).partition(".")[0] not in _IMPORTABLE_PACKAGES
+            code.co_name == "<module>" and module_name.partition(".")[0] not in _IMPORTABLE_PACKAGES
         ):
             self.is_forkable = False
             raise _RefusedCall
