@@ -47,6 +47,7 @@ if TYPE_CHECKING:
         SharedGeneratorError,
         SignatureError,
     )
+    from caravel.protocol.usage_messages import UserUsage
 
 __all__ = [
     "AsyncClient",
@@ -83,6 +84,7 @@ __all__ = [
     "SignatureError",
     "TaskInfo",
     "TaskLog",
+    "UserUsage",
     "connect",
     "connect_async",
     "reduce",
@@ -108,6 +110,7 @@ _MODULE_NAMES = {
     "RunningTask": "caravel.protocol.client_messages",
     "TaskInfo": "caravel.protocol.client_messages",
     "TaskLog": "caravel.protocol.client_messages",
+    "UserUsage": "caravel.protocol.usage_messages",
     "connect": "caravel.client.client",
     "connect_async": "caravel.client.async_client",
     "reduce": "caravel.graph.nodes",

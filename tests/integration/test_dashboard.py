@@ -192,6 +192,21 @@ def test_cluster_page_bounds_the_rows_of_1000_workers(page, dashboard_url):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_usage_page_lists_users_and_links_to_their_runs(page, dashboard_url, cluster):
+    with cluster.connect(user="usage-reader") as client:
+        (run := client.submit([add.bind(index, 1) for index in range(7)])).wait()
+    page.goto(dashboard_url)
+    page.get_by_role("link", name="Usage").click()
+    page.get_by_label("Period").select_option("all")
+    page.get_by_role("searchbox").fill("usage-r")
+    page.reload()
+    wait_for_text(page, "#usage", "usage-reader")
+    assert page.get_by_label("Period").input_value() == "all"
+    assert page.locator("#usage [data-label=Tasks]").all_inner_texts() == ["7"]
+    page.get_by_role("link", name="usage-reader").click()
+    wait_for_text(page, "#runs", run.id)
+
+
 def test_unknown_run_shows_the_error(page, dashboard_url):
     page.goto(f"{dashboard_url}#/runs/mistyped")
     assert "28 hexadecimal digits" in page.get_by_role("alert").inner_text()

@@ -54,6 +54,10 @@ def test_store_of_a_release_serves_its_results_and_finishes_its_run(client, requ
         client.get_run(failed_info.id).result(timeout=60)
     assert isinstance(raised.value.__cause__, ValueError)
 
+    usage, runs = client.list_usage(), client.list_runs(None)
+    assert sum(row.run_count for row in usage) >= len(runs) == 5
+    assert sum(row.stored_size for row in usage) > 2 * 10 * len(fixture.LITERAL)
+
     unfinished_run = client.get_run(client.list_runs(name_prefix="unfinished")[0].id)
     # The archives are from Python 3.11. Runs record their version since 0.2.0.
     if sys.version_info[:2] != (3, 11) and "0.1.0" not in request.node.name:

@@ -6,7 +6,6 @@ import itertools
 import random
 import sqlite3
 
-import msgspec
 import pytest
 
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, RunStatus
@@ -117,20 +116,20 @@ def test_unknown_schema_version_is_refused(history, path):
 
 
 def test_version_2_file_is_migrated_with_all_its_rows(path, monkeypatch):
-    info = RunInfo("kept", None, "ada", 0, RunStatus.COMPLETED, 1, 1, 1.0, 2.0, None, [])
-    deleted_info = msgspec.structs.replace(info, id="deleted")
-    changes = database.ChangeSet(
-        last_index=4,
-        runs={
-            "kept": database.RunRow(2, info, {b"a"}, b"info", b"result", b"archive"),
-            "deleted": database.RunRow(3, deleted_info, {b"b"}, b"info", b"result", b"archive"),
-        },
-        tombstones={"deleted": (3, 4)},
-    )
-    with contextlib.closing(database.connect_database(path)) as connection:
+    with contextlib.closing(database.connect_database(path)) as connection, connection:
         connection.executescript(schema.MIGRATION_SCRIPTS[2])
-        connection.execute("INSERT INTO idempotency_keys VALUES ('ada', 'key', 'kept', 1)")
-        database.write_changes(connection, changes)
+        connection.executescript("""
+            INSERT INTO idempotency_keys VALUES ('ada', 'key', 'kept', 1);
+            INSERT INTO blob_references VALUES (x'61', 'kept');
+            INSERT INTO released_references VALUES (x'62', 4, 3);
+            INSERT INTO tombstones VALUES ('deleted', 3, 4);
+            UPDATE progress SET written_index = 4;
+        """)
+        info, *details = (database._pack_value("kept", x) for x in (b"info", b"result", b"archive"))
+        connection.execute(
+            "INSERT INTO runs VALUES ('kept', 2, 'ada', 'failed', NULL, 1, ?)", [info]
+        )
+        connection.execute("INSERT INTO run_details VALUES ('kept', ?, ?)", details)
 
     with contextlib.closing(RunHistory(path)) as history:
         with monkeypatch.context() as patches:

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +29,8 @@ from caravel.cli.run_access import (
 )
 from caravel.cli.run_debugging import list_failures, replay_task, show_logs
 from caravel.cli.run_reports import export_trace, list_runs, show_result, show_status
+from caravel.cli.time_options import parse_age
+from caravel.cli.usage_command import show_usage
 from caravel.client.client import Client
 from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_time
@@ -42,7 +43,6 @@ from caravel.protocol.errors import RunStateError
 FAILED_EXIT_CODE = 1
 # A deletion waits for a commit, so one at a time cannot keep up with a busy cluster.
 _CONCURRENT_DELETION_COUNT = 32
-_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
 KeyOption = Annotated[str | None, typer.Option(help="A repeat with this key prints the first run.")]
 WaitOption = Annotated[bool, typer.Option("--wait", help="Wait; exit with 1 if the run fails.")]
@@ -62,6 +62,7 @@ def register_commands(app: typer.Typer) -> None:
         ("cancel", cancel_run),
         ("retry", retry_run),
         ("delete", delete_runs),
+        ("usage", show_usage),
         ("dashboard", serve_dashboard),
     ):
         app.command(name, rich_help_panel="Runs")(command)
@@ -192,7 +193,8 @@ def delete_runs(
         open_client(cluster_file) as client,
     ):
         if older_than is not None:
-            run_ids = _find_finished_runs(client, time.time() - _parse_age(older_than), user)
+            finished_before = time.time() - parse_age(older_than, "--older-than")
+            run_ids = _find_finished_runs(client, finished_before, user)
         # Checking all runs first means that a wrong ID deletes nothing.
         runs = list(pool.map(client.get_run, run_ids or []))
         if older_than is None:
@@ -252,11 +254,3 @@ def _parse_assignment(assignment: str) -> tuple[str, str]:
     if name not in os.environ:
         raise typer.BadParameter(f"{name!r} is not set; pass NAME=VALUE", param_hint="--env")
     return name, os.environ[name]
-
-
-def _parse_age(text: str) -> float:
-    match = re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", text)
-    if match is None:
-        message = f"{text!r} must be a number and one of the units s, m, h, d"
-        raise typer.BadParameter(message, param_hint="--older-than")
-    return float(match[1]) * _SECONDS_BY_UNIT[match[2]]

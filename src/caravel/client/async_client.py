@@ -1,8 +1,11 @@
 """The asyncio client."""
 
 import asyncio
+import itertools
+import math
 import sys
 from collections.abc import Generator, Mapping
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Self
 
@@ -12,6 +15,7 @@ from caravel.client.options import (
     SUBMIT_TIMEOUT_S,
     RunHandle,
     SubmitOptions,
+    parse_time,
     split_options,
     validate_integer,
     validate_text,
@@ -32,6 +36,7 @@ from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, Run
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import parse_run_id
 from caravel.protocol.run_data_messages import RunImports
+from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
 
 DEFAULT_RUN_LIMIT = 100
 RUN_PAGE_SIZE = 1000
@@ -165,21 +170,28 @@ class AsyncClient:
             # All runs of one log entry have the same `submitted_at`.
             request.submitted_before, request.before_run_id = page[-1].submitted_at, page[-1].id
 
+    async def list_usage(
+        self,
+        since: datetime | float | None = None,
+        until: datetime | float | None = None,
+        *,
+        timeout: float | None = REQUEST_TIMEOUT_S,
+    ) -> list[UserUsage]:
+        request = ListUsage(
+            parse_time("since", since, -math.inf), parse_time("until", until, math.inf)
+        )
+        if request.since > request.until:
+            raise InvalidArgumentError(f"{since=} is later than {until=}")
+        timeout_s = Deadline(timeout).remaining_s
+        shard_rows = await self.router.call_current_shards(request, list[UserUsage], timeout_s)
+        return merge_usage(itertools.chain(*shard_rows))
+
     async def _list_run_page(
         self, request: ListRuns, timeout_s: float, allow_partial: bool
     ) -> list[RunInfo]:
-        router = self.router
-        shard_pages: list[list[RunInfo]] = []
-        shard_count = 0
-        # Concurrent requests wait only once for an unavailable shard. A new shard repeats them.
-        while shard_count < len(router.shards):
-            shard_count = len(router.shards)
-            shard_pages, _ = await asyncio.gather(
-                router.call_all_shards(
-                    request, list[RunInfo], timeout_s, allow_partial=allow_partial
-                ),
-                router.refresh_shard_map(timeout_s, allow_partial=allow_partial),
-            )
+        shard_pages: list[list[RunInfo]] = await self.router.call_current_shards(
+            request, list[RunInfo], timeout_s, allow_partial=allow_partial
+        )
         runs = [run for page in shard_pages for run in page]
         runs.sort(key=lambda run: (run.submitted_at, run.id), reverse=True)
         return runs[: request.limit]

@@ -3,6 +3,7 @@
 import functools
 import weakref
 from collections.abc import Coroutine, Mapping
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack, overload
 
@@ -30,6 +31,7 @@ from caravel.graph.dask_version import require_supported_dask
 from caravel.graph.keyed import convert_keyed_graph
 from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import RunInfo, RunStatus
+from caravel.protocol.usage_messages import UserUsage
 
 T = TypeVar("T")
 
@@ -169,6 +171,20 @@ class Client:
                 timeout=timeout,
             )
         )
+
+    def list_usage(
+        self,
+        since: datetime | float | None = None,
+        until: datetime | float | None = None,
+        *,
+        timeout: float | None = REQUEST_TIMEOUT_S,
+    ) -> list[UserUsage]:
+        """Return each user's totals over the runs that finished from `since` to `until`.
+
+        The bounds are datetimes or Unix times. An unfinished run counts as if it finished now.
+        Deleting a run changes only `stored_size`. An ordinary user gets only their own row.
+        """
+        return self._run_coroutine(self._async_client.list_usage(since, until, timeout=timeout))
 
     def _compute_dask_graph(
         self,

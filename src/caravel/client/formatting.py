@@ -77,5 +77,10 @@ def format_duration(duration_s: float) -> str:
     return f"{duration_s / 3600:.1f} h"
 
 
+def format_size(size: int) -> str:
+    exponent = min(max(size.bit_length() - 1, 0) // 10, 4)
+    return f"{size / 1024**exponent:.1f} {'KMGT'[exponent - 1]}iB" if exponent else f"{size} B"
+
+
 def format_time(unix_time: float) -> str:
     return datetime.fromtimestamp(unix_time).isoformat(sep=" ", timespec="seconds")

@@ -1,7 +1,9 @@
 """Validation of the arguments that travel to the store."""
 
 import dataclasses
+import math
 from collections.abc import Callable, Mapping
+from datetime import datetime
 from typing import Any, Protocol, TypedDict
 
 from caravel.graph.fingerprint import compute_graph_fingerprint
@@ -96,6 +98,19 @@ def validate_idempotency_key(value: object) -> str | None:
     if (key := validate_text("idempotency_key", value)) == "":
         raise InvalidArgumentError("idempotency_key='' is empty; pass None for no key")
     return key
+
+
+def parse_time(parameter_name: str, value: object, default: float) -> float:
+    """Return the Unix time of a number or a `datetime`, or `default` for None."""
+    if value is None:
+        return default
+    if isinstance(value, datetime):
+        return value.timestamp()
+    if not isinstance(value, int | float) or isinstance(value, bool) or math.isnan(value):
+        raise InvalidArgumentError(
+            f"{parameter_name}={value!r:.80} must be a datetime or a Unix time in seconds"
+        )
+    return float(value)
 
 
 def validate_integer(parameter_name: str, value: object, minimum: int, maximum: int) -> None:

@@ -93,6 +93,21 @@ class ShardRouter:
                 raise outcome
         return replies
 
+    async def call_current_shards(
+        self, body: RequestBody, result_type: Any, timeout_s: float, *, allow_partial: bool = False
+    ) -> list[Any]:
+        """Like `call_all_shards`, including the shards that this client's map lacks."""
+        replies: list[Any] = []
+        shard_count = 0
+        # Concurrent requests wait only once for an unavailable shard. A new shard repeats them.
+        while shard_count < len(self.shards):
+            shard_count = len(self.shards)
+            replies, _ = await asyncio.gather(
+                self.call_all_shards(body, result_type, timeout_s, allow_partial=allow_partial),
+                self.refresh_shard_map(timeout_s, allow_partial=allow_partial),
+            )
+        return replies
+
     def has_leader(self, shard_index: int) -> bool:
         return self._connections[shard_index].has_leader
 

@@ -37,12 +37,9 @@ class _NodeCollector(Collector):
     def collect(self) -> Iterable[Metric]:
         families: dict[str, Metric] = {}
         for node, metrics in self._probe_nodes():
-            for name, value in _get_sample_values(metrics).items():
-                if name not in families:
-                    kind = "counter" if name.endswith("_total") else "gauge"
-                    stem = name.removesuffix("_total")
-                    families[name] = Metric(f"caravel_{stem}", stem.replace("_", " "), kind)
-                families[name].add_sample(f"caravel_{name}", {"node": node.spec.name}, value)
+            _add_values(families, _get_sample_values(metrics), {"node": node.spec.name})
+            for labels, values in metrics.labelled_values if metrics else ():
+                _add_values(families, values, {"node": node.spec.name, **labels})
             for histogram in metrics.histograms if metrics else ():
                 name = histogram.name
                 if name not in families:
@@ -70,6 +67,17 @@ class _NodeCollector(Collector):
                 self._probe_start_time = start_time
             reports = self._reports
         return [(node, reports.get(node.address) if node.is_alive else None) for node in nodes]
+
+
+def _add_values(
+    families: dict[str, Metric], values: dict[str, float], labels: dict[str, str]
+) -> None:
+    for name, value in values.items():
+        if name not in families:
+            kind = "counter" if name.endswith("_total") else "gauge"
+            stem = name.removesuffix("_total")
+            families[name] = Metric(f"caravel_{stem}", stem.replace("_", " "), kind)
+        families[name].add_sample(f"caravel_{name}", labels, value)
 
 
 def _add_histogram(family: Metric, histogram: LatencyHistogram, node_name: str) -> None:

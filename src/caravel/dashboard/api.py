@@ -22,6 +22,7 @@ from caravel.dashboard.monitor import ClusterMonitor
 from caravel.dashboard.run_list import read_run_page
 from caravel.dashboard.timeline import build_timeline
 from caravel.protocol.client_messages import LogPage, RunFailure
+from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import get_shard_index
 from caravel.protocol.run_data_messages import FollowLogs
 
@@ -29,6 +30,7 @@ DISPLAYED_FAILURE_COUNT = 100
 DISPLAYED_RUNNING_TASK_COUNT = 20
 # Longer than an election, and short enough that a page soon reports an outage.
 STATUS_TIMEOUT_S = 2.0
+USAGE_TIMEOUT_S = 5.0
 
 
 class DashboardApi:
@@ -89,6 +91,13 @@ class DashboardApi:
 
     async def get_cluster(self, request: Request) -> Response:
         return _build_json_response(await self._monitor.get_report())
+
+    async def get_usage(self, request: Request) -> Response:
+        try:
+            period = [float(request.query_params[name]) for name in ("since", "until")]
+        except (KeyError, ValueError):
+            raise InvalidArgumentError("since and until must be Unix times in seconds") from None
+        return _build_json_response(await self._client.list_usage(*period, timeout=USAGE_TIMEOUT_S))
 
     async def cancel_run(self, request: Request) -> Response:
         run = await self._find_run(request)

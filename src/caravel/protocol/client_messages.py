@@ -19,6 +19,7 @@ from caravel.protocol.run_data_messages import (
 )
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
+from caravel.protocol.usage_messages import ListUsage, RunUsage
 
 CLIENT_CHANNEL = "client"
 
@@ -193,6 +194,7 @@ class RunResult(Record):
     metadata: bytes
     read_tokens: dict[int, bytes] = {}  # By task index: the caller's `ReadChunk.read_token`.
     warning_lines: list[str] = []  # See `task_warnings`.
+    usage: RunUsage = msgspec.field(default_factory=RunUsage)
 
 
 class WorkerInfo(Record):
@@ -413,6 +415,7 @@ RequestBody = (
     | SetShardAddresses
     | PutUser
     | ListUsers
+    | ListUsage
 )
 
 

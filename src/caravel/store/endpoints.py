@@ -15,6 +15,7 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.leader_messages import LEADER_CHANNEL, LeaderMessage
 from caravel.protocol.lifetimes import NodeLifetime
+from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
 from caravel.raft.background import BackgroundTasks
 from caravel.store.health import find_health_problem
@@ -195,4 +196,25 @@ class ReplicaEndpoints:
             "store_runs_refused_total": leader.admission.refusal_count if leader else 0,
             "store_workers_suspected_total": leader.workers.suspicion_count if leader else 0,
         }
-        return NodeMetrics(values, status.health_problem)
+        usage_values = await self._collect_usage_values() if leader else []
+        return NodeMetrics(values, status.health_problem, labelled_values=usage_values)
+
+    async def _collect_usage_values(self) -> list[tuple[dict[str, str], dict[str, float]]]:
+        """Count only finished runs, so that no counter decreases."""
+        history = self._replica.state.history
+        if not history.has_complete_usage:
+            return []
+        rows, _ = await history.read_usage(ListUsage())
+        return [
+            (
+                {"shard": str(self._replica.shard_index), "user": row.user},
+                {
+                    "user_runs_total": row.run_count,
+                    "user_tasks_total": row.task_count,
+                    "user_slot_seconds_total": row.slot_s,
+                    "user_wait_seconds_total": row.wait_s,
+                    "user_stored_bytes": row.stored_size,
+                },
+            )
+            for row in rows
+        ]

@@ -1,10 +1,11 @@
 """Opens SQLite files and recognizes damage in them. SQLite has no checksums of its own."""
 
 import contextlib
+import itertools
 import sqlite3
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from caravel.protocol.errors import CorruptStateError
 
@@ -38,6 +39,16 @@ def split_parameters(
     item_count = min(max_count // parameters_per_item, _MAX_ITEMS_PER_STATEMENT)
     for start in range(0, len(items), item_count):
         yield items[start : start + item_count]
+
+
+def execute_with_rows(
+    connection: sqlite3.Connection, statement: str, rows: list[tuple[Any, ...]]
+) -> None:
+    """Execute `statement` with `rows` in place of its `%s`."""
+    # `executemany` would wait for the GIL once per row, behind a busy event loop.
+    for chunk in split_parameters(connection, rows, len(rows[0]) if rows else 1):
+        placeholders = ",".join([f"({','.join('?' * len(chunk[0]))})"] * len(chunk))
+        connection.execute(statement % placeholders, list(itertools.chain.from_iterable(chunk)))
 
 
 def is_corruption_error(error: Exception) -> bool:

@@ -38,6 +38,7 @@ class NodeMetrics(msgspec.Struct):
     unhealthy_reason: str | None = None
     pid: int = msgspec.field(default_factory=os.getpid)
     histograms: list[LatencyHistogram] = []
+    labelled_values: list[tuple[dict[str, str], dict[str, float]]] = []  # (labels, values)
 
 
 def serve_metrics(

@@ -1,7 +1,7 @@
 import { createLineChart } from "./charts.js";
 import {
-  createBadge, createCard, createElement, createMetrics, createTable,
-  formatCount, formatDuration, formatFraction, formatTime,
+  createBadge, createCard, createCountFooter, createElement, createMetrics, createTable,
+  formatCount, formatDuration, formatFraction, formatTime, sumField,
 } from "./elements.js";
 import { createPoller } from "./requests.js";
 import { updateChildren } from "./updates.js";
@@ -66,10 +66,6 @@ export function createClusterPage() {
   };
 }
 
-function sumField(items, fieldName) {
-  return items.reduce((sum, item) => sum + item[fieldName], 0);
-}
-
 function formatSlots(workers) {
   return formatFraction(sumField(workers, "busy_slot_count"), sumField(workers, "slot_count"));
 }
@@ -77,11 +73,6 @@ function formatSlots(workers) {
 function formatLifetime(lifetime, now) {
   if (!lifetime) return [null, null];
   return [formatDuration(Math.max(now - lifetime.started_at, 0)), formatCount(lifetime.restart_count)];
-}
-
-function createCountFooter(rowCount, totalCount, noun) {
-  const text = totalCount ? `${rowCount} of ${formatCount(totalCount)} ${noun}` : "";
-  return createElement("p", { className: "muted" }, text);
 }
 
 function createReplicaCells({ name, address, state, status, problem }, now) {

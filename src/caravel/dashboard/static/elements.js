@@ -51,6 +51,15 @@ export function createSwatch(color, label) {
   return createElement("span", {}, swatch, label);
 }
 
+export function createCountFooter(rowCount, totalCount, noun) {
+  const text = totalCount ? `${rowCount} of ${formatCount(totalCount)} ${noun}` : "";
+  return createElement("p", { className: "muted" }, text);
+}
+
+export function sumField(items, fieldName) {
+  return items.reduce((sum, item) => sum + item[fieldName], 0);
+}
+
 export function getRunStatus(run) {
   return run.is_cancelled ? "cancelled" : run.status;
 }
@@ -68,6 +77,11 @@ export function formatDuration(seconds) {
   if (seconds < 120) return `${Number(seconds.toPrecision(3))} s`;
   if (seconds < 7200) return `${(seconds / 60).toFixed(1)} min`;
   return `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export function formatSize(size) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(size, 1)) / 10), 4);
+  return exponent ? `${(size / 1024 ** exponent).toFixed(1)} ${"KMGT"[exponent - 1]}iB` : `${size} B`;
 }
 
 export function formatRunDuration(run, now) {

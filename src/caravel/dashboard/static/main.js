@@ -2,6 +2,7 @@
 import { createClusterPage } from "./cluster_page.js";
 import { createRunPage } from "./run_page.js";
 import { createRunsPage } from "./runs_page.js";
+import { createUsagePage } from "./usage_page.js";
 import { getPathSegments } from "./view_state.js";
 
 let page = { pollers: [] };
@@ -17,6 +18,7 @@ function saveScrollPosition() {
 
 function createPage(section, runId) {
   if (section === "cluster") return createClusterPage();
+  if (section === "usage") return createUsagePage();
   return runId ? createRunPage(runId) : createRunsPage();
 }
 

@@ -21,7 +21,7 @@ export async function fetchJson(path, parameters = {}, options = {}) {
 }
 
 // Calls `refresh(fetchJson)` periodically, until it returns true or `stop` is called.
-export function createPoller(refresh) {
+export function createPoller(refresh, intervalMs = REFRESH_INTERVAL_MS) {
   let timer;
   let abortController = new AbortController();
   let previousDuration = 0;
@@ -57,7 +57,7 @@ export function createPoller(refresh) {
     const duration = errorText ? 0 : performance.now() - startTime;
     const idleTime = Math.min(duration, previousDuration) * IDLE_TO_REQUEST_RATIO;
     previousDuration = duration;
-    if (!isFinal) scheduleRefresh(Math.max(REFRESH_INTERVAL_MS, idleTime));
+    if (!isFinal) scheduleRefresh(Math.max(intervalMs, idleTime));
   }
 
   function scheduleRefresh(delayMs) {

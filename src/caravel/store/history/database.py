@@ -2,11 +2,11 @@
 
 import contextlib
 import dataclasses
-import itertools
 import json
+import math
 import sqlite3
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -14,15 +14,25 @@ from caravel.protocol.client_messages import ListRuns, RunInfo
 from caravel.protocol.errors import CorruptStateError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, RunId, compute_digest
 from caravel.protocol.limits import KIB, MIB
+from caravel.protocol.usage_messages import ListUsage, RunUsage, UserUsage
+from caravel.store.history import usage_tables
 from caravel.store.history.schema import MIRROR_INDEX_CLAUSES, PRIMARY_INDEX_CLAUSES, migrate_schema
 from caravel.store.history.search import plan_search
-from caravel.store.sqlite_checks import open_connection, split_parameters
+from caravel.store.runs.record import decode_record
+from caravel.store.runs.reports import build_run_info
+from caravel.store.runs.usage import compute_run_usage
+from caravel.store.sqlite_checks import execute_with_rows, open_connection, split_parameters
 
 # A larger file is checked as it is read, so that the restart time does not grow with the history.
 MAX_FULLY_CHECKED_SIZE = 128 * MIB
 # A name prefix with more matches than this is found sooner by a scan in time order.
 MAX_SORTED_NAME_MATCH_COUNT = 10_000
 MIN_COMPRESSED_SIZE = 16 * KIB
+# One transaction of `count_earlier_runs` holds the GIL and the write lock for a few milliseconds.
+MAX_COUNTED_RUN_COUNT = 200
+MAX_COUNTED_ARCHIVE_SIZE = 512 * KIB
+
+_UNCOUNTED_RUNS = "FROM runs INDEXED BY runs_uncounted WHERE stored_size IS NULL"
 
 DetailColumn = Literal["result", "archive"]
 
@@ -35,6 +45,7 @@ class RunRow:
     encoded_info: bytes
     result: bytes
     archive: bytes
+    usage: RunUsage = dataclasses.field(default_factory=RunUsage)
 
 
 @dataclasses.dataclass
@@ -156,8 +167,13 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
     deleted_run_ids = [(run_id,) for run_id in changes.tombstones]
     with connection:
         for table, rows in rows_by_table.items():
-            _execute_with_rows(connection, f"INSERT INTO {table} VALUES %s", rows)
-        _execute_with_rows(
+            execute_with_rows(connection, f"INSERT INTO {table} VALUES %s", rows)
+        usage_tables.add_runs(connection, [(row.info, row.usage) for _, row in runs])
+        if changes.tombstones:
+            uncounted_ids = _select_uncounted_runs(connection, changes.tombstones)
+            _count_archives(connection, uncounted_ids, math.inf)
+            usage_tables.subtract_stored_sizes(connection, changes.tombstones)
+        execute_with_rows(
             connection,
             "INSERT INTO released_references SELECT blob_id, deleted_index, finished_index "
             "FROM tombstones NATURAL JOIN blob_references WHERE run_id IN (VALUES %s)",
@@ -165,7 +181,7 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
         )
         for table in ("runs", "run_details", "blob_references"):
             statement = f"DELETE FROM {table} WHERE run_id IN (VALUES %s)"
-            _execute_with_rows(connection, statement, deleted_run_ids)
+            execute_with_rows(connection, statement, deleted_run_ids)
         if changes.min_replay_index:
             for statement in (
                 "DELETE FROM released_references WHERE deleted_index <= ?",
@@ -179,16 +195,70 @@ def _get_run_columns(row: RunRow) -> tuple[Any, ...]:
     info = row.info
     name = None if info.name is None else info.name.encode()
     status, packed_info = info.status.value, _pack_value(info.id, row.encoded_info)
-    return info.id, row.finished_index, info.user, status, name, info.submitted_at, packed_info
+    columns = info.id, row.finished_index, info.user, status, name, info.submitted_at, packed_info
+    return *columns, *_get_usage_columns(info, row.usage)
 
 
-def _execute_with_rows(
-    connection: sqlite3.Connection, statement: str, rows: list[tuple[Any, ...]]
-) -> None:
-    # `executemany` would wait for the GIL once per row, behind a busy event loop.
-    for chunk in split_parameters(connection, rows, len(rows[0]) if rows else 1):
-        placeholders = ",".join([f"({','.join('?' * len(chunk[0]))})"] * len(chunk))
-        connection.execute(statement % placeholders, list(itertools.chain.from_iterable(chunk)))
+def _get_usage_columns(info: RunInfo, usage: RunUsage) -> tuple[Any, ...]:
+    finished_us = usage_tables.convert_to_microseconds(info.finished_at or 0.0)
+    return finished_us, usage.stored_size, info.retry_of
+
+
+def has_uncounted_runs(connection: sqlite3.Connection) -> bool:
+    return bool(connection.execute(f"SELECT 1 {_UNCOUNTED_RUNS} LIMIT 1").fetchall())
+
+
+def count_uncounted_runs(connection: sqlite3.Connection) -> int:
+    return int(connection.execute(f"SELECT count(*) {_UNCOUNTED_RUNS}").fetchone()[0])
+
+
+def count_earlier_runs(connection: sqlite3.Connection) -> None:
+    """Add some runs from before schema version 5 to the usage."""
+    statement = f"SELECT run_id {_UNCOUNTED_RUNS} LIMIT {MAX_COUNTED_RUN_COUNT}"
+    run_ids = [run_id for (run_id,) in connection.execute(statement)]
+    with connection:
+        _count_archives(connection, run_ids, MAX_COUNTED_ARCHIVE_SIZE)
+
+
+def _count_archives(connection: sqlite3.Connection, run_ids: list[RunId], max_size: float) -> None:
+    runs, total_size = [], 0
+    for run_id in run_ids:
+        if (archive := read_detail(connection, run_id, "archive")) is None:
+            raise CorruptStateError(f"{run_id=} has no archive")
+        record = decode_record(archive)
+        runs.append((build_run_info(record), compute_run_usage(record)))
+        if (total_size := total_size + len(archive)) > max_size:
+            break
+    usage_tables.add_runs(connection, runs)
+    execute_with_rows(
+        connection,
+        "UPDATE runs SET (finished_us, stored_size, retry_of) = (column2, column3, column4) "
+        "FROM (VALUES %s) WHERE run_id = column1",
+        [(info.id, *_get_usage_columns(info, usage)) for info, usage in runs],
+    )
+
+
+def _select_uncounted_runs(connection: sqlite3.Connection, run_ids: Iterable[RunId]) -> list[RunId]:
+    statement = (
+        "SELECT run_id FROM json_each(?) CROSS JOIN runs ON run_id = value "
+        "WHERE stored_size IS NULL"
+    )
+    return [run_id for (run_id,) in connection.execute(statement, (json.dumps(list(run_ids)),))]
+
+
+def read_usage(
+    connection: sqlite3.Connection, query: ListUsage, user: str | None, run_ids: Iterable[RunId]
+) -> tuple[list[UserUsage], set[RunId]]:
+    """Also return those of `run_ids` that had finished in the same snapshot of the file."""
+    statement = (
+        "SELECT value FROM json_each(?) WHERE value IN (SELECT run_id FROM runs) "
+        "OR value IN (SELECT run_id FROM tombstones)"
+    )
+    with connection:
+        connection.execute("BEGIN")
+        rows = connection.execute(statement, (json.dumps(list(run_ids)),))
+        finished_ids = {run_id for (run_id,) in rows}
+        return usage_tables.read_usage(connection, query.since, query.until, user), finished_ids
 
 
 def read_run_indices(

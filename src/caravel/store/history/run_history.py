@@ -7,18 +7,20 @@ import itertools
 import logging
 import os
 import sqlite3
+import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from caravel.file_system import sync_path
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
-from caravel.protocol.errors import CorruptStateError
+from caravel.protocol.errors import ClusterUnavailableError, CorruptStateError
 from caravel.protocol.identifiers import BlobId, RunId
+from caravel.protocol.usage_messages import ListUsage, UserUsage
 from caravel.raft.background import abort_process
 from caravel.store.history import database
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
@@ -28,6 +30,9 @@ from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error
 logger = logging.getLogger(__name__)
 
 WRITE_INTERVAL_S = 0.5
+COUNTING_TIMEOUT_S = 2.0
+
+T = TypeVar("T")
 
 HistoryState = Literal["absent", "finished", "deleted"]
 
@@ -65,6 +70,7 @@ class RunHistory:
         self._written_index = 0
         self._has_changes = asyncio.Event()
         self._write_lock = asyncio.Lock()
+        self._is_counted = asyncio.Event()  # Whether the usage includes every run of the file.
         self._resources = contextlib.ExitStack()
 
     def open(self, min_index: int) -> None:
@@ -74,6 +80,7 @@ class RunHistory:
             self._written_index = database.prepare_database(self._path)
             with contextlib.closing(database.connect_database(self._path)) as connection:
                 min_replay_index = database.read_min_replay_index(connection)
+                has_uncounted_runs = database.has_uncounted_runs(connection)
         except SQLITE_ERRORS as error:
             if is_corruption_error(error):
                 raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
@@ -85,14 +92,21 @@ class RunHistory:
             )
         sync_path(self._path.parent)
         self._changes = deque([ChangeSet()])
+        if has_uncounted_runs:
+            self._is_counted.clear()
+            self._has_changes.set()
+        else:
+            self._is_counted.set()
         self._loop_connection = self._open_connection()
         self._read_connection = self._open_connection()
         self._search_connection = self._open_connection()
+        self._usage_connection = self._open_connection()
         self._write_connection = self._open_connection()
         self.open_files = {path: path.stat() for path in (self._path, Path(f"{self._path}-wal"))}
         # A search can scan a whole index, and must not delay the reads of results.
         self._searcher = self._resources.enter_context(ThreadPoolExecutor(1, "history-search"))
         self._reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-reader"))
+        self._usage_reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-usage"))
         self._writer = self._resources.enter_context(ThreadPoolExecutor(1, "history-writer"))
 
     def _open_connection(self) -> sqlite3.Connection:
@@ -126,12 +140,12 @@ class RunHistory:
     def add_run(
         self, change_index: int, result: RunResult, archive: bytes, blob_ids: set[BlobId]
     ) -> None:
-        encode = msgspec.msgpack.encode
+        info, encode = result.info, msgspec.msgpack.encode
         row = RunRow(
-            change_index, result.info, blob_ids, encode(result.info), encode(result), archive
+            change_index, info, blob_ids, encode(info), encode(result), archive, result.usage
         )
         changes = self._get_change_set(change_index)
-        changes.runs[result.info.id] = row
+        changes.runs[info.id] = row
         changes.size += len(archive) + len(row.result)
 
     def add_key(
@@ -207,6 +221,31 @@ class RunHistory:
         )
         return list({info.id: info for info in infos if info.id not in deleted_ids}.values())
 
+    @property
+    def has_complete_usage(self) -> bool:
+        return self._is_counted.is_set()
+
+    async def read_usage(
+        self, query: ListUsage, user: str | None = None, run_ids: Collection[RunId] = ()
+    ) -> tuple[list[UserUsage], set[RunId]]:
+        """Return the usage of the written runs, and those of `run_ids` that are among them."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(COUNTING_TIMEOUT_S):
+                await self._is_counted.wait()
+        if not self.has_complete_usage:
+            run_count = await self._query_usage(database.count_uncounted_runs)
+            raise ClusterUnavailableError(
+                f"the store has yet to count the usage of {run_count=} from an earlier release; "
+                "try again later"
+            )
+        return await self._query_usage(database.read_usage, query, user, run_ids)
+
+    async def _query_usage(self, read: Callable[..., T], *arguments: Any) -> T:
+        with self._abort_on_corruption():
+            return await asyncio.get_running_loop().run_in_executor(
+                self._usage_reader, read, self._usage_connection, *arguments
+            )
+
     def get_run_blob_ids(self, run_id: RunId) -> set[BlobId]:
         for changes in self._changes:
             if row := changes.runs.get(run_id):
@@ -237,9 +276,23 @@ class RunHistory:
 
     async def write_periodically(self) -> None:
         while True:
-            await self._has_changes.wait()
-            await asyncio.sleep(WRITE_INTERVAL_S)
+            if self.has_complete_usage:
+                await self._has_changes.wait()
+            write_time = time.monotonic() + WRITE_INTERVAL_S
+            while not self.has_complete_usage and time.monotonic() < write_time:
+                await self._count_earlier_runs()
+            await asyncio.sleep(write_time - time.monotonic())
             await self.sync()
+
+    async def _count_earlier_runs(self) -> None:
+        """Decoding a large history at startup would keep the shard down for many minutes."""
+        start_time = time.monotonic()
+        if not await self._try_write(database.count_earlier_runs):
+            await asyncio.sleep(WRITE_INTERVAL_S)
+        with self._abort_on_corruption():
+            if not database.has_uncounted_runs(self._loop_connection):
+                self._is_counted.set()
+        await asyncio.sleep(time.monotonic() - start_time)  # Leaves the GIL to the event loop.
 
     async def sync(self) -> None:
         """Return once every earlier change is durable."""
@@ -253,16 +306,18 @@ class RunHistory:
             if not queue[0].last_index:
                 return
             queue.append(ChangeSet())
-            while queue is self._changes and not await self._try_write(queue[0]):
+            while queue is self._changes and not await self._try_write(
+                database.write_changes, queue[0]
+            ):
                 await asyncio.sleep(WRITE_INTERVAL_S)
             if queue is self._changes:
                 self._written_index = queue.popleft().last_index
 
-    async def _try_write(self, changes: ChangeSet) -> bool:
+    async def _try_write(self, write: Callable[..., None], *arguments: Any) -> bool:
         try:
             with self._abort_on_corruption():
                 await asyncio.get_running_loop().run_in_executor(
-                    self._writer, database.write_changes, self._write_connection, changes
+                    self._writer, write, self._write_connection, *arguments
                 )
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_FULL:

@@ -72,9 +72,36 @@ PRAGMA application_id = 4;
 COMMIT;
 """
 
+_VERSION_5_SCRIPT = """
+BEGIN;
+-- These are NULL in the rows of earlier versions, until `count_earlier_runs` has read the run.
+ALTER TABLE runs ADD COLUMN finished_us INTEGER;
+ALTER TABLE runs ADD COLUMN stored_size INTEGER;
+ALTER TABLE runs ADD COLUMN retry_of TEXT;
+CREATE INDEX runs_uncounted ON runs (stored_size) WHERE stored_size IS NULL;
+CREATE INDEX runs_by_retry_of ON runs (retry_of, submitted_at) WHERE retry_of IS NOT NULL;
+CREATE TABLE usage (
+    level INTEGER, bucket INTEGER, user TEXT, run_count INTEGER, task_count INTEGER, slot_s REAL,
+    wait_s REAL, stored_size INTEGER, PRIMARY KEY (level, bucket, user)
+) WITHOUT ROWID;
+-- A run held a mean of `slot_count` slots, for less than 2**span_exponent seconds.
+CREATE TABLE slot_loads (
+    span_exponent INTEGER, finished_at REAL, run_id TEXT, started_at REAL, user TEXT, pool TEXT,
+    slot_count REAL, PRIMARY KEY (span_exponent, finished_at, run_id)
+) WITHOUT ROWID;
+PRAGMA user_version = 5;
+PRAGMA application_id = 5;
+COMMIT;
+"""
+
 # Each script is one transaction that produces its version from the one before. Any change to the
 # text of a CREATE statement needs a new version: see `verify_schema`.
-MIGRATION_SCRIPTS = {2: _VERSION_2_SCRIPT, 3: _VERSION_3_SCRIPT, 4: _VERSION_4_SCRIPT}
+MIGRATION_SCRIPTS = {
+    2: _VERSION_2_SCRIPT,
+    3: _VERSION_3_SCRIPT,
+    4: _VERSION_4_SCRIPT,
+    5: _VERSION_5_SCRIPT,
+}
 
 # A mirror is a covering index: a second copy of a table's lookup columns, on other pages. Unlike a
 # checksum per row, a comparison with it also detects a row that a damaged page no longer yields.

@@ -12,6 +12,7 @@ from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import WorkerId, get_worker_address
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, ReadTasks, WatchOutputs
+from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.worker_messages import DrainRequest
 from caravel.raft.node import RaftNode
 from caravel.store.commands import CancelActiveRun
@@ -19,6 +20,7 @@ from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.permissions import may_read_code, require_admin, require_owner
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
+from caravel.store.leader.usage_queries import UsageQueries
 from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.read_tokens import add_read_tokens, create_read_token
 from caravel.store.runs.reports import list_logs, list_tasks
@@ -57,6 +59,7 @@ class ClientGateway:
         submissions: RunSubmissions,
     ) -> None:
         self.queries = RunQueries(state, raft, workers.registry)
+        self._usage = UsageQueries(state, raft)
         self._state = state
         self._raft = raft
         self._batcher = batcher
@@ -120,6 +123,8 @@ class ClientGateway:
                 return await self.queries.watch_run(principal, body)
             case messages.ListRuns():
                 return await self.queries.list_runs(principal, body)
+            case ListUsage():
+                return await self._usage.list_usage(principal, body)
             case messages.ListTasks(run_id, start, stop):
                 return list_tasks(await self.queries.read_record(principal, run_id), start, stop)
             case messages.ListRunningTasks(run_id):

@@ -139,6 +139,7 @@ class RunRecord(Record):
     committed_output_indices: list[int] = []  # The tasks of the run's outputs, in commit order.
     task_failures: list[RunFailure] = []  # Without their logs.
     failure_size: int = 0
+    uncommitted_slot_s: float = 0.0  # Of the attempts that failed or were cancelled.
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

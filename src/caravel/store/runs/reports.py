@@ -13,6 +13,7 @@ from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.task_warnings import find_warning_lines
 from caravel.store.runs.record import FaultCounts, RunRecord
 from caravel.store.runs.task_graph import TaskGraph
+from caravel.store.runs.usage import compute_run_usage
 
 
 def build_run_info(
@@ -64,7 +65,8 @@ def build_run_result(
             if (output := record.outputs[graph.get_result_index(index)])
         ]
     lines = find_warning_lines(log.text for log in record.logs)
-    return RunResult(info, list(filter(None, outputs)), record.plan.metadata, warning_lines=lines)
+    metadata, usage = record.plan.metadata, compute_run_usage(record)
+    return RunResult(info, list(filter(None, outputs)), metadata, warning_lines=lines, usage=usage)
 
 
 def build_partial_result(record: RunRecord, graph: TaskGraph, start: int) -> RunResult:

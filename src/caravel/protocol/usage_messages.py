@@ -1,0 +1,48 @@
+"""Who has used the cluster's slots and storage."""
+
+import math
+from collections.abc import Iterable
+
+from caravel.protocol.structs import Message, Record
+
+
+class RunUsage(Record):
+    task_count: int = 0
+    slot_s: float = 0.0
+    wait_s: float = 0.0
+    stored_size: int = 0
+    started_at: float = 0.0  # Of its first execution.
+
+
+class UserUsage(Record):
+    """The totals of one user's runs. See `Client.list_usage`."""
+
+    user: str
+    run_count: int = 0
+    task_count: int = 0  # Executed, and not reused.
+    slot_s: float = 0.0
+    wait_s: float = 0.0
+    stored_size: int = 0
+
+
+class ListUsage(Message):
+    """Returns `list[UserUsage]` for the runs that finished from `since` to `until`, exclusive.
+
+    An unfinished run counts as if it finished now. An ordinary user gets only their own row.
+    """
+
+    since: float = -math.inf
+    until: float = math.inf
+
+
+def merge_usage(rows: Iterable[UserUsage]) -> list[UserUsage]:
+    """Return one row per user, with the most slot time first."""
+    totals: dict[str, UserUsage] = {}
+    for row in rows:
+        total = totals.setdefault(row.user, UserUsage(row.user))
+        total.run_count += row.run_count
+        total.task_count += row.task_count
+        total.slot_s += row.slot_s
+        total.wait_s += row.wait_s
+        total.stored_size += row.stored_size
+    return sorted(totals.values(), key=lambda total: (-total.slot_s, total.user))
