@@ -3,6 +3,7 @@
 With them, `reuse=` would take the class of another process for a changed one.
 """
 
+import dis
 import re
 import sys
 import types
@@ -25,6 +26,11 @@ def normalize_code(code: types.CodeType) -> types.CodeType:
     """The `__hash__` that attrs generates starts from the randomized hash of a string."""
     if code.co_name != "__hash__" or not code.co_filename.startswith("<attrs generated"):
         return code
-    return code.replace(
-        co_consts=tuple(0 if type(item) is int else item for item in code.co_consts)
-    )
+    # Python 3.14 keeps a negative constant's absolute value too, so the indices differ by sign.
+    constants = tuple(dict.fromkeys(0 if type(item) is int else item for item in code.co_consts))
+    bytecode = bytearray(code.co_code)
+    for instruction in dis.get_instructions(code):
+        if instruction.opname == "LOAD_CONST":
+            value = 0 if type(instruction.argval) is int else instruction.argval
+            bytecode[instruction.offset + 1] = constants.index(value)
+    return code.replace(co_code=bytes(bytecode), co_consts=constants)
