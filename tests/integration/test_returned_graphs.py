@@ -104,6 +104,13 @@ def test_branch_on_a_node_is_refused(test_node):
         test_node(square.bind(0))
 
 
+def test_node_in_a_formatted_path_is_refused():
+    node = square.bind(0)
+    with pytest.raises(TypeError, match="no value to format"):
+        square.bind(f"tile_{node}.tif")
+    assert f"{node!r}" == str(node) == "<Node square>"
+
+
 class Scene:
     def __init__(self, index):
         self.index = index

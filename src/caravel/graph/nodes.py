@@ -93,6 +93,13 @@ class Node(Dependency, Generic[R_co]):
     def __bool__(self) -> NoReturn:
         raise TypeError(f"{self!r} has no truth value; {_BRANCH_REMEDY}")
 
+    def __format__(self, format_spec: str) -> NoReturn:
+        """A path such as `f"{node}.tif"` would be the same for every call of the task."""
+        raise TypeError(
+            f"{self!r} has no value to format until it has run; pass it to a task that formats "
+            "the value, or print the node itself with !r"
+        )
+
     def __eq__(self, other: object) -> bool:
         """Nodes compare by identity. A comparison with data would always be false."""
         if isinstance(other, _DATA_TYPES):

@@ -106,7 +106,7 @@ class _SequentialGraph(OrderedGraph):
             function = create_function(self._functions.data[capture], capture).prepare_call()
             value = _call_task(node, function, self.arguments[task_index], inputs, literals)
             with contextlib.suppress(GraphError):  # A node refuses to be pickled.
-                subject = f"the output of {node}"
+                subject = f"the output of {node!r}"
                 self.outputs[task_index] = serialize_to_bytes(value, self._references, subject)
                 return None
             return _SequentialGraph([bind_result(value)])
