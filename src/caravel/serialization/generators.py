@@ -2,15 +2,19 @@
 
 import collections
 import functools
+import gc
+import itertools
 import pickle
 import pkgutil
 import threading
+import types
 import zlib
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any
 
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.serialization.classes import has_base_class
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.reducers import is_process_singleton
 from caravel.serialization.shared_state import (
     call_with_checks,
@@ -25,6 +29,8 @@ _BASE_CLASSES = frozenset(
         ("numpy", "SeedSequence"),
     }
 )
+_HOLDER_TYPES = dict, list, tuple, types.SimpleNamespace
+_MAX_SEARCHED_OBJECT_COUNT = 256  # A cache is searched after each task that adds to it.
 # The key of a generator that was already shared when a task passed it on.
 SHARED_GENERATOR_KEY = -1
 
@@ -77,10 +83,21 @@ def _create_generator(key: int, constructor: Callable[..., Any], arguments: Any)
 def mark_shared_generators(objects: Collection[object]) -> None:
     """`objects` are all those of an input that other tasks read too."""
     if any(map(_is_generator_type, set(map(type, objects)))):
-        _add_shared_generators(filter(is_generator, objects))
+        add_shared_generators(filter(is_generator, objects))
 
 
-def _add_shared_generators(generators: Iterable[object]) -> None:
+def find_user_generators(roots: Iterable[object]) -> list[object]:
+    """Search containers and the user's instances. A library's client may draw its own jitter."""
+    values = list(itertools.islice(roots, _MAX_SEARCHED_OBJECT_COUNT))
+    for value in values:
+        cls = type(value)
+        is_holder = issubclass(cls, _HOLDER_TYPES) or get_module_kind(cls.__module__) in USER_KINDS
+        if is_holder and not issubclass(cls, type) and len(values) < _MAX_SEARCHED_OBJECT_COUNT:
+            values += gc.get_referents(value)[:_MAX_SEARCHED_OBJECT_COUNT]
+    return list(filter(is_generator, values))
+
+
+def add_shared_generators(generators: Iterable[object]) -> None:
     # A task has its own seeds for the global generators.
     shared_state.generators |= {
         id(item): item for item in generators if not is_process_singleton(item)
@@ -94,7 +111,7 @@ def call_task_function(
     loaded_generators = generator_tracker.loaded_generators
     if not (loaded_generators or shared_state.generators or shared_state.has_read_only_arrays):
         return function(*args, **kwargs)
-    _add_shared_generators(item for key, item in loaded_generators if key == SHARED_GENERATOR_KEY)
+    add_shared_generators(item for key, item in loaded_generators if key == SHARED_GENERATOR_KEY)
     try:
         return call_with_checks(function, args, kwargs)
     finally:
@@ -112,5 +129,5 @@ def call_and_check_generators(
     """Call `function`. `global_names` are the `module:name` of further shared generators."""
     generators = [item for key, item in generator_tracker.take_generators() if key in shared_ids]
     generators += [*generator_tracker.run_generators, *map(pkgutil.resolve_name, global_names)]
-    _add_shared_generators(generators)
+    add_shared_generators(generators)
     return call_with_checks(function, args, kwargs)

@@ -70,12 +70,23 @@ _SYSTEM_NAME = re.compile(
     r"__(\w*annotat\w+|builtins?|cached|loader|name|package|path|spec|warningregistry)__"
     r"|@.*|_+|_i*\d*|_[iod]h|In|Out|exit|quit|get_ipython"
 )
-_UNPICKLING_FUNCTION = re.compile(r"(_pickle|dill|joblib|torch)[\w.]*:loads?|hydra.*:instantiate")
+_UNPICKLING_FUNCTION = re.compile(
+    r"((_|cloud)?pickle|dill|joblib|torch)[\w.]*:loads?|hydra.*:instantiate"
+)
 
 
 def is_user_root(root: Root) -> bool:
     name = root.module_name if isinstance(root, GlobalPath) else root
     return isinstance(name, type) or root == ANY_MODULE or get_module_kind(name) in USER_KINDS
+
+
+def _may_unpickle(code_paths: CodePaths) -> bool:
+    """`_check_library_function` finds the functions that code reaches through a global."""
+    return not code_paths.names.isdisjoint(("Unpickler", "allow_pickle", "read_pickle")) or any(
+        _UNPICKLING_FUNCTION.fullmatch(f"{module_name}:{name}")
+        for module_name in code_paths.imported_names
+        for name in code_paths.names
+    )
 
 
 def _may_hold_instances(item: object) -> bool:
@@ -143,7 +154,7 @@ class GlobalReader(ReferenceCollector):
         items: list[object] = []
         if not code_paths.names.isdisjoint(("parse_args", "parse_known_args")):
             items += self._read_global(vars(sys), "argv")
-        if not code_paths.names.isdisjoint(("Unpickler", "allow_pickle", "read_pickle")):
+        if _may_unpickle(code_paths):
             self._add_user_classes()
         for name in code_paths.imported_names:
             self._add_root(name)

@@ -8,17 +8,25 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from caravel.serialization.classes import list_copied_classes
-from caravel.serialization.generators import call_and_check_generators, generator_tracker
+from caravel.serialization.generators import (
+    add_shared_generators,
+    call_and_check_generators,
+    find_user_generators,
+    generator_tracker,
+)
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import cached_function_hook
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
 from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.state_reducers import list_cache_entries
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
 
 BufferLoader = Callable[[], memoryview | bytearray]
 """Returns a private, writable copy of a literal."""
+
+_MAX_SEARCHED_CACHE_SIZE = 64  # Listing the entries takes time in proportion to their number.
 
 
 class PrivateFunction:
@@ -37,6 +45,8 @@ class PrivateFunction:
         # The empty caches of the client, by their position in the pickle. All loads share them.
         self._shared_caches: dict[int, object] = {}
         self._miss_counts: list[tuple[Any, int]] = []
+        self._persistent_generators: list[object] = []
+        self._search_key: object = None  # What `_persistent_generators` was found for.
 
     def import_modules(self) -> None:
         """Call this first: a submodule's import would replace the parent's global of its name."""
@@ -59,11 +69,29 @@ class PrivateFunction:
             self._load_function()
         if self._stored is not None:
             generator_tracker.run_generators = self._generators
+        if self._miss_counts or setups.values:
+            self._mark_persistent_generators()
         function: Callable[..., Any] = self._function
         return function
 
+    def _mark_persistent_generators(self) -> None:
+        """Each executor has a copy of a setup function's values and of a cache's new results."""
+        caches = [(function, function.cache_info()) for function, _ in self._miss_counts]
+        if (key := (setups.version, [info.misses for _, info in caches])) != self._search_key:
+            client_ids = set(map(id, self._state.cached_results))  # The compiler checks these.
+            results = [
+                result
+                for function, info in caches
+                if info.currsize <= _MAX_SEARCHED_CACHE_SIZE
+                for _, _, result in list_cache_entries(function)
+                if id(result) not in client_ids
+            ]
+            self._persistent_generators = find_user_generators([*setups.values.values(), *results])
+            self._search_key = key
+        add_shared_generators(self._persistent_generators)
+
     def _load_function(self) -> None:
-        self._snapshot = self._function = None
+        self._snapshot = self._function = self._search_key = None
         state = self._state = LiveState()
         state.activate()
         positions, caches = itertools.count(), self._shared_caches
