@@ -54,14 +54,6 @@ class OrderedGraph:
             [new_indices[item] for item in self.input_indices[index]] for index in old_indices
         ]
 
-    def prepend_argument(self, task_index: int, value: object) -> None:
-        """Give a task another first argument, which must contain no node."""
-        node = self.nodes[task_index]
-        self.arguments[task_index], _, literal_indices = self._encoder.encode_arguments(
-            (value, *node.arguments), node.keyword_names
-        )
-        self.literal_indices[task_index] = tuple(literal_indices)
-
     def add_ancestors(self, output_nodes: Iterable[Node[Any]]) -> None:
         task_indices, nodes, references = self.task_indices, self.nodes, self._references
         # A frame has a node, its call, and the unvisited inputs of the node below it.
