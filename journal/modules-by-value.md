@@ -63,3 +63,26 @@ paths in the pickler. Those cut a sweep's function calls by 18%, and gained no t
 
 A sweep is slower, because each capture now pickles the classes too. Storing scalar globals beside the pickle would avoid
 that, but only for sweeps of a plain global, and it needs a second format for `reuse=` to compare. It was not built.
+
+## Size
+
+We expected `serialization/` to lose over a thousand lines. It lost its import cycle, and grew from 9,000 lines to 11,687.
+Eight files with 846 lines went, half of them from `executor/`: the guards of top levels, the merging of their values, the hashing of modules
+and the scan for draws. But a top level had also done work that now needs code:
+
+| Part | Added lines |
+|---|---|
+| The table of resources, which the import used to reopen | 689 |
+| Context: the check of configuration calls, options and variables | 691 |
+| Definitions by value and setup values, in `task_state/` | 437 |
+| Seeds, views of arrays, annotations and readers' classes | 765 |
+
+## Remaining differences
+
+A third set of programs found two refusals or wrong answers that are now fixed: `joblib.load` after an import in the task's
+body lacked the user's classes, and `f"{node}.tif"` gave every task one path. These still differ from the direct call in silence:
+
+- `matplotlib.use`, `scipy.special.seterr` and `zoneinfo.reset_tzpath` are the contract's exception. At a module's top level, 0.3.0 repeated them.
+- `str(node)` and `"%s" % node` give the node's description, because `print(node)` must work.
+- A dataframe is copied apart from the array that it wraps. Making that array read-only was tried, and had no effect on
+  arguments, where a dataframe is a separate part whose arrays the pickler does not see.

@@ -64,3 +64,16 @@ In exchange, `node[key]` returns one node for each key, whose readers are then c
 
 A user's own function that picks one generator of a shared list is refused, although its draws are distinct. Telling those
 apart needs each commit to record the states that it drew from. That was not built.
+
+## Generators that an executor creates
+
+A later check found one more holder. With `functools.cache` on a function that returns `default_rng(0)`, 16 tasks drew 5
+distinct values, since each executor repeated the stream. A setup function's value lasts in the same way.
+
+Before a task, the executor now searches the setup values and each cache's new results, and marks their generators as shared.
+It repeats the search only after a cache miss. It enters containers and the user's instances, but not a library's objects,
+whose own generators mostly draw the jitter of retries. The search is bounded at 256 objects and at caches of 64 entries. Its
+time was not measured; a function with neither a cache nor a setup value skips it.
+
+Refusing only seeded generators was not built, because `random.Random` does not record how it was seeded. The task that fills
+the cache still draws the first numbers, as the direct call on its line would.
