@@ -29,16 +29,18 @@ from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.worker_messages import Register, StoreToWorker, WorkerToStore
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.commands import AddRun, Batch, ClientCommand
+from caravel.store.leader.sessions import WorkerGroup
 from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.state import ShardState
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
+from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.scheduler import Scheduler
 from tests.simulation.store import FakeHistory
 from tests.simulation.workload import Behavior, Task, Workload
 
 MESSAGE_S = 0.001
-ROUND_INTERVAL_S = 0.008
-REPLICATION_S = 0.006
+ROUND_INTERVAL_S = 0.005
+REPLICATION_S = 0.004
 PACKET_CPU_S = 50e-6
 MESSAGE_CPU_S = 12e-6
 BYTE_CPU_S = 15e-9
@@ -50,11 +52,13 @@ EXECUTOR_START_S = 0.012
 UPLOAD_S = 0.02
 CHUNK_S = 0.008
 SLOT_COUNT = 8
+HAS_EXACT_LOADS = False  # Leaders read current loads, which bounds the gain of better reports.
 
 # Name: workers, shards, tasks/s per worker, seconds, payload scale, Mbit/s.
 CASES = {
-    "mix": (128, 4, 15, 40, 0.056, 520),
+    "mix": (128, 8, 15, 20, 0.056, 520),
     "wide-mix": (256, 8, 15, 25, 0.056, 520),
+    "light-mix": (128, 8, 8, 20, 0.056, 520),
     "overload": (128, 4, 22, 20, 0.056, 520),
     "backlog": (96, 4, 0, 16, 0.056, 520),
     "hot-inputs": (64, 1, 0, 12, 1.0, 10_000),
@@ -65,9 +69,9 @@ CASES = {
 
 def apply_variant(variant):
     for name, _, value in (item.partition("=") for item in variant.split("+") if "=" in item):
-        module_name, constant = name.split(".")
+        module_name, _, constant = name.rpartition(".")
         for package in "worker.scheduling", "store.leader.hints", "store.leader", "protocol":
-            if importlib.util.find_spec(f"caravel.{package}.{module_name}"):
+            if module_name and importlib.util.find_spec(f"caravel.{package}.{module_name}"):
                 module = importlib.import_module(f"caravel.{package}.{module_name}")
                 assert hasattr(module, constant), name
                 setattr(module, constant, ast.literal_eval(value))
@@ -374,6 +378,18 @@ def measure_tasks(runs, slot_count):
     counts["idle_ms"] = 1e3 * idle_s
 
 
+def use_exact_loads(states):
+    sample_sessions = WorkerGroup.sample_sessions
+
+    def sample_and_measure(group, count):
+        sessions = sample_sessions(group, count)
+        for session in sessions:
+            session.set_load(measure_load(states[session.load.worker_id], clock.now))
+        return sessions
+
+    WorkerGroup.sample_sessions = sample_and_measure
+
+
 def simulate_case(case, variant, seed):
     gc.disable()
     apply_variant(variant)
@@ -392,8 +408,11 @@ def simulate_case(case, variant, seed):
     finish_times, tasks, copies, bounds_s = {}, {}, {}, []
     shards = [Shard(finish_times, shard_count) for _ in range(shard_count)]
     clock.repeat(0.1, partial(exchange_backlogs, shards))
-    for index in range(worker_count):
-        Worker(f"worker:{index}/a", options, shards, tasks, copies)
+    workers = [
+        Worker(f"worker:{index}/a", options, shards, tasks, copies) for index in range(worker_count)
+    ]
+    if HAS_EXACT_LOADS:
+        use_exact_loads({worker.worker_id: worker.scheduler.state for worker in workers})
     start_time = clock.now + 1
     for index, arrival in enumerate(arrivals):
         workflow = arrival.build_workflow()

@@ -56,6 +56,22 @@ def test_spreading_an_urgent_fan_out_shortens_the_small_run(monkeypatch):
     assert duration_s < measure_total_duration()
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_staged_run_waits_once_for_long_tasks_of_equal_duration(seed):
+    system, long_task_s, width = start_fault_free_system(seed), 3.0, 6
+    shape = [[]] * width
+    for start in range(0, 9 * width, width):
+        shape += [range(start, start + width)] * width
+    with patch_global_state(system, seed):
+        system.clock.run_for(5)
+        submit_run(system, [[]] * 300, long_task_s, "heavy")
+        system.clock.run_for(1)
+        get_record = submit_run(system, shape, 0.05, "light", output_size=8)
+        assert system.clock.run_until(lambda: get_record().status is RunStatus.COMPLETED, TIMEOUT_S)
+    # One wait of 2 s, and at most 3 s if the tasks then run in a single slot.
+    assert get_record().finished_at - get_record().submitted_at < 2 * long_task_s
+
+
 def measure_small_run(shape, task_duration_s, seed):
     """Return the simulated seconds from the small run's submission to its completion."""
     system = start_fault_free_system(seed)

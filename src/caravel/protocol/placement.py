@@ -78,6 +78,14 @@ class Backlog(Record):
     work_s: float  # Slot time.
 
 
+class MoveRequest(Record):
+    """Describes the most urgent run of one shard whose queued tasks could start sooner on peers."""
+
+    urgency_key: float
+    task_count: int
+    max_wait_s: float  # A move gains time only if the peer has a slot within this time.
+
+
 class Load(Message):
     """A worker's report of its capacity and its use. Leaders pass random samples to workers."""
 
@@ -88,9 +96,17 @@ class Load(Message):
     backlogs: list[Backlog] = []
     transfer_s: float = 0.0  # The time that its requested inputs still need on its link.
     stored_size: int = 0  # Outputs that a task has yet to read.
+    # The time for which each reserved slot still waits for a run that precedes the queued ones.
+    reservations_s: list[float] = []
     age_s: float = 0.0  # Since the leader received the report.
-    # Of the most urgent run of the recipient's shard whose tasks wait long for a slot here.
-    waiting_key: float | None = None
+    move_request: MoveRequest | None = None
+
+    def has_spare_slots(self, count: int) -> bool:
+        """Return whether `count` slots are reserved, or free once the queued tasks have started."""
+        slot_count = count - 1
+        for backlog in () if self.reservations_s else self.backlogs:
+            slot_count += backlog.slot_count
+        return slot_count < self.slot_count and not self.slot_times_s[slot_count]
 
     def is_vacant(self, urgency_key: float) -> bool:
         """Return whether no queued task would take a slot before one with `urgency_key`."""

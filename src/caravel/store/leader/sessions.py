@@ -5,7 +5,7 @@ import itertools
 import logging
 import random
 import time
-from collections import Counter, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable
 
 from caravel.protocol.client_messages import WorkerInfo
@@ -66,6 +66,9 @@ class WorkerSession:
         self.load, self.load_at = load, time.monotonic()
         if self.incoming.slot_count:
             self._extend_load(self.incoming)
+        self.group.spare_sessions.pop(self, None)
+        if self.is_available and load.has_spare_slots(1):
+            self.group.spare_sessions[self] = None
 
     def add_incoming_backlog(self, backlog: Backlog) -> None:
         if self.is_idle():  # It had no reason to send anything, unless it holds outputs.
@@ -134,6 +137,8 @@ class WorkerGroup:
     def __init__(self) -> None:
         self.sessions: list[WorkerSession] = []  # In random order, so that a slice is a sample.
         self.slot_count = 0
+        # Those whose last report has a spare slot, with the newest report last.
+        self.spare_sessions = OrderedDict[WorkerSession, None]()
         # (slot_count, memory_limit) of every worker that has connected to this leader.
         self.known_capacities: set[tuple[int, int]] = set()
 
@@ -142,6 +147,16 @@ class WorkerGroup:
         start = int(random.random() * len(sessions))
         sample = sessions[start : start + count]
         return sample + sessions[: min(count - len(sample), start)]
+
+    def list_spare_sessions(self, count: int) -> list[WorkerSession]:
+        """Return the workers that have most recently reported a spare slot."""
+        return list(itertools.islice(reversed(self.spare_sessions), count))
+
+    def mark_sampled(self, session: WorkerSession) -> None:
+        """Keep the next samples from having the same slot. An idle worker sends no new report."""
+        if self.spare_sessions.pop(session, False) is None and session.is_idle():
+            self.spare_sessions[session] = None
+            self.spare_sessions.move_to_end(session, last=False)
 
     def sample_capable_sessions(
         self, count: int, cpu_count: int, memory_size: int
@@ -204,4 +219,5 @@ class WorkerRegistry:
         if session.is_available:
             session.is_available = False
             session.group.sessions.remove(session)
+            session.group.spare_sessions.pop(session, None)
             session.group.slot_count -= session.registration.slot_count

@@ -1,75 +1,83 @@
-"""Tells a worker whose tasks wait for slots about peers that have nothing as urgent queued.
+"""Tells a worker whose tasks wait for slots about peers that would start them sooner.
 
-Under overload there is no such peer, so nothing is sent and no task moves.
+A request waits here until a peer reports such a slot. Under overload none does, so nothing is sent
+and no task moves.
 """
 
-import dataclasses
+import heapq
+import itertools
 import time
+from collections import defaultdict
 
-from caravel.protocol.worker_messages import CommandResult, PeerLoads
-from caravel.store.leader.sessions import WorkerSession
-
-SCANNED_PEER_COUNT = 24
-MAX_SENT_PEER_COUNT = 6
-# Between two samples for one worker. The interval doubles while the worker moves no task.
-MIN_INTERVAL_S = 0.05
-MAX_INTERVAL_S = 1.0
-# A sample waits this long for a result whose write it can share.
-MAX_DELAY_S = 0.03
-
-
-@dataclasses.dataclass(slots=True)
-class _Request:
-    urgency_key: float
-    due_at: float
-    interval_s: float
+from caravel.protocol.limits import LOAD_SAMPLE_SIZE
+from caravel.protocol.placement import MoveRequest
+from caravel.protocol.slot_times import estimate_slot_times
+from caravel.protocol.worker_messages import PeerLoads
+from caravel.store.leader.sessions import WorkerGroup, WorkerSession
 
 
 class WaitingWorkers:
     def __init__(self) -> None:
-        self._requests: dict[WorkerSession, _Request] = {}
+        # By urgency key. An entry is obsolete once its sequence number is not the session's.
+        self._heaps: defaultdict[WorkerGroup, list[tuple[float, int, WorkerSession]]] = defaultdict(
+            list
+        )
+        self._sequence_numbers: dict[WorkerSession, int] = {}
+        self._counter = itertools.count()
 
     def handle_load(self, session: WorkerSession) -> None:
-        if (urgency_key := session.load.waiting_key) is None:
-            self._requests.pop(session, None)
-        else:
-            self._add_request(session, urgency_key)
+        was_waiting = self._sequence_numbers.pop(session, None) is not None
+        heap = self._heaps[session.group]
+        if heap and session.is_available:
+            self._answer_first_request(heap, session)
+        if request := session.load.move_request:
+            peers = session.group.list_spare_sessions(LOAD_SAMPLE_SIZE)
+            if not was_waiting:  # Later reports of these peers are compared as they arrive.
+                peers += session.group.sample_sessions(LOAD_SAMPLE_SIZE)
+            if not self._send_peers(session, request, peers):
+                self._add_request(heap, session, request)
 
-    def handle_result(self, session: WorkerSession, result: CommandResult) -> None:
-        if (request := self._requests.get(session)) is not None:
-            if request.due_at <= time.monotonic():
-                self._send_sample(session, request)
-        elif result.summary and not session.load.is_vacant(result.summary.urgency_key):
-            # The new tasks may wait, and the worker may send no load until they have run.
-            self._add_request(session, result.summary.urgency_key)
+    def _add_request(
+        self,
+        heap: list[tuple[float, int, WorkerSession]],
+        session: WorkerSession,
+        request: MoveRequest,
+    ) -> None:
+        numbers = self._sequence_numbers
+        numbers[session] = next(self._counter)
+        heapq.heappush(heap, (request.urgency_key, numbers[session], session))
+        if len(heap) > 2 * len(numbers):
+            heap[:] = sorted([entry for entry in heap if numbers.get(entry[2]) == entry[1]])
 
-    def reset_backoff(self, session: WorkerSession) -> None:
-        if request := self._requests.get(session):
-            request.interval_s = MIN_INTERVAL_S
-            request.due_at = min(request.due_at, time.monotonic() + MIN_INTERVAL_S)
+    def _answer_first_request(
+        self, heap: list[tuple[float, int, WorkerSession]], peer: WorkerSession
+    ) -> None:
+        now = time.monotonic()
+        while heap:
+            _, sequence_number, session = heap[0]
+            if self._sequence_numbers.get(session) == sequence_number:
+                request = session.load.move_request
+                if request and session.is_available and now < session.load_at + request.max_wait_s:
+                    if self._send_peers(session, request, [peer]):
+                        del self._sequence_numbers[session]
+                    return
+                del self._sequence_numbers[session]
+            heapq.heappop(heap)
 
-    def send_overdue_samples(self) -> None:
-        due_before = time.monotonic() - MAX_DELAY_S
-        for session, request in list(self._requests.items()):
-            if not session.is_available:
-                del self._requests[session]
-            elif request.due_at <= due_before:
-                self._send_sample(session, request)
-
-    def _add_request(self, session: WorkerSession, urgency_key: float) -> None:
-        if request := self._requests.get(session):
-            request.urgency_key = urgency_key
-        else:
-            self._requests[session] = _Request(urgency_key, time.monotonic(), MIN_INTERVAL_S)
-
-    def _send_sample(self, session: WorkerSession, request: _Request) -> None:
-        request.due_at = time.monotonic() + request.interval_s
-        request.interval_s = min(2 * request.interval_s, MAX_INTERVAL_S)
-        peers = []
-        for peer in session.group.sample_sessions(SCANNED_PEER_COUNT):
-            if peer.load.is_vacant(request.urgency_key):
-                peers.append(peer)
-                if len(peers) == MAX_SENT_PEER_COUNT:
+    def _send_peers(
+        self, session: WorkerSession, request: MoveRequest, peers: list[WorkerSession]
+    ) -> bool:
+        """Send those of `peers` that meet `request`, and return whether there were any."""
+        key, loads = request.urgency_key, []
+        max_wait_s = session.load_at + request.max_wait_s - time.monotonic()
+        for peer in dict.fromkeys(peers):
+            if peer.load.is_vacant(key):
+                for load in session.list_peer_loads([peer]):
+                    if estimate_slot_times(load, key, is_owner=False)[0] < max_wait_s:
+                        loads.append(load)
+                        session.group.mark_sampled(peer)
+                if len(loads) >= request.task_count:
                     break
-        if loads := session.list_peer_loads(peers):
+        if loads:
             session.connection.send(PeerLoads(loads))
+        return bool(loads)

@@ -161,7 +161,6 @@ class WorkerGateway:
         if handles := result.handles:
             result.handles = []
         session.connection.send(result)
-        self._waiting_workers.handle_result(session, result)
         if handles:
             session.run_ids.add(result.run_id)
             self.send_offer(session, result.run_id, handles, result.is_pinned)
@@ -192,7 +191,6 @@ class WorkerGateway:
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
         self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
         self._directed_offers.send_due_offers(offer_delay_s)
-        self._waiting_workers.send_overdue_samples()
         if self._shards != (shards := self._get_shards()):
             self._shards = shards
             for session in self.registry.sessions.values():
@@ -255,7 +253,6 @@ class WorkerGateway:
                     self._answer_heartbeat(session)
             case Delegate():
                 self._relay.relay_delegations(session, message)
-                self._waiting_workers.reset_backoff(session)
             case RequestOffer():
                 self._return_tasks(session, message)
             case HandOver():

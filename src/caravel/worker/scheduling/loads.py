@@ -1,18 +1,19 @@
 """Measures this worker's load and reports it to the shards."""
 
 import itertools
+import math
+from collections.abc import Callable
 
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
-from caravel.protocol.placement import Backlog, Load
+from caravel.protocol.placement import URGENCY_MARGIN, Backlog, Load, MoveRequest
 from caravel.worker.scheduling.host import SchedulerHost
-from caravel.worker.scheduling.slot_times import add_tasks
+from caravel.worker.scheduling.reservations import list_reservation_ends
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import REPORTING, RESERVING
 
 MIN_REPORT_INTERVAL_S = 0.01
-# A task asks to move if it would wait this many times the shard's commit latency.
-MIN_WAIT_FACTOR = 3
-MAX_SCANNED_RUN_COUNT = 8
+# A correction may go to every shard, so it waits this long per shard for a commit to carry it.
+CORRECTION_DELAY_PER_SHARD_S = 0.02
 
 
 def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
@@ -43,7 +44,14 @@ def measure_load(state: WorkerState, now: float) -> Load:
         _list_successor_backlogs(state) + (_list_backlogs(state) if state.queue.first_runs else []),
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size,
+        _list_reservations(state, now) if state.finished_tasks else [],
     )
+
+
+def _list_reservations(state: WorkerState, now: float) -> list[float]:
+    if (task := state.queue.get_first_task()) is None:
+        return []
+    return [end_time - now for end_time in list_reservation_ends(state, task, (), now)]
 
 
 def _list_successor_backlogs(state: WorkerState) -> list[Backlog]:
@@ -53,19 +61,6 @@ def _list_successor_backlogs(state: WorkerState) -> list[Backlog]:
         for task in state.finished_tasks
         if task.state is REPORTING and task.spec.successor_probability == 1
     ]
-
-
-def _find_waiting_key(state: WorkerState, load: Load, shard_index: int) -> float | None:
-    slot_times_s = load.slot_times_s.copy()
-    min_wait_s = MIN_WAIT_FACTOR * state.commit_latencies_s[shard_index]
-    for run in itertools.islice(state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT):
-        task_s = run.estimate_queued_work_s() / run.queued_slot_count
-        if run.queued_slot_count > 1:
-            add_tasks(slot_times_s, run.queued_slot_count - 1, (run.queued_slot_count - 1) * task_s)
-        if run.shard_index == shard_index and slot_times_s[0] > min_wait_s:
-            return run.urgency_key
-        add_tasks(slot_times_s, 1, task_s)
-    return None
 
 
 def _list_backlogs(state: WorkerState) -> list[Backlog]:
@@ -84,7 +79,15 @@ def _list_backlogs(state: WorkerState) -> list[Backlog]:
 class LoadReporter:
     """A report shares the write of a command or a heartbeat, unless the last one is far off."""
 
-    def __init__(self, state: WorkerState, host: SchedulerHost) -> None:
+    def __init__(
+        self,
+        state: WorkerState,
+        host: SchedulerHost,
+        build_move_request: Callable[[Load, int], MoveRequest | None],
+    ) -> None:
+        self._build_move_request = build_move_request
+        # By shard index: the urgency key and the expiry time of the last request.
+        self._move_requests: dict[int, tuple[float, float]] = {}
         self._state = state
         self._host = host
         self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
@@ -92,11 +95,30 @@ class LoadReporter:
         self._has_timer = False
 
     def send_load(self, shard_index: int) -> None:
+        self._send_report(shard_index, self._build_report(shard_index))
+
+    def request_move(self, shard_index: int, urgency_key: float = -math.inf) -> None:
+        """Ask for peers if tasks wait, unless a pending request is as urgent as `urgency_key`."""
+        if self._state.queue.task_count > self._state.free_slot_count:
+            pending_key, expiry_time = self._move_requests.get(shard_index, (0.0, 0.0))
+            if expiry_time < self._host.get_time() or urgency_key + URGENCY_MARGIN < pending_key:
+                load = self._build_report(shard_index)
+                if load.move_request:
+                    self._send_report(shard_index, load)
+
+    def _build_report(self, shard_index: int) -> Load:
+        load = measure_load(self._state, self._host.get_time())
+        if self._state.queue.task_count > self._state.free_slot_count:
+            load.move_request = self._build_move_request(load, shard_index)
+        return load
+
+    def _send_report(self, shard_index: int, load: Load) -> None:
         now = self._report_times[shard_index] = self._host.get_time()
         self._reported_counts[shard_index] = self._count_spare_slots()
-        load = measure_load(self._state, now)
-        if self._state.queue.task_count > self._state.free_slot_count:
-            load.waiting_key = _find_waiting_key(self._state, load, shard_index)
+        if request := load.move_request:
+            self._move_requests[shard_index] = request.urgency_key, now + request.max_wait_s
+        else:
+            self._move_requests.pop(shard_index, None)
         self._host.send_to_store(shard_index, load)
 
     def refresh_report(self, shard_index: int, now: float) -> None:
@@ -110,8 +132,7 @@ class LoadReporter:
     def schedule_corrections(self) -> None:
         if not self._has_timer and self._list_outdated_shards():
             self._has_timer = True
-            # A correction may go to every shard, so its rate falls with their number.
-            delay_s = 2 * MIN_REPORT_INTERVAL_S * len(self._reported_counts)
+            delay_s = CORRECTION_DELAY_PER_SHARD_S * len(self._reported_counts)
             self._host.call_later(delay_s, self._correct_reports)
 
     def _count_spare_slots(self) -> int:

@@ -8,10 +8,12 @@ from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT
 from caravel.protocol.placement import (
     URGENCY_MARGIN,
     Load,
+    MoveRequest,
     TaskHandle,
     TaskProfile,
     list_task_epochs,
 )
+from caravel.protocol.slot_times import add_tasks
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
 from caravel.worker.scheduling.assignment import (
@@ -21,9 +23,10 @@ from caravel.worker.scheduling.assignment import (
     defragment_handles,
 )
 from caravel.worker.scheduling.host import SchedulerHost
-from caravel.worker.scheduling.loads import MAX_SCANNED_RUN_COUNT, measure_load
+from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.policy import (
+    WAIT_TOLERANCE,
     Candidate,
     CostModel,
     build_cost_model,
@@ -41,6 +44,7 @@ from caravel.worker.scheduling.tasks import (
     LocalTask,
 )
 
+MAX_SCANNED_RUN_COUNT = 8
 # The tasks that move are chosen from the surplus at the end of a queue, and this many more.
 EXTRA_MOVABLE_TASK_COUNT = 32
 # A task for which bytes were fetched moves only after it has waited this long with its inputs.
@@ -113,11 +117,33 @@ class Placer:
             assign_handles(handles, profiles, candidates, owner, cost_model)
         self._send_delegations(run, candidates, is_pinned)
 
-    def move_waiting_tasks(self, shard_index: int, loads: list[Load]) -> None:
-        """Move the shard's queued tasks whose cost is lower on a worker of `loads`."""
+    def build_move_request(self, load: Load, shard_index: int) -> MoveRequest | None:
+        """Return None unless one of the shard's queued tasks would cost less on an idle peer."""
+        slot_times_s, now = load.slot_times_s.copy(), self._host.get_time()
+        for run in itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT):
+            slot_count = run.queued_slot_count
+            task_s = run.estimate_queued_work_s() / slot_count
+            if slot_count > 1:
+                add_tasks(slot_times_s, slot_count - 1, (slot_count - 1) * task_s)
+            if run.shard_index == shard_index and (wait_s := slot_times_s[0]):
+                last_tasks = itertools.islice(reversed(run.queued_tasks), load.slot_count)
+                tasks = [task for task in last_tasks if _is_movable(task, now)]
+                if tasks:
+                    cost_model = self._build_cost_model(run)
+                    link_s = min(map(self._measure_local_size, tasks)) / cost_model.link_rate
+                    wait_s -= cost_model.link_weight * link_s + 2 * cost_model.move_s
+                    if wait_s > link_s + cost_model.move_s:
+                        return MoveRequest(run.urgency_key, slot_count, wait_s / WAIT_TOLERANCE)
+            add_tasks(slot_times_s, 1, task_s)
+        return None
+
+    def move_waiting_tasks(self, shard_index: int, loads: list[Load]) -> bool:
+        """Return whether one of the shard's queued tasks moved to a worker of `loads`."""
+        previous_count = self.delegation_count
         for run in list(itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT)):
             if run.shard_index == shard_index:
                 self._move_queued_tasks(run, [x for x in loads if x.is_vacant(run.urgency_key)])
+        return self.delegation_count > previous_count
 
     def move_deferred_tasks(self, loads: list[Load]) -> None:
         for run in list(itertools.islice(self._state.deferred_tasks, MAX_SCANNED_RUN_COUNT)):

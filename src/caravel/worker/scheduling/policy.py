@@ -7,8 +7,8 @@ from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from caravel.protocol.placement import Backlog, Load, TaskHandle, TaskProfile
+from caravel.protocol.slot_times import add_tasks, estimate_slot_times
 from caravel.protocol.tasks import TaskSpec
-from caravel.worker.scheduling.slot_times import add_tasks, estimate_slot_times
 
 # Times the commit latency: a move takes a log round, and relies on a load that is already old.
 MOVE_COST_FACTOR = 1.5

@@ -46,9 +46,9 @@ class Scheduler:
         runner: Runner,
     ) -> None:
         state = self.state = WorkerState(worker_id, slot_count, memory_limit)
-        self._loads = LoadReporter(state, host)
-        commands = self._commands = CommandSender(host, self._loads)
         self.placer = Placer(state, host, runner)
+        self._loads = LoadReporter(state, host, self.placer.build_move_request)
+        commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
         self._host = host
         self._runner = runner
@@ -71,6 +71,10 @@ class Scheduler:
                 self._loads.record_delegation(shard_index, len(message.specs))
             else:
                 self._commands.handle_result(message)
+            self._advance()
+            if message.summary:
+                self._loads.request_move(shard_index, message.summary.urgency_key)
+            return
         elif type(message) is OutputsConsumed:
             self._runner.mark_consumed(message.run_id, message.task_indices)
             if run := self.state.runs.get(message.run_id):
@@ -85,7 +89,8 @@ class Scheduler:
                 self._hand_over_outputs(shard_index, message)
             self.placer.move_deferred_tasks(message.loads)
         elif type(message) is PeerLoads:
-            self.placer.move_waiting_tasks(shard_index, message.loads)
+            if self.placer.move_waiting_tasks(shard_index, message.loads):
+                self._loads.send_load(shard_index)
         elif type(message) is Offer:
             self.placer.place_offer(message)
         elif type(message) is WideJoinOpened:

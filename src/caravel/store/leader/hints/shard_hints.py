@@ -100,8 +100,11 @@ class ShardHints:
         ):
             templates = [spec.template for spec in specs if hints.has_resource_needs]
             result.loads = self._sample_loads(session, 0, peer_ids, templates)
-        elif peer_ids:  # If the tasks must wait, a later sample moves them.
-            result.loads = session.list_peer_loads(self._list_holders(session, peer_ids))
+        elif peer_ids:
+            peers = self._list_holders(session, peer_ids)
+            if not session.load.has_spare_slots(len(specs)):
+                peers += session.group.list_spare_sessions(len(specs) + 1)
+            result.loads = session.list_peer_loads(peers)
 
     def build_offer(
         self, hints: RunHints, handles: list[TaskHandle], session: WorkerSession
@@ -154,7 +157,8 @@ class ShardHints:
         needs: list[TaskTemplate] | list[TaskProfile],
     ) -> list[Load]:
         """Return the loads of random workers, of `holder_ids`, and of some that meet each need."""
-        peers = session.group.sample_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
+        peers = session.group.list_spare_sessions(limits.LOAD_SAMPLE_SIZE)
+        peers += session.group.sample_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
         peers += self._list_holders(session, holder_ids)
         for need in sorted({(item.cpu_count, item.memory_size) for item in needs}):
             peers += session.group.sample_capable_sessions(
