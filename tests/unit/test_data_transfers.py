@@ -451,13 +451,29 @@ async def test_relay_keeps_no_state_of_a_run_released_while_a_reader_waits(tmp_p
 @pytest.mark.parametrize("size", [15 * KIB, 200 * KIB])
 @run_in_event_loop
 async def test_workers_of_a_fan_out_relay_a_small_input(tmp_path, size):
-    async with start_nodes(tmp_path, 10) as (holder, relay, first, second, *readers):
+    async with start_nodes(tmp_path, 8) as (holder, relay, *readers):
         reference = await holder.add_output(0, size, reader_count=5000)
-        relays = dict.fromkeys([relay, *readers], relay) | {first: second, second: first}
         await asyncio.gather(
-            *(node.fetch_and_verify([reference], relay=relays[node].worker_id) for node in relays)
+            *(
+                node.fetch_and_verify([reference], relay=relay.worker_id)
+                for node in (relay, *readers)
+            )
         )
         assert relay.counters.sent_bytes == len(readers) * size
+        assert holder.counters.sent_bytes == size
+
+
+@pytest.mark.parametrize("size", [15 * KIB, 200 * KIB])
+@run_in_event_loop
+async def test_workers_that_are_each_others_relay_receive_a_small_input(tmp_path, size):
+    async with start_nodes(tmp_path, 3) as nodes:
+        holder, first, second = nodes
+        reference = await holder.add_output(0, size, reader_count=5000)
+        await asyncio.gather(
+            first.fetch_and_verify([reference], relay=second.worker_id),
+            second.fetch_and_verify([reference], relay=first.worker_id),
+        )
+        assert sum(node.counters.sent_bytes for node in nodes) == 2 * size
 
 
 @run_in_event_loop

@@ -14,9 +14,9 @@ MAX_PRIORITY = 100
 MAX_RETRY_COUNT = 100
 MAX_TASK_CPU_COUNT = 65_536
 MAX_TASK_MEMORY_SIZE = 1 << 60
-# Code and literals up to this size travel inside the plan.
+# Code and literals up to this size are inlined in the plan.
 MAX_INLINE_BLOB_SIZE = 32 * KIB
-# A literal travels in its task's arguments up to the first size, shares a blob of
+# A literal is inlined in its task's arguments up to the first size, shares a blob of
 # `LITERAL_PACK_SIZE` with other literals up to the second, and has its own blob above that.
 MAX_INLINE_LITERAL_SIZE = 1 * KIB
 MAX_PACKED_LITERAL_SIZE = 64 * KIB
@@ -75,7 +75,7 @@ MAX_REPORTED_FUNCTION_COUNT = 100  # Per run. The tasks with further names share
 
 # --- Commits, errors and logs ---
 
-# Outputs up to these sizes travel inside their commit.
+# Outputs up to these sizes are inlined in their commit.
 MAX_INLINE_OUTPUT_SIZE = 512
 MAX_INLINE_DURABLE_OUTPUT_SIZE = 4 * KIB
 # Both are lower in a run where the inputs of one task, or the durable outputs, could exceed this.

@@ -1,4 +1,4 @@
-"""Serves stored objects, and objects that are still arriving, in deadline order, without I/O."""
+"""Serves stored objects, and objects that are still arriving, most urgent first, without I/O."""
 
 import functools
 import heapq

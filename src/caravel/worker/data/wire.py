@@ -1,6 +1,6 @@
 """The messages of a bulk stream between a reader and a source. A header is a list of them.
 
-The reader grants each transfer its bytes, and the source sends granted bytes in deadline order.
+The reader grants each transfer its bytes, and the source sends the most urgent granted bytes first.
 An empty list from the source is a keepalive.
 
 A reader waits only for a relay of smaller depth, so no transfers wait for each other in a cycle.
