@@ -40,6 +40,9 @@ class EngineClient(Protocol):
     def describe_run(self, run_id: str | None) -> dict[str, Any]:
         return {}
 
+    def explain_run(self, run_id: str | None) -> dict[str, Any]:
+        return {}
+
     def close(self) -> None:
         return
 

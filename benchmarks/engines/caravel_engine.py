@@ -42,6 +42,15 @@ class Client(EngineClient):
         run = self._client.submit_graph(graph, keys, user=user)
         return Submission(run.id, run.wait, run.result)
 
+    def explain_run(self, run_id: str | None) -> dict[str, Any]:
+        analysis = self._client.get_run(run_id).analyze_tasks()
+        segments = sorted(analysis.path.segments, key=lambda segment: -segment.duration_s)
+        delays = [x for x in segments if x.phase != "execute" and x.task_index is not None]
+        return {
+            "findings": analysis.report.findings,
+            "longest_delays": [describe_delay(segment, analysis.tasks) for segment in delays[:3]],
+        }
+
     def describe_run(self, run_id: str | None) -> dict[str, Any]:
         run = self._client.get_run(run_id)
         tasks = run.list_tasks()
@@ -62,12 +71,9 @@ class Client(EngineClient):
 
         read_indices = {source.index for source, _ in edges}
         path = find_critical_path(run.get_info(), tasks)
-        delays = [segment for segment in path.segments if segment.phase != "execute"]
-        delays.sort(key=lambda segment: -segment.duration_s)
         remote_reads = {(a.index, b.worker) for a, b in edges if a.worker != b.worker}
         successors = [task for task in tasks if task.inputs]
         return {
-            "longest_delays": [describe_delay(segment, tasks) for segment in delays[:3]],
             "remote_read_size": sum(tasks[index].size for index, _ in remote_reads),
             "successor_count": len(successors),
             "kept_successor_count": sum(

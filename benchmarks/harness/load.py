@@ -17,6 +17,7 @@ from benchmarks.workloads.arrivals import Arrival
 from benchmarks.workloads.shapes import list_sinks
 from benchmarks.workloads.workflow import Graph, compute_checksum
 
+SLOWEST_RUN_COUNT = 5
 BUILD_LEAD_S = 1.0
 CLIENT_GC_THRESHOLD = 100_000
 
@@ -112,7 +113,15 @@ def submit_arrivals(
     connection.recv()
     for arrival, outcome in zip(arrivals, outcomes, strict=True):
         check_outcome(client, arrival, outcome)
+    for outcome in select_slowest_runs(outcomes, options.workers * options.slots):
+        outcome.details["explanation"] = client.explain_run(outcome.run_id)
     connection.send(outcomes)
+
+
+def select_slowest_runs(outcomes: list[RunOutcome], slot_count: int) -> list[RunOutcome]:
+    completed = [outcome for outcome in outcomes if outcome.error is None]
+    completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
+    return completed[:SLOWEST_RUN_COUNT]
 
 
 def check_outcome(client: EngineClient, arrival: Arrival, outcome: RunOutcome) -> None:

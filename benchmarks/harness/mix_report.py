@@ -5,7 +5,7 @@ import json
 from collections import Counter, defaultdict
 from typing import Any
 
-from benchmarks.harness.load import RunOutcome
+from benchmarks.harness.load import RunOutcome, select_slowest_runs
 from benchmarks.harness.slot_usage import summarize_slot_usage
 from benchmarks.harness.statistics import summarize_samples
 from benchmarks.workloads.scenarios import FLOOD_USER
@@ -14,7 +14,6 @@ SMALL_RUN_SIZE = 100
 # A run that is active in this period after a fault counts as exposed to it.
 EXPOSURE_S = 1.0
 RAMP_UP_S = 10
-SLOWEST_RUN_COUNT = 5
 
 
 def summarize_outcomes(
@@ -54,7 +53,7 @@ def summarize_outcomes(
         completed.sort(key=lambda item: item.compute_lower_bound_s(slot_count) / item.latency_s)
         report["mean_critical_path_ms"] = average_phases(completed)
         report["slowest_critical_path_ms"] = average_phases(completed[: len(completed) // 50 + 1])
-        for rank, outcome in enumerate(completed[:SLOWEST_RUN_COUNT], start=1):
+        for rank, outcome in enumerate(select_slowest_runs(completed, slot_count), start=1):
             report[f"slowest_run_{rank}"] = explain_run(outcome, slot_count)
     if any(outcome.user == FLOOD_USER for outcome in outcomes):
         report["other_users_small_run_slowdown"] = summarize_slowdowns(
@@ -94,7 +93,7 @@ def explain_run(outcome: RunOutcome, slot_count: int) -> dict[str, Any]:
         "arrival_s": round(outcome.arrival_s, 1),
         "lost_work": outcome.details["is_touched"],
         "critical_path_ms": average_phases([outcome]),
-        "longest_delays": outcome.details["longest_delays"],
+        **outcome.details.get("explanation", {}),
     }
 
 

@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from caravel.client.async_run import AsyncRun
     from caravel.client.client import Client, connect
     from caravel.client.run import Run
+    from caravel.client.time_report import TimeReport
     from caravel.cluster.local import LocalCluster, NodeInfo
     from caravel.configuration.cluster_file import ObjectStorageConfig
     from caravel.graph.nodes import Node, reduce, task
@@ -84,6 +85,7 @@ __all__ = [
     "SignatureError",
     "TaskInfo",
     "TaskLog",
+    "TimeReport",
     "UserUsage",
     "connect",
     "connect_async",
@@ -110,6 +112,7 @@ _MODULE_NAMES = {
     "RunningTask": "caravel.protocol.client_messages",
     "TaskInfo": "caravel.protocol.client_messages",
     "TaskLog": "caravel.protocol.client_messages",
+    "TimeReport": "caravel.client.time_report",
     "UserUsage": "caravel.protocol.usage_messages",
     "connect": "caravel.client.client",
     "connect_async": "caravel.client.async_client",

@@ -55,6 +55,20 @@ def expand_tiles(dependency):
     return sum_values.bind([add.bind(index, 1) for index in range(20)])
 
 
+@caravel.task(retries=1)
+def fail_then_wait(tile, path):
+    if not (marker_path := path.with_suffix(".failed")).exists():
+        marker_path.touch()
+        raise ConnectionError("\x1b[31mthe catalog is down\x1b[0m")
+    print(f"\x1b[1;32mreading\x1b[0m \x1b]8;;file:///a\x1b\\{tile}\x1b]8;;\x1b\\", flush=True)
+    return wait_for_file(path)
+
+
+@caravel.task
+def print_lines(count):
+    print("a line of output\n" * count)
+
+
 @contextlib.contextmanager
 def start_dashboard(cluster_file):
     command = [Path(sys.executable).with_name("caravel"), "dashboard", "--port", "0"]
@@ -308,6 +322,77 @@ def test_cancel_then_retry_leads_to_a_result_and_back(page, dashboard_url, clien
     page.locator(".badge.cancelled").wait_for()
 
 
+def test_retry_and_original_show_their_own_executions_and_link_to_each_other(
+    page, dashboard_url, client, tmp_path
+):
+    outputs = [add.bind(1, 2), add.bind(3, 4), read_file.bind(tmp_path / "input")]
+    (run := client.submit(outputs, finish_branches=True, name="daily")).wait()
+    page.goto(f"{dashboard_url}#/runs/{run.id}")
+    wait_for_text(page, "#timeline-summary", "2 tasks")
+    (tmp_path / "input").touch()
+    (retry := run.retry()).wait()
+    assert page.title() == f"daily · failed · {run.id} · Caravel"
+    page.get_by_role("link", name=f"Retried as {retry.id}").click()
+    wait_for_text(page, "#reuse tr", re.compile(f"^add2 / 2#0-1{run.id}$"))
+    assert page.title() == f"daily · completed · {retry.id} · Caravel"
+    assert page.inner_text("#timeline-summary").startswith("1 tasks")
+    assert page.locator("#slowest-tasks [data-label=Task]").all_inner_texts() == ["read_file #2"]
+    assert page.locator("#findings p").all_inner_texts() == retry.explain_time().findings
+
+
+def test_reuse_lists_the_tasks_their_run_and_the_reasons(page, dashboard_url, client):
+    (first_run := client.submit(add.map([1, 2, 3, 4], [0] * 4))).wait()
+    run = client.submit(add.map([1, 2, 9, 4], [0] * 4), reuse=first_run)
+    page.goto(f"{dashboard_url}#/runs/{run.id}")
+    wait_for_text(
+        page, "#reuse tr", re.compile(f"3 / 4#0-1, #3{first_run.id}1: argument .* changed")
+    )
+    page.locator("#reuse a").click()
+    wait_for_text(page, "#run-heading", first_run.id)
+
+
+def test_stuck_retry_shows_its_tile_and_error_and_keeps_its_log_over_a_slow_link(
+    page, dashboard_url, client, tmp_path
+):
+    run = client.submit(fail_then_wait.bind(add.bind("tile-", "north"), tmp_path / "release"))
+    conditions = {"latency": 400, "downloadThroughput": 50_000, "uploadThroughput": 50_000}
+    session = page.context.new_cdp_session(page)
+    session.send("Network.enable")
+    session.send("Network.emulateNetworkConditions", {"offline": False, **conditions})
+    page.on("dialog", lambda dialog: dialog.accept())
+    with forward_port(dashboard_url) as url:
+        page.goto(f"{url}#/runs/{run.id}")
+        wait_for_text(
+            page, "#running-tasks tr", re.compile(r"s2fail_then.*from add\('tile-', 'north'")
+        )
+        error_pattern = re.compile("#12runningConnectionError: the catalog is down")
+        wait_for_text(page, "#retried-tasks tr", error_pattern)
+        wait_for_text(page, "#slowest-tasks", "add('tile-', 'north')")
+        wait_for_text(page, "#logs", "reading")
+        page.get_by_role("button", name="Cancel run").click()
+        page.locator(".badge.cancelled").wait_for()
+        page.reload()
+        wait_for_text(page, "#logs", re.compile(r"^\[fail_then_wait #1\] reading tile-north$"))
+
+
+def test_cut_failures_and_logs_are_announced(page, dashboard_url, client):
+    failed_run = client.submit(classify_tile.map(range(130)), finish_branches=True)
+    page.goto(f"{dashboard_url}#/runs/{failed_run.id}")
+    wait_for_text(page, "#failures", "100 of 130 failures")
+    wait_for_text(page, ".card", "130 of 130 lines")
+    assert not page.locator("#log-notice").is_visible()
+    page.goto(f"{dashboard_url}#/runs/{client.submit(print_lines.map([2000] * 300)).id}")
+    for text in ("reached its log limit", "middle of a long log", "last 1,000 lines"):
+        wait_for_text(page, "#log-notice", text)
+
+
+@pytest.mark.parametrize("fragment", ["#//", "#//[", "#/unknown", "#"])
+def test_malformed_address_shows_the_runs(page, dashboard_url, fragment):
+    page.goto(dashboard_url + fragment)
+    wait_for_text(page, "h1", "Runs")
+    assert page.title() == "Runs · Caravel"
+
+
 @pytest.mark.parametrize("method", ["GET", "POST", "OPTIONS"])
 @pytest.mark.parametrize("action", ["cancel", "retry"])
 def test_action_without_the_token_header_is_refused(
@@ -371,6 +456,7 @@ def test_refresh_keeps_the_selection_and_a_click(page, dashboard_url, client, tm
 
 def test_narrow_screen_shows_all_columns_and_a_tap_names_the_task(page, dashboard_url, client):
     client.submit(caravel.task(time.sleep).bind(0.2), name="narrow" + "_scene" * 20).wait()
+    client.submit(add.bind(1, 2), pool="p" * 64).cancel()
     page.set_viewport_size({"width": 390, "height": 800})
 
     def check_overflow():
@@ -388,6 +474,9 @@ def test_narrow_screen_shows_all_columns_and_a_tap_names_the_task(page, dashboar
     assert "sleep #0 on worker-" in page.inner_text("#timeline-task")
     page.get_by_role("link", name="Cluster").tap()
     wait_for_text(page, "#workers", "4 of 4 workers")
+    check_overflow()
+    page.get_by_role("link", name="Usage").tap()
+    wait_for_text(page, "#usage", "users")
     check_overflow()
 
 
@@ -416,6 +505,10 @@ def test_private_run_is_marked_and_denied(page, cluster, client, tmp_path):
         wait_for_text(page, "[role=alert]", re.compile("Access denied.*shared=True"))
         assert "SECRET" not in page.content()
         assert not page.inner_text("#page")
+        shared_run = client.submit(add.bind("SECRET", "S"), shared=True)
+        page.goto(f"{url}#/runs/{shared_run.id}")
+        wait_for_text(page, "#slowest-tasks", "add #0")
+        assert "SECRET" not in page.content()
 
 
 def test_failing_worker_is_listed_first(page, dashboard_url):

@@ -54,6 +54,7 @@ def test_every_request_for_a_private_run_is_denied(owner, client, reader_file, t
                 run.get_partial_result,
                 run.get_logs,
                 run.list_tasks,
+                run.explain_time,
                 run.retry,
             ):
                 with pytest.raises(caravel.PermissionDeniedError, match="shared=True"):

@@ -11,7 +11,7 @@ def build_task(index, inputs, started_at, finished_at, committed_at, **overrides
     fields = dict.fromkeys(field.name for field in msgspec.structs.fields(TaskInfo))
     fields.update(index=index, name="task", inputs=inputs, worker="worker", attempts=1)
     fields.update(started_at=started_at, finished_at=finished_at, committed_at=committed_at)
-    fields.update(commit_index=committed_at, loss_count=0, restore_count=0)
+    fields.update(commit_index=committed_at, loss_count=0, restore_count=0, cpus=1)
     return TaskInfo(**fields | overrides)
 
 
@@ -20,13 +20,13 @@ def test_path_follows_the_last_input_and_accounts_for_all_time():
         build_task(0, [], 1, 2, 3),
         build_task(1, [], 3, 10, 11),
         build_task(2, [0, 1], 15, 20, 21, fetch_s=3),
-        build_task(3, [2], 30, 31, 32, loss_count=1),
+        build_task(3, [2], 30, 31, 32, loss_count=1, is_stored=True),
         build_task(4, [3], None, None, None),
     ]
     path = find_critical_path(RUN_INFO, tasks)
     assert path.task_indices == [1, 2, 3]
-    expected = {"submit": 1, "queue": 3, "fetch": 3, "execute": 13, "commit": 3, "recovery": 9}
-    assert path.phase_durations_s == expected
+    expected = {"queue": 4, "fetch": 3, "execute": 13, "commit": 2, "save": 1, "recovery": 9}
+    assert path.phase_durations_s == expected | {"uncommitted": 0}
     assert path.duration_s == 32
 
 
@@ -57,4 +57,4 @@ def test_path_ends_at_the_longest_running_task():
     running_tasks = [RunningTask(index, "task", "worker", "name", 4, 96) for index in (1, 3, 0)]
     path = find_critical_path(RUN_INFO, tasks, running_tasks)
     assert path.task_indices == [2, 0]
-    assert (path.phase_durations_s["execute"], path.phase_durations_s["queue"]) == (97, 1)
+    assert (path.phase_durations_s["execute"], path.phase_durations_s["queue"]) == (97, 2)

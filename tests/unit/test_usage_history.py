@@ -53,9 +53,9 @@ def write_version_4_file(path, records):
 
 def test_reused_task_counts_only_as_stored_bytes():
     record = build_record(1, START_TIME)
-    assert compute_run_usage(record) == RunUsage(1, 2.0, 3.0, 1000, START_TIME - 2)
+    assert compute_run_usage(record) == RunUsage(1, 2.0, 3.0, 1000, START_TIME - 2, START_TIME)
     record.reused_indices[0] = None
-    assert compute_run_usage(record) == RunUsage(0, 0.0, 0.0, 1000, START_TIME - 6)
+    assert compute_run_usage(record) == RunUsage(0, 0.0, 0.0, 1000, START_TIME - 6, START_TIME)
 
 
 def test_every_period_equals_the_sum_of_its_runs(history):

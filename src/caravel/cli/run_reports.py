@@ -27,15 +27,17 @@ from caravel.cli.run_access import (
     open_client,
     wait_for_completion,
 )
-from caravel.client.critical_path import find_critical_path
 from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_duration, format_time
-from caravel.client.rerun_reasons import FunctionReuse
+from caravel.client.rerun_reasons import FunctionReuse, summarize_reuse
+from caravel.client.time_report import TimeReport
 from caravel.client.trace import build_trace
 from caravel.protocol.client_messages import RunInfo, RunningTask, RunStatus
 from caravel.protocol.errors import InvalidArgumentError, SerializationError
 
 _MAX_PRINTED_TASK_COUNT = 10
+# `status` stays quick: the time report reads every task.
+_MAX_EXPLAINED_TASK_COUNT = 100_000
 
 
 def list_runs(
@@ -71,15 +73,22 @@ def list_runs(
 def show_status(
     run_id: RunArgument, cluster_file: ClusterOption = None, as_json: JsonOption = False
 ) -> None:
-    """Show a run's progress and running tasks, and why it failed or is not moving."""
+    """Show a run's progress and running tasks, and why it failed or is slow."""
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
         info = run.get_info()
         failure_text = describe_run_failures(run, info) if info.failure else None
         running_tasks = [] if info.status.is_final else run.list_running_tasks()
-        reuse = run.explain_reuse() if info.reuse_of else []
+        is_explained = info.task_count <= _MAX_EXPLAINED_TASK_COUNT or info.reuse_of
+        analysis = run.analyze_tasks() if is_explained else None
+    reuse = summarize_reuse(info, analysis.tasks) if analysis and info.reuse_of else []
     if as_json:
-        print_json({**msgspec.structs.asdict(info), "running_tasks": running_tasks, "reuse": reuse})
+        details = {
+            "running_tasks": running_tasks,
+            "reuse": reuse,
+            "time": analysis and analysis.report,
+        }
+        print_json(msgspec.structs.asdict(info) | details)
         return
     _print_runs([info])
     print_text("")
@@ -89,6 +98,7 @@ def show_status(
     )
     if running_tasks:
         _print_running_tasks(running_tasks)
+    print_text(f"\n{analysis.report}" if analysis else "\n`caravel trace` explains its time.")
     if info.retry_of:
         print_text(f"\nRetry of run {info.retry_of}")
     if info.reused_count:
@@ -156,23 +166,31 @@ def export_trace(
 ) -> None:
     """Write a trace for Perfetto, and print where the critical path's time went."""
     with open_client(cluster_file) as client:
-        run = client.get_run(run_id)
-        info, tasks = run.get_info(), run.list_tasks()
-        path = find_critical_path(info, tasks, run.list_running_tasks())
-    output_file = output_file or Path(f"{run.id}.trace.json")
-    _write_file(output_file, msgspec.json.encode(build_trace(info, tasks, path)))
+        analysis = client.get_run(run_id).analyze_tasks()
+    info, path, report = analysis.info, analysis.path, analysis.report
+    output_file = output_file or Path(f"{info.id}.trace.json")
+    _write_file(output_file, msgspec.json.encode(build_trace(info, analysis.tasks, path)))
     if as_json:
-        print_json({"id": run.id, "file": output_file, "critical_path": path})
+        print_json({"id": info.id, "file": output_file, "critical_path": path, "time": report})
         return
     print_text(f"Critical path: {len(path.task_indices)} tasks, {format_duration(path.duration_s)}")
+    _print_phases(report)
+    print_text(f"\n{report}\n")
+    print_text(f"Wrote {output_file}; open it at https://ui.perfetto.dev")
+
+
+def _print_phases(report: TimeReport) -> None:
+    rows: list[tuple[str, float]] = []
+    for phase, duration_s in report.phase_durations_s.items():
+        rows.append((phase, duration_s))
+        if phase == "execute":
+            function_items = list(report.function_durations_s.items())[:_MAX_PRINTED_TASK_COUNT]
+            rows += [(f"  {name}", function_s) for name, function_s in function_items]
+    total_s = report.duration_s or 1
     print_table(
         ["PHASE", "TIME", "SHARE"],
-        [
-            (phase, format_duration(duration_s), f"{duration_s / (path.duration_s or 1):.0%}")
-            for phase, duration_s in path.phase_durations_s.items()
-        ],
+        [(name, format_duration(time_s), f"{time_s / total_s:.0%}") for name, time_s in rows],
     )
-    print_text(f"Wrote {output_file}; open it at https://ui.perfetto.dev")
 
 
 def _print_value_as_json(value: object, print_value: Callable[[object], None]) -> None:
@@ -203,9 +221,16 @@ def _print_runs(runs: list[RunInfo]) -> None:
 def _print_running_tasks(tasks: list[RunningTask]) -> None:
     print_text(f"\nRunning tasks: {len(tasks)}")
     print_table(
-        ["TASK", "INDEX", "WORKER", "ELAPSED"],
+        ["TASK", "INDEX", "WORKER", "ELAPSED", "ATTEMPT", "LAST ERROR"],
         [
-            (task.name, task.index, task.worker_name, format_duration(task.elapsed_s))
+            (
+                task.name,
+                task.index,
+                task.worker_name,
+                format_duration(task.elapsed_s),
+                task.attempt,
+                task.last_error,
+            )
             for task in tasks[:_MAX_PRINTED_TASK_COUNT]
         ],
     )

@@ -16,8 +16,10 @@ from caravel.client.replay import TaskReplay
 from caravel.client.rerun_reasons import FunctionReuse, summarize_reuse
 from caravel.client.results import DownloadedResult, add_upstream_calls
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.run_analysis import RunAnalysis, analyze_run
 from caravel.client.stored_tasks import StoredTasks
 from caravel.client.submission import send_until_admitted
+from caravel.client.time_report import TimeReport
 from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import (
     CancelRun,
@@ -120,7 +122,9 @@ class AsyncRun:
         return failures
 
     async def list_tasks(self) -> list[TaskInfo]:
-        task_count = (await self.get_info()).task_count
+        return await self._list_tasks((await self.get_info()).task_count)
+
+    async def _list_tasks(self, task_count: int) -> list[TaskInfo]:
         tasks: list[TaskInfo] = []
         # Sequential pages bound both the frame size and the time that the leader spends at once.
         for start in range(0, task_count, TASK_PAGE_SIZE):
@@ -134,6 +138,16 @@ class AsyncRun:
 
     async def explain_reuse(self) -> list[FunctionReuse]:
         return summarize_reuse(await self.get_info(), await self.list_tasks())
+
+    async def explain_time(self) -> TimeReport:
+        return (await self.analyze_tasks()).report
+
+    async def analyze_tasks(self) -> RunAnalysis:
+        info = await self.get_info()
+        # In this order, a task that commits meanwhile is not taken for one that waits.
+        running_tasks = [] if info.status.is_final else await self.list_running_tasks()
+        tasks = await self._list_tasks(info.task_count)
+        return await analyze_run(self._router, info, tasks, running_tasks)
 
     async def list_running_tasks(
         self, timeout: float | None = REQUEST_TIMEOUT_S

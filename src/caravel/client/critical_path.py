@@ -1,17 +1,18 @@
 """Where a run's time went, along the chain of tasks that determined its end."""
 
-from collections.abc import Sequence
+import time
+from collections.abc import Iterator, Sequence
 from typing import Literal, get_args
 
 import msgspec
 
 from caravel.protocol.client_messages import RunInfo, RunningTask, TaskInfo
 
-Phase = Literal["submit", "queue", "fetch", "execute", "commit", "recovery"]
+Phase = Literal["execute", "queue", "fetch", "save", "commit", "recovery", "uncommitted"]
 
 
 class PathSegment(msgspec.Struct, frozen=True):
-    task_index: int
+    task_index: int | None  # None for the end of a cancelled run.
     phase: Phase
     started_at: float
     duration_s: float
@@ -31,22 +32,20 @@ def find_critical_path(
 ) -> CriticalPath:
     """Analyze the result of `Run.list_tasks`.
 
-    The path ends at the longest-running of `running_tasks`, or else at the last commit.
+    The path ends at the task that has run longest, or failed the run, or waited longest. Without
+    any of those, it ends at the last commit.
     """
-    last_indices = [task.index for task in _select_uncommitted(tasks, running_tasks)[:1]]
+    last_task = _find_last_task(info, tasks, running_tasks)
     tasks = merge_running_tasks(tasks, running_tasks)
-    path = _follow_last_inputs(tasks, [tasks[index] for index in last_indices] or tasks)
+    path = _follow_last_inputs(tasks, last_task and tasks[last_task.index])
     segments = []
     phase_durations_s: dict[Phase, float] = dict.fromkeys(get_args(Phase), 0.0)
     cursor = info.submitted_at
-    for task in path:
-        for phase, end_time in _list_phase_ends(task, tasks):
-            # Worker and store clocks may differ; clamping keeps every phase between two commits.
-            end_time = min(end_time, _get_commit_time(task))
-            if end_time > cursor:
-                segments.append(PathSegment(task.index, phase, cursor, end_time - cursor))
-                phase_durations_s[phase] += end_time - cursor
-                cursor = end_time
+    for task_index, phase, end_time in _list_phase_ends(info, tasks, path):
+        if end_time > cursor:
+            segments.append(PathSegment(task_index, phase, cursor, end_time - cursor))
+            phase_durations_s[phase] += end_time - cursor
+            cursor = end_time
     task_indices = [task.index for task in path]
     return CriticalPath(task_indices, segments, phase_durations_s, cursor - info.submitted_at)
 
@@ -69,6 +68,13 @@ def merge_running_tasks(
     return merged_tasks
 
 
+def get_execution_time(task: TaskInfo) -> float | None:
+    """Return None unless the task executed in its own run. A retry has the original's times."""
+    if task.is_reused or task.started_at is None or task.finished_at is None:
+        return None
+    return task.finished_at - task.started_at
+
+
 def _select_uncommitted(
     tasks: Sequence[TaskInfo], running_tasks: Sequence[RunningTask]
 ) -> list[RunningTask]:
@@ -82,45 +88,65 @@ def _select_uncommitted(
     ]
 
 
-def _follow_last_inputs(
+def _find_last_task(
+    info: RunInfo, tasks: Sequence[TaskInfo], running_tasks: Sequence[RunningTask]
+) -> TaskInfo | None:
+    if running_tasks := _select_uncommitted(tasks, running_tasks):
+        return tasks[running_tasks[0].index]
+    if info.finished_at is None:
+        ready_tasks = [task for task in tasks if task.ready_at is not None and task.digest is None]
+        if ready_tasks:
+            return min(ready_tasks, key=lambda task: task.ready_at or 0.0)
+    last_task = _find_last_execution(tasks, tasks)
+    if info.failure and (index := info.failure.task_index) is not None:
+        # With `finish_branches`, the run can end with a commit instead.
+        ends_with_commit = last_task is not None and last_task.committed_at == info.finished_at
+        if info.finished_at is not None and not ends_with_commit:
+            return tasks[index]
+    return last_task
+
+
+def _find_last_execution(
     tasks: Sequence[TaskInfo], candidates: Sequence[TaskInfo]
-) -> list[TaskInfo]:
+) -> TaskInfo | None:
+    # A reused task of a returned graph commits with the task that returned the graph.
+    parents = [
+        tasks[x.parent_index] for x in candidates if x.is_reused and x.parent_index is not None
+    ]
+    executed_tasks = [x for x in (*candidates, *parents) if get_execution_time(x) is not None]
+    return max(executed_tasks, key=lambda x: (x.commit_index or 0, x.finished_at), default=None)
+
+
+def _follow_last_inputs(tasks: Sequence[TaskInfo], task: TaskInfo | None) -> list[TaskInfo]:
     path = []
-    # A task without `started_at` did not commit, or a retry reused its output.
-    while executed_tasks := [task for task in candidates if task.started_at is not None]:
-        last_task = max(executed_tasks, key=lambda task: (task.commit_index or 0, task.finished_at))
-        path.append(last_task)
-        candidates = [tasks[input_index] for input_index in last_task.inputs]
+    while task is not None:
+        path.append(task)
+        task = _find_last_execution(tasks, [tasks[index] for index in task.inputs])
     return path[::-1]
 
 
-def _list_phase_ends(task: TaskInfo, tasks: Sequence[TaskInfo]) -> list[tuple[Phase, float]]:
-    assert task.started_at is not None and task.finished_at is not None
-    phase_ends: list[tuple[Phase, float]] = []
-    if not task.inputs:
-        # The submission ends when any task starts; a root that waits longer waits for a slot.
-        first_start = min(_get_fetch_start(other) for other in tasks if other.started_at)
-        phase_ends.append(("recovery" if _was_repeated(task) else "submit", first_start))
-    has_restored_input = any(tasks[input_index].restore_count for input_index in task.inputs)
-    wait_phase: Phase = "recovery" if _was_repeated(task) or has_restored_input else "queue"
-    return [
-        *phase_ends,
-        (wait_phase, _get_fetch_start(task)),
-        ("fetch", task.started_at),
-        ("execute", task.finished_at),
-        ("commit", _get_commit_time(task)),
-    ]
-
-
-def _get_commit_time(task: TaskInfo) -> float:
-    assert task.committed_at is not None
-    return task.committed_at
-
-
-def _get_fetch_start(task: TaskInfo) -> float:
-    assert task.started_at is not None
-    return task.started_at - (task.fetch_s or 0.0)
-
-
-def _was_repeated(task: TaskInfo) -> bool:
-    return task.loss_count > 0 or task.attempts > 1
+def _list_phase_ends(
+    info: RunInfo, tasks: Sequence[TaskInfo], path: Sequence[TaskInfo]
+) -> Iterator[tuple[int | None, Phase, float]]:
+    for task in path:
+        is_repeated = task.loss_count > 0 or task.attempts > (task.started_at is not None)
+        has_restored_input = any(tasks[index].restore_count for index in task.inputs)
+        wait_phase: Phase = "recovery" if is_repeated or has_restored_input else "queue"
+        if task.started_at is None or task.finished_at is None or task.committed_at is None:
+            if info.finished_at is None:
+                yield task.index, wait_phase, time.time()
+            else:
+                yield task.index, "uncommitted", info.finished_at
+            return
+        phase_ends: dict[Phase, float] = {
+            wait_phase: task.started_at - (task.fetch_s or 0.0),
+            "fetch": task.started_at,
+            "execute": task.finished_at,
+            "save" if task.is_stored else "commit": task.committed_at,
+        }
+        for phase, end_time in phase_ends.items():
+            # Worker and store clocks may differ; clamping keeps every phase between two commits.
+            yield task.index, phase, min(end_time, task.committed_at)
+    if info.finished_at is not None:
+        # A completed run may have waited for a restore.
+        yield None, "uncommitted" if info.failure else "recovery", info.finished_at

@@ -16,7 +16,14 @@ from caravel.graph.metadata import (
     get_task_keys,
     import_run_classes,
 )
-from caravel.protocol.client_messages import FailurePage, RunFailure, RunInfo, RunResult, TaskCall
+from caravel.protocol.client_messages import (
+    CallPage,
+    FailurePage,
+    RunFailure,
+    RunInfo,
+    RunResult,
+    TaskCall,
+)
 from caravel.protocol.errors import RunFailedError, SerializationError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_REPORTED_CALL_COUNT
@@ -84,13 +91,18 @@ def explain_deserialization_error(run_id: RunId) -> Iterator[None]:
         ) from error
 
 
-def add_upstream_calls(page: FailurePage) -> list[RunFailure]:
-    """Return the failures of `page`, with the literals of their nearest and furthest ancestors."""
-    calls = {
+def preview_calls(page: FailurePage | CallPage) -> dict[int, TaskCall]:
+    """Return by task index the calls that have literal arguments."""
+    return {
         task_index: TaskCall(task_index, name, text)
         for task_index, (name, arguments) in page.calls.items()
         if (text := preview_arguments(arguments))
     }
+
+
+def add_upstream_calls(page: FailurePage) -> list[RunFailure]:
+    """Return the failures of `page`, with the literals of their nearest and furthest ancestors."""
+    calls = preview_calls(page)
     for failure, task_indices in zip(page.failures, page.traced_indices, strict=True):
         failure.upstream_calls = [calls[index] for index in task_indices[1:] if index in calls]
         del failure.upstream_calls[MAX_REPORTED_CALL_COUNT // 2 : -MAX_REPORTED_CALL_COUNT // 2]

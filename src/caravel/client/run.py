@@ -12,6 +12,8 @@ from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import open_progress_display, render_run_html
 from caravel.client.rerun_reasons import FunctionReuse
 from caravel.client.router import REQUEST_TIMEOUT_S
+from caravel.client.run_analysis import RunAnalysis
+from caravel.client.time_report import TimeReport
 from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import (
     RunFailure,
@@ -121,6 +123,14 @@ class Run(Generic[T_co]):
     def explain_reuse(self) -> list[FunctionReuse]:
         """Return for each function how many tasks `reuse` took, and why the others execute."""
         return self._run_coroutine(self._async_run.explain_reuse())
+
+    def explain_time(self) -> TimeReport:
+        """Return how the run's time so far divides, and the least that it could be. Print it."""
+        return self._run_coroutine(self._async_run.explain_time())
+
+    def analyze_tasks(self) -> RunAnalysis:
+        """Return that report with the tasks and the critical path that it is computed from."""
+        return self._run_coroutine(self._async_run.analyze_tasks())
 
     def list_running_tasks(self, timeout: float | None = REQUEST_TIMEOUT_S) -> list[RunningTask]:
         """Return the executing tasks with their workers and times so far, longest first."""

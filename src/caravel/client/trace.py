@@ -25,6 +25,7 @@ def assign_lanes(tasks: Sequence[TaskInfo]) -> list[Execution]:
         (task.started_at, task.finished_at, task.index, task.worker)
         for task in tasks
         if task.started_at is not None and task.finished_at is not None and task.worker
+        if not task.is_reused  # A retry has the original's times.
     )
     lane_heaps: dict[str, list[tuple[float, int]]] = collections.defaultdict(list)
     executions = []
@@ -46,13 +47,14 @@ def build_trace(info: RunInfo, tasks: Sequence[TaskInfo], path: CriticalPath) ->
         end_us = round((finished_at - info.submitted_at) * 1e6)
         return {"ph": "X", "name": name, "ts": start_us, "dur": end_us - start_us}
 
+    names: dict[int | None, str] = {index: tasks[index].name for index in path.task_indices}
     process_ids = {"critical path": _CRITICAL_PATH_PROCESS_ID}
     events = [
         build_slice(segment.phase, segment.started_at, segment.started_at + segment.duration_s)
         | {
             "pid": _CRITICAL_PATH_PROCESS_ID,
             "tid": 0,
-            "args": {"task": tasks[segment.task_index].name, "task_index": segment.task_index},
+            "args": {"task": names.get(segment.task_index), "task_index": segment.task_index},
         }
         for segment in path.segments
     ]

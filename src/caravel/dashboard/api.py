@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -20,17 +21,26 @@ from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.dashboard.monitor import ClusterMonitor
 from caravel.dashboard.run_list import read_run_page
+from caravel.dashboard.task_calls import add_task_calls
 from caravel.dashboard.timeline import build_timeline
-from caravel.protocol.client_messages import LogPage, RunFailure
+from caravel.protocol.client_messages import ListRuns, LogPage, RunFailure, RunInfo, TaskLog
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import get_shard_index
 from caravel.protocol.run_data_messages import FollowLogs
 
 DISPLAYED_FAILURE_COUNT = 100
 DISPLAYED_RUNNING_TASK_COUNT = 20
+DISPLAYED_RETRY_COUNT = 10
 # Longer than an election, and short enough that a page soon reports an outage.
 STATUS_TIMEOUT_S = 2.0
 USAGE_TIMEOUT_S = 5.0
+
+# By the marker that a worker or the store leaves in a log that it shortens.
+_OMISSION_NOTICES = {
+    "\n[later output exceeds ": "The run reached its log limit, and later output was discarded.",
+    " bytes omitted]\n": "The middle of a long log was discarded.",
+    "[earlier output omitted]\n": "The start of a failed attempt's log was discarded.",
+}
 
 
 class DashboardApi:
@@ -54,13 +64,25 @@ class DashboardApi:
 
     async def get_run(self, request: Request) -> Response:
         run = await self._find_run(request)
+        router = self._client.router
         running_tasks = await run.list_running_tasks(STATUS_TIMEOUT_S)
         info = await run.get_info(STATUS_TIMEOUT_S)
+        rows = [
+            msgspec.structs.asdict(task) | {"worker": task.worker_name}
+            for task in running_tasks[:DISPLAYED_RUNNING_TASK_COUNT]
+        ]
+        await add_task_calls(router, run.id, rows, STATUS_TIMEOUT_S)
+        retries: list[RunInfo] = []
+        if info.failure is not None:  # A retry is on the shard of its original.
+            query = ListRuns(DISPLAYED_RETRY_COUNT, retry_of=run.id)
+            shard_index = get_shard_index(run.id)
+            retries = await router.call(shard_index, query, list[RunInfo], STATUS_TIMEOUT_S)
         return _build_json_response(
             {
                 "info": info,
-                "running_tasks": running_tasks[:DISPLAYED_RUNNING_TASK_COUNT],
+                "running_tasks": rows,
                 "running_task_count": len(running_tasks),
+                "retry_ids": [retry.id for retry in reversed(retries)],
                 "now": time.time(),
             }
         )
@@ -68,26 +90,27 @@ class DashboardApi:
     async def get_failures(self, request: Request) -> Response:
         run = await self._find_run(request)
         failures = await run.list_failures(DISPLAYED_FAILURE_COUNT)
-        return _build_json_response(
-            [_summarize_failure(run.id, item) for item in failures if item.task_index is not None]
-        )
+        items = [_summarize_failure(run.id, x) for x in failures if x.task_index is not None]
+        # A run from before 0.3.0 has a failure, and no count.
+        failed_count = max((await run.get_info()).failed_count, len(items))
+        return _build_json_response({"items": items, "failed_count": failed_count})
 
     async def get_timeline(self, request: Request) -> Response:
         run = await self._find_run(request)
-        info, tasks = await run.get_info(), await run.list_tasks()
-        running_tasks, worker_names = (
-            await run.list_running_tasks(),
-            self._monitor.get_worker_names(),
-        )
-        timeline = await asyncio.to_thread(build_timeline, info, tasks, running_tasks, worker_names)
+        timeline = await asyncio.to_thread(build_timeline, await run.analyze_tasks())
+        rows = timeline["slowest_tasks"] + timeline["retried_tasks"]
+        await add_task_calls(self._client.router, run.id, rows, REQUEST_TIMEOUT_S)
         return Response(msgspec.json.encode(timeline), media_type="application/json")
 
     async def get_logs(self, request: Request) -> Response:
         run_id = (await self._find_run(request)).id
+        if not re.fullmatch("[0-9]{1,9}", start := request.query_params.get("start", "0")):
+            raise InvalidArgumentError(f"{start=!r:.40} must be a count of logs")
         page: LogPage = await self._client.router.call(
-            get_shard_index(run_id), FollowLogs(run_id, 0), LogPage, REQUEST_TIMEOUT_S
+            get_shard_index(run_id), FollowLogs(run_id, int(start)), LogPage, REQUEST_TIMEOUT_S
         )
-        return _build_json_response(page.logs + page.running_logs)
+        logs, running_logs = (list(map(_describe_log, x)) for x in (page.logs, page.running_logs))
+        return _build_json_response({"logs": logs, "running_logs": running_logs})
 
     async def get_cluster(self, request: Request) -> Response:
         return _build_json_response(await self._monitor.get_report())
@@ -111,6 +134,11 @@ class DashboardApi:
 
     async def _find_run(self, request: Request) -> AsyncRun:
         return await self._client.get_run(request.path_params["run_id"], STATUS_TIMEOUT_S)
+
+
+def _describe_log(log: TaskLog) -> dict[str, Any]:
+    notices = [notice for marker, notice in _OMISSION_NOTICES.items() if marker in log.text]
+    return msgspec.structs.asdict(log) | {"omissions": notices}
 
 
 def _summarize_failure(run_id: str, item: RunFailure) -> dict[str, Any]:

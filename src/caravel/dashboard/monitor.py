@@ -49,9 +49,6 @@ class ClusterMonitor:
         await self._has_report.wait()
         return self._report
 
-    def get_worker_names(self) -> dict[str, str]:
-        return {worker.id: worker.name for worker in self._report.get("workers") or ()}
-
     async def sample_periodically(self) -> None:
         while True:
             self._report = await self._build_report()

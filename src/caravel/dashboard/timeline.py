@@ -1,41 +1,93 @@
-"""The data of a run's timeline and critical path."""
+"""The parts of a run's page that are computed from all its tasks."""
 
+import heapq
 from typing import Any
 
-from caravel.client.critical_path import find_critical_path, merge_running_tasks
+from caravel.client.critical_path import get_execution_time
+from caravel.client.formatting import convert_to_builtins
+from caravel.client.rerun_reasons import summarize_reuse
+from caravel.client.run_analysis import RunAnalysis
 from caravel.client.trace import assign_lanes
-from caravel.protocol.client_messages import RunInfo, RunningTask, TaskInfo
+from caravel.protocol.client_messages import TaskInfo
 from caravel.protocol.identifiers import get_worker_address
 
+SLOWEST_TASK_COUNT = 10
+RETRIED_TASK_COUNT = 20
+MAX_REUSED_RANGE_COUNT = 20
 
-def build_timeline(
-    info: RunInfo,
-    tasks: list[TaskInfo],
-    running_tasks: list[RunningTask],
-    worker_names: dict[str, str],
-) -> dict[str, Any]:
-    path = find_critical_path(info, tasks, running_tasks)
-    phase_durations_s = {str(phase): value for phase, value in path.phase_durations_s.items()}
-    if info.failure is not None and info.finished_at is not None:
-        # The store has no times of attempts that failed or were stopped.
-        phase_durations_s["uncommitted"] = max(
-            info.finished_at - info.submitted_at - path.duration_s, 0.0
+
+def build_timeline(analysis: RunAnalysis) -> dict[str, Any]:
+    info, tasks = analysis.info, analysis.tasks
+
+    def describe_task(task: TaskInfo) -> dict[str, Any]:
+        worker = task.worker and (
+            analysis.worker_names.get(task.worker) or get_worker_address(task.worker)
         )
+        return {"index": task.index, "name": task.name, "worker": worker}
+
+    committed_tasks = (task for task in tasks if task.digest and get_execution_time(task))
+    slowest_tasks = heapq.nlargest(
+        SLOWEST_TASK_COUNT, committed_tasks, key=lambda task: get_execution_time(task) or 0.0
+    )
+    retried_tasks = [task for task in tasks if task.last_error and not task.is_reused]
+    retried_tasks.sort(key=lambda task: task.digest is not None)
     return {
-        "critical_task_indices": path.task_indices,
-        "phase_durations_s": phase_durations_s,
+        "critical_task_indices": analysis.path.task_indices,
+        **convert_to_builtins(analysis.report),
+        "reuse": _build_reuse_rows(analysis) if info.reused_count or info.reuse_of else [],
+        "slowest_tasks": [
+            describe_task(task) | {"duration": get_execution_time(task)} for task in slowest_tasks
+        ],
+        "retried_task_count": len(retried_tasks),
+        "retried_tasks": [
+            describe_task(task)
+            | {"attempt": task.attempts, "last_error": task.last_error, "state": _get_state(task)}
+            for task in retried_tasks[:RETRIED_TASK_COUNT]
+        ],
         "executions": [
-            {
-                "index": task.index,
-                "name": task.name,
-                "worker": worker_names.get(worker) or get_worker_address(worker),
+            describe_task(task)
+            | {
                 "lane": lane_index,
                 "start": round(started_at - info.submitted_at, 6),
                 "end": round(finished_at - info.submitted_at, 6),
                 "is_running": task.commit_index is None,
             }
-            for worker, lane_index, started_at, finished_at, task in assign_lanes(
-                merge_running_tasks(tasks, running_tasks)
-            )
+            for _, lane_index, started_at, finished_at, task in assign_lanes(tasks)
         ],
     }
+
+
+def _get_state(task: TaskInfo) -> str:
+    if task.digest is not None:
+        return "completed"
+    return "failed" if task.started_at is None else "running"
+
+
+def _build_reuse_rows(analysis: RunAnalysis) -> list[dict[str, Any]]:
+    reused_tasks: dict[str, list[TaskInfo]] = {}
+    for task in analysis.tasks:
+        if task.is_reused:
+            reused_tasks.setdefault(task.name, []).append(task)
+    return [
+        {
+            "name": function.name,
+            "task_count": function.task_count,
+            "reused_count": function.reused_count,
+            "reused_indices": _format_ranges([task.index for task in tasks]),
+            "source_run_ids": sorted({task.reused_from for task in tasks if task.reused_from}),
+            "reasons": [f"{x.task_count}: {x.describe_difference()}" for x in function.reasons],
+        }
+        for function in summarize_reuse(analysis.info, analysis.tasks)
+        for tasks in [reused_tasks.get(function.name, [])]
+    ]
+
+
+def _format_ranges(indices: list[int]) -> str:
+    """Return ascending `indices` as in `#0-3, #7`."""
+    index_set = set(indices)
+    starts = [index for index in indices if index - 1 not in index_set]
+    ends = [index for index in indices if index + 1 not in index_set]
+    texts = [f"#{x}" if x == y else f"#{x}-{y}" for x, y in zip(starts, ends, strict=True)]
+    if len(texts) > MAX_REUSED_RANGE_COUNT:
+        texts[MAX_REUSED_RANGE_COUNT:] = ["..."]
+    return ", ".join(texts)

@@ -13,13 +13,14 @@ from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import (
     FollowLogs,
     ListFailures,
+    ListTaskCalls,
     ReadTasks,
     RunImports,
     WatchOutputs,
 )
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
-from caravel.protocol.usage_messages import ListUsage, RunUsage
+from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, RunUsage
 
 CLIENT_CHANNEL = "client"
 
@@ -55,6 +56,13 @@ class FailurePage(Record):
     failures: list[RunFailure] = []
     traced_indices: list[list[int]] = []  # For each failure: its task, then ancestors.
     calls: dict[int, tuple[str, bytes]] = {}  # By traced task: its name and encoded arguments.
+
+
+class CallPage(Record):
+    """The fields are as in `FailurePage`, for each requested task."""
+
+    traced_indices: list[list[int]] = []
+    calls: dict[int, tuple[str, bytes]] = {}
 
 
 class FunctionProgress(Record):
@@ -130,6 +138,7 @@ class RunInfo(Record):
     is_redacted: bool = False  # Another user's private run, with only the fields of a listing.
     reuse_of: RunId | None = None  # The run that `submit` got as `reuse`.
     rerun_reasons: list[RerunReason] = []
+    pool_slot_count: int = 0  # At the submission. It is 0 for a run from before 0.4.0.
 
     def __post_init__(self) -> None:
         # Also called on decoding: the history of 0.2.1 lacks the field.
@@ -144,6 +153,8 @@ class RunningTask(Record):
     worker_name: str
     started_at: float  # By the store's clock.
     elapsed_s: float
+    attempt: int = 1
+    last_error: str | None = None  # See `TaskInfo`.
 
 
 class TaskInfo(Record):
@@ -169,6 +180,9 @@ class TaskInfo(Record):
     result_index: int | None = None  # If the task returned a graph: the task with its value.
     is_reused: bool = False  # Its output is from an earlier run.
     reused_from: RunId | None = None  # That run, if known. It may have been deleted.
+    cpus: int = 1
+    is_stored: bool = False  # Its output was uploaded, as a large result or checkpoint.
+    last_error: str | None = None  # Of its last failed attempt, shortened.
 
 
 class TaskLog(Record):
@@ -303,6 +317,7 @@ class ListRuns(Message):
     submitted_before: float | None = None
     before_run_id: RunId = ""  # Runs with a lower ID also match at exactly `submitted_before`.
     search: str = ""  # A substring of the name or the user, or a prefix of the ID, in any case.
+    retry_of: RunId | None = None
 
 
 class ListTasks(Message):
@@ -416,6 +431,8 @@ RequestBody = (
     | PutUser
     | ListUsers
     | ListUsage
+    | CountHeldSlots
+    | ListTaskCalls
 )
 
 

@@ -67,6 +67,13 @@ class ReadTasks(Message):
     task_indices: list[int]
 
 
+class ListTaskCalls(Message):
+    """Returns `CallPage`. It is empty for a reader who may not read the run's code."""
+
+    run_id: RunId
+    task_indices: list[int]
+
+
 class ListFailures(Message):
     """Returns a `FailurePage` with a prefix of the run's failures `start` to `stop`, exclusive."""
 

@@ -138,3 +138,4 @@ class TaskFailure(Record):
     arguments_text: str = ""
     pickled_exception: bytes | None = None
     log_text: str = ""
+    duration_s: float = 0.0  # For which the attempt held its slots.

@@ -3,7 +3,10 @@
 import math
 from collections.abc import Iterable
 
+from caravel.protocol.identifiers import RunId
 from caravel.protocol.structs import Message, Record
+
+MAX_SAMPLE_TIME_COUNT = 16
 
 
 class RunUsage(Record):
@@ -12,6 +15,7 @@ class RunUsage(Record):
     wait_s: float = 0.0
     stored_size: int = 0
     started_at: float = 0.0  # Of its first execution.
+    ended_at: float = 0.0  # Of its last one.
 
 
 class UserUsage(Record):
@@ -33,6 +37,17 @@ class ListUsage(Message):
 
     since: float = -math.inf
     until: float = math.inf
+
+
+class CountHeldSlots(Message):
+    """Returns by user the mean number of the pool's slots that their runs held at `times`.
+
+    It is an estimate, which spreads the slot time of a run evenly over its executions.
+    """
+
+    pool: str
+    times: list[float]
+    excluded_run_id: RunId
 
 
 def merge_usage(rows: Iterable[UserUsage]) -> list[UserUsage]:

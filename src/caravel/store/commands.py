@@ -2,7 +2,7 @@
 
 import msgspec
 
-from caravel.protocol.client_messages import DeleteRun, PutUser, SetShardAddresses
+from caravel.protocol.client_messages import DeleteRun, PutUser, SetShardAddresses, TaskLog
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan
@@ -42,6 +42,9 @@ class AddRetry(Message):
 class CancelActiveRun(Message):
     run_id: RunId
     user: str
+    # What the attempts that the cancellation stops have written and used so far.
+    logs: list[TaskLog] = []
+    slot_s: float = 0.0
 
 
 ClientOperation = AddRun | AddRetry | CancelActiveRun | DeleteRun | SetShardAddresses | PutUser

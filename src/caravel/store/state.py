@@ -193,8 +193,8 @@ class ShardState:
                 return self.find_saved_run(header, key, fingerprint) or self._add_run(operation)
             case AddRetry(header=header, idempotency_key=key, graph_fingerprint=fingerprint):
                 return self.find_saved_run(header, key, fingerprint) or self._add_retry(operation)
-            case CancelActiveRun(run_id, user_name):
-                self.table.cancel_run(run_id, user_name)
+            case CancelActiveRun(run_id, user_name, logs, slot_s):
+                self.table.cancel_run(run_id, user_name, logs, slot_s)
             case DeleteRun(run_id):
                 return self._delete_run(run_id)
             case SetShardAddresses(shard_index, addresses):

@@ -1,7 +1,7 @@
 import { createLineChart } from "./charts.js";
 import {
   createBadge, createCard, createCountFooter, createElement, createMetrics, createTable,
-  formatCount, formatDuration, formatFraction, formatTime, sumField,
+  formatCount, formatDuration, formatFraction, formatTime, setTitle, sumField,
 } from "./elements.js";
 import { createPoller } from "./requests.js";
 import { updateChildren } from "./updates.js";
@@ -18,6 +18,7 @@ const POOL_HEADERS = ["Pool", "Workers", "Busy slots", "Queued tasks"];
 const EVENT_HEADERS = ["Time", "Node", "Event", "Detail"];
 
 export function createClusterPage() {
+  setTitle("Cluster");
   const poller = createPoller(refreshReport);
   const notice = createElement("p", { className: "notice failed", id: "cluster-error" });
   const metrics = createElement("div", { className: "metrics" });

@@ -1,6 +1,8 @@
 // DOM construction and formatting. Strings become text nodes, so users' text is never markup.
 
 const MAX_NARROW_COLUMN_COUNT = 4;
+// The control sequences (CSI) and operating system commands (OSC) of ECMA-48, and short escapes.
+const ESCAPE_PATTERN = /\x1b(?:\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b\n]*(?:\x07|\x1b\\)|[ -/]*[0-~]?)/g;
 
 export function createElement(tagName, { dataset, ...properties } = {}, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -52,7 +54,7 @@ export function createSwatch(color, label) {
 }
 
 export function createCountFooter(rowCount, totalCount, noun) {
-  const text = totalCount ? `${rowCount} of ${formatCount(totalCount)} ${noun}` : "";
+  const text = totalCount ? `${formatCount(rowCount)} of ${formatCount(totalCount)} ${noun}` : "";
   return createElement("p", { className: "muted" }, text);
 }
 
@@ -62,6 +64,14 @@ export function sumField(items, fieldName) {
 
 export function getRunStatus(run) {
   return run.is_cancelled ? "cancelled" : run.status;
+}
+
+export function setTitle(...parts) {
+  document.title = [...parts.filter(Boolean), "Caravel"].join(" · ");
+}
+
+export function removeEscapes(text) {
+  return text.replaceAll(ESCAPE_PATTERN, "");
 }
 
 export function formatCount(count) {

@@ -1,34 +1,40 @@
 import { createTimeline } from "./charts.js";
 import {
-  createBadge, createBar, createCard, createElement, createMetrics, createRunLink, createSwatch,
-  createTable, formatCount, formatDuration, formatFraction, formatRunDuration, formatTime,
-  getRunStatus,
+  createBadge, createBar, createCard, createCountFooter, createElement, createMetrics, createRunLink,
+  createSwatch, createTable, formatCount, formatDuration, formatFraction, formatRunDuration, formatTime,
+  getRunStatus, removeEscapes, setTitle,
 } from "./elements.js";
 import { createLogView } from "./log_view.js";
 import { createPoller } from "./requests.js";
 import { createCommand, createRunActions } from "./run_actions.js";
+import { createReuseTable, createTaskTable } from "./task_tables.js";
 import { updateChildren } from "./updates.js";
 
 // No red, which marks the critical path.
 const FUNCTION_COLORS = ["#5b93ee", "#3fb8a0", "#e8b04b", "#9b7fe6", "#7fb857", "#4fb6d8", "#8d99ae"];
-const SLOWEST_TASK_COUNT = 10;
+const PATH_FUNCTION_COUNT = 5;
 
 export function createRunPage(runId) {
+  setTitle(runId);
   const path = `runs/${encodeURIComponent(runId)}`;
   const heading = createElement("div", { className: "row", id: "run-heading" });
   const metrics = createElement("div", { className: "metrics" });
   const stallNotice = createElement("p", { className: "notice pending" });
   const cancelNotice = createElement("p", { className: "notice cancelled" });
-  const [failures, functions, phases, runningTasks, slowestTasks] =
-    ["failures", "functions", "phases", "running-tasks", "slowest-tasks"]
+  const [findings, failures, functions, phases, reuse, runningTasks, retriedTasks, slowestTasks] =
+    ["findings", "failures", "functions", "phases", "reuse", "running-tasks", "retried-tasks", "slowest-tasks"]
       .map((id) => createElement("div", { id }));
   const failureCard = createCard("Failures", failures);
   const runningCard = createCard("Running tasks, longest first", runningTasks);
+  const retriedCard = createCard("Tasks with a failed attempt", retriedTasks);
+  const reuseCard = createCard("Reuse", reuse);
+  retriedCard.hidden = reuseCard.hidden = true;
   const actions = createRunActions(path);
   const timeline = createTimeline();
   const logView = createLogView();
   const content = createElement("div", { className: "stack", hidden: true },
-    heading, ...actions.elements, stallNotice, cancelNotice, metrics, runningCard, failureCard,
+    heading, ...actions.elements, stallNotice, cancelNotice, metrics,
+    createCard("Where the time went", findings), runningCard, failureCard, retriedCard, reuseCard,
     createElement("div", { className: "columns" },
       createCard("Progress per function", functions), createCard("Critical path", phases)),
     createCard("Timeline", ...timeline.elements), createCard("Slowest tasks", slowestTasks),
@@ -36,21 +42,29 @@ export function createRunPage(runId) {
   let isFinal = false;
 
   // The details of a large run take longer, and must not delay its status.
-  const detailPollers = Object.entries({ failures: showFailures, timeline: showTimeline, logs: logView.update })
-    .map(([name, showDetail]) => createPoller(async (fetchJson) => {
+  const detailPollers = [
+    createDetailPoller("failures", showFailures),
+    createDetailPoller("timeline", showTimeline),
+    createDetailPoller("logs", logView.update, logView.getRequestParameters),
+  ];
+
+  function createDetailPoller(name, showDetail, getRequestParameters) {
+    return createPoller(async (fetchJson) => {
       const wasFinal = isFinal; // Only a request after the final status gives complete data.
-      showDetail(await fetchJson(`${path}/${name}`));
+      showDetail(await fetchJson(`${path}/${name}`, getRequestParameters?.()));
       return wasFinal;
-    }));
+    });
+  }
 
   async function refreshStatus(fetchJson) {
-    const { info, now, running_tasks, running_task_count } = await fetchJson(path);
+    const { info, now, running_tasks, running_task_count, retry_ids } = await fetchJson(path);
     const colors = new Map(info.functions.map(({ name }, index) =>
       [name, FUNCTION_COLORS[index % FUNCTION_COLORS.length]]));
     isFinal = runningCard.hidden = info.finished_at !== null;
     failureCard.hidden = info.failed_count === 0 && getRunStatus(info) !== "failed";
     content.hidden = false;
-    updateChildren(heading, ...createHeading(info));
+    setTitle(info.name, getRunStatus(info), info.id);
+    updateChildren(heading, ...createHeading(info, retry_ids));
     actions.update(info);
     updateChildren(stallNotice, info.stall_reason ?? "");
     updateChildren(cancelNotice, info.is_cancelled ? `The run was ${info.failure.failure.message}.` : "");
@@ -65,23 +79,31 @@ export function createRunPage(runId) {
       ...(!isFinal && { "Running tasks": formatCount(running_task_count) }),
     }));
     updateChildren(functions, createFunctionTable(info.functions, colors));
-    updateChildren(runningTasks, createTaskTable("Time so far", "No task is executing.",
-      running_tasks.map((task) => ({ ...task, worker: task.worker_name, duration: task.elapsed_s }))));
+    updateChildren(runningTasks, createTaskTable(running_tasks, ["Worker", "Time so far", "Attempt"],
+      logView.createLogLink, "No task is executing."));
     timeline.setColors(colors);
-    return isFinal;
+    return info.status === "completed"; // A failed run can still get a retry.
   }
 
   function showTimeline(data) {
     timeline.update(data);
-    updateChildren(phases, createPhaseTable(data.phase_durations_s));
-    const tasks = data.executions.filter((task) => !task.is_running)
-      .map(({ name, index, worker, start, end }) => ({ name, index, worker, duration: end - start }))
-      .sort((left, right) => right.duration - left.duration).slice(0, SLOWEST_TASK_COUNT);
-    updateChildren(slowestTasks, createTaskTable("Duration", "No execution has committed.", tasks));
+    updateChildren(findings, ...data.findings.map((text) => createElement("p", {}, text)));
+    updateChildren(phases, createPhaseTable(data));
+    updateChildren(slowestTasks, createTaskTable(data.slowest_tasks, ["Worker", "Duration"],
+      logView.createLogLink, "No execution has committed."));
+    retriedCard.hidden = data.retried_task_count === 0;
+    updateChildren(retriedTasks,
+      createTaskTable(data.retried_tasks, ["Attempt", "Last attempt", "Last error"], logView.createLogLink),
+      createCountFooter(data.retried_tasks.length, data.retried_task_count, "tasks"));
+    reuseCard.hidden = data.reuse.length === 0;
+    updateChildren(reuse, createReuseTable(data.reuse));
   }
 
-  function showFailures(items) {
-    updateChildren(failures, ...items.map(createFailure), createCommand(`caravel failures ${runId}`));
+  function showFailures({ items, failed_count }) {
+    updateChildren(failures,
+      createElement("div", { className: "row" },
+        createCountFooter(items.length, failed_count, "failures"), createCommand(`caravel failures ${runId}`)),
+      ...items.map(createFailure));
   }
 
   function createFailure(failure, position) {
@@ -92,29 +114,23 @@ export function createRunPage(runId) {
       createElement("div", { className: "row" },
         createElement("strong", {}, `${name} #${index}`), logView.createLogLink(failure)),
       createElement("pre", { className: "notice failed" },
-        [error, `Call: ${name}(${arguments_text})`, ...calls].join("\n")),
+        removeEscapes([error, `Call: ${name}(${arguments_text})`, ...calls].join("\n"))),
       createElement("details", { open: position === 0 },
-        createElement("summary", {}, "Traceback and replay"), createElement("pre", {}, description),
+        createElement("summary", {}, "Traceback and replay"), createElement("pre", {}, removeEscapes(description)),
         createCommand(`caravel replay ${runId} ${index}`)));
-  }
-
-  function createTaskTable(durationHeader, emptyText, tasks) {
-    const rows = tasks.map((task) =>
-      [`${task.name} #${task.index}`, task.worker, formatDuration(task.duration), logView.createLogLink(task)]);
-    const keys = tasks.map((task) => task.index);
-    return createTable(["Task", "Worker", durationHeader, ""], rows, { emptyText, keys });
   }
 
   return { elements: [content], pollers: [createPoller(refreshStatus), ...detailPollers] };
 }
 
-function createHeading(info) {
+function createHeading(info, retryIds) {
   return [
     createElement("h1", {}, info.name || "(unnamed)"),
     createBadge(getRunStatus(info)),
     createElement("code", { className: "muted" }, info.id),
     info.is_shared ? createElement("span", { className: "tag" }, "shared") : "",
     info.retry_of ? createRunLink(info.retry_of, `Retry of ${info.retry_of}`) : "",
+    ...retryIds.map((id) => createRunLink(id, `Retried as ${id}`)),
   ];
 }
 
@@ -127,9 +143,11 @@ function createFunctionTable(functions, colors) {
   return createTable(["Function", "Progress", "Tasks"], rows, { emptyText: "The run has no tasks." });
 }
 
-function createPhaseTable(durations) {
-  const total = Object.values(durations).reduce((sum, duration) => sum + duration, 0);
-  const rows = Object.entries(durations).map(([phase, duration]) =>
-    [phase, createBar(duration, total), formatDuration(duration)]);
+function createPhaseTable({ duration_s, phase_durations_s, function_durations_s }) {
+  const createRow = (label, duration) => [label, createBar(duration, duration_s), formatDuration(duration)];
+  const functionRows = Object.entries(function_durations_s).slice(0, PATH_FUNCTION_COUNT)
+    .map(([name, duration]) => createRow(createElement("span", { className: "muted indented" }, name), duration));
+  const rows = Object.entries(phase_durations_s)
+    .flatMap(([phase, duration]) => [createRow(phase, duration), ...(phase === "execute" ? functionRows : [])]);
   return createTable(["Phase", "Share", "Time"], rows);
 }

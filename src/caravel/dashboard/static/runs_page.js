@@ -1,6 +1,6 @@
 import {
   createBadge, createBar, createElement, createRunLink, createTable,
-  formatFraction, formatRunDuration, formatTime, getRunStatus,
+  formatFraction, formatRunDuration, formatTime, getRunStatus, setTitle,
 } from "./elements.js";
 import { createPoller } from "./requests.js";
 import { updateChildren } from "./updates.js";
@@ -22,6 +22,7 @@ export function createRunsPage() {
   const pageLinks = createElement("div", { className: "row" });
   const title = createElement("h1", {}, "Runs");
   const heading = createElement("div", { className: "row" }, title, searchInput, statusSelect);
+  setTitle("Runs");
 
   function applyFilters() {
     setParameters({ status: statusSelect.value, cursor: "" });
@@ -31,6 +32,7 @@ export function createRunsPage() {
 
   async function refreshList(fetchJson) {
     const parameters = getParameters();
+    setTitle(parameters.search, parameters.status, "Runs");
     const { runs, now, next_cursor, unavailable_shards: shards } = await fetchJson("runs", parameters);
     notice.textContent = shards.length
       ? `The runs of these unavailable shards are not listed: ${shards.join(", ")}` : "";

@@ -1,6 +1,6 @@
 import {
   createBar, createCountFooter, createElement, createMetrics, createTable,
-  formatCount, formatDuration, formatSize, sumField,
+  formatCount, formatDuration, formatSize, setTitle, sumField,
 } from "./elements.js";
 import { createPoller } from "./requests.js";
 import { updateChildren } from "./updates.js";
@@ -19,6 +19,7 @@ const PERIODS = new Map([
 const HEADERS = ["User", "Share of slot time", "Slot time", "Wait", "Runs", "Tasks", "Stored"];
 
 export function createUsagePage() {
+  setTitle("Usage");
   let users = [];
   const poller = createPoller(refreshUsage, REFRESH_INTERVAL_MS);
   const userFilter = createSearchInput("Filter users", "user", showUsers);

@@ -2,7 +2,8 @@
 import { createElement } from "./elements.js";
 
 function parseLocation() {
-  return new URL(location.hash.slice(1) || "/runs", location.origin);
+  // As a relative URL, a fragment that starts with two slashes would name a host.
+  return new URL(`${location.origin}/${location.hash.replace(/^#\/*/, "") || "runs"}`);
 }
 
 export function getPathSegments() {

@@ -310,6 +310,7 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
     parameters: dict[str, Any] = {
         "user": query.user,
         "status": query.status,
+        "retry_of": query.retry_of,
         "before": float("inf") if query.submitted_before is None else query.submitted_before,
         "before_run_id": query.before_run_id,
         "limit": limit,
@@ -331,6 +332,9 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
         ).fetchone()
         if excess_match is None:
             index_suffix = "name"
+    if query.retry_of is not None:
+        conditions.append("retry_of = :retry_of")
+        index_suffix = "retry_of"
     index_name, filter_condition = f"runs_by_{index_suffix}", " AND ".join(conditions)
     scans = [(index_name, "1")]
     if query.search:

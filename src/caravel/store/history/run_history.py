@@ -20,9 +20,9 @@ from caravel.file_system import sync_path
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
 from caravel.protocol.errors import ClusterUnavailableError, CorruptStateError
 from caravel.protocol.identifiers import BlobId, RunId
-from caravel.protocol.usage_messages import ListUsage, UserUsage
+from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, UserUsage
 from caravel.raft.background import abort_process
-from caravel.store.history import database
+from caravel.store.history import database, usage_tables
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
 from caravel.store.history.search import matches_search
 from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error
@@ -43,6 +43,7 @@ def matches_query(info: RunInfo, query: ListRuns) -> bool:
     return (
         query.user in (None, info.user)
         and query.status in (None, info.status)
+        and query.retry_of in (None, info.retry_of)
         and (info.name or "").startswith(query.name_prefix or "")
         and (not query.search or matches_search(info, query.search))
         and (
@@ -239,6 +240,12 @@ class RunHistory:
                 "try again later"
             )
         return await self._query_usage(database.read_usage, query, user, run_ids)
+
+    async def sum_held_slots(
+        self, query: CountHeldSlots, excluded_ids: list[RunId]
+    ) -> dict[str, float]:
+        await self.sync()
+        return await self._query_usage(usage_tables.sum_held_slots, query, excluded_ids)
 
     async def _query_usage(self, read: Callable[..., T], *arguments: Any) -> T:
         with self._abort_on_corruption():

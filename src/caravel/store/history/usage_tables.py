@@ -4,13 +4,14 @@
 ranges of buckets. See journal/usage-and-time-reports.md.
 """
 
+import json
 import math
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 
 from caravel.protocol.client_messages import RunInfo
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.usage_messages import RunUsage, UserUsage
+from caravel.protocol.usage_messages import CountHeldSlots, RunUsage, UserUsage
 from caravel.store.sqlite_checks import execute_with_rows
 
 # A bucket spans 2**level microseconds: 1 us, 4.5 min, 36 min, 4.8 h, 38 h, 13 d and 102 d.
@@ -66,6 +67,22 @@ def read_usage(
         WHERE level = column1 AND bucket >= column2 AND bucket < column3 AND user = ifnull(?, user)
         GROUP BY user"""
     return [UserUsage(*row) for row in connection.execute(statement, (user,))]
+
+
+def sum_held_slots(
+    connection: sqlite3.Connection, query: CountHeldSlots, excluded_ids: Sequence[RunId]
+) -> dict[str, float]:
+    """Return each user's slot count, added over `query.times`."""
+    # A run that was active at a time finished within its span, which bounds each range scan.
+    statement = """
+        SELECT user, total(slot_count)
+        FROM json_each(?1) AS time CROSS JOIN json_each(?2) AS exponent CROSS JOIN slot_loads
+        WHERE span_exponent = exponent.value AND finished_at > time.value
+        AND finished_at < time.value + (1 << exponent.value) AND started_at <= time.value
+        AND pool = ?3 AND run_id NOT IN (SELECT value FROM json_each(?4)) GROUP BY user"""
+    times = json.dumps(list(filter(math.isfinite, query.times)))
+    parameters = times, str(list(range(32))), query.pool, json.dumps(excluded_ids)
+    return dict(connection.execute(statement, parameters))
 
 
 def _split_period(start: int, stop: int, levels: Sequence[int]) -> Iterator[tuple[int, int, int]]:

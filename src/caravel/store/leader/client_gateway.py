@@ -11,11 +11,16 @@ import msgspec
 from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import WorkerId, get_worker_address
-from caravel.protocol.run_data_messages import FollowLogs, ListFailures, ReadTasks, WatchOutputs
-from caravel.protocol.usage_messages import ListUsage
+from caravel.protocol.run_data_messages import (
+    FollowLogs,
+    ListFailures,
+    ListTaskCalls,
+    ReadTasks,
+    WatchOutputs,
+)
+from caravel.protocol.usage_messages import CountHeldSlots, ListUsage
 from caravel.protocol.worker_messages import DrainRequest
 from caravel.raft.node import RaftNode
-from caravel.store.commands import CancelActiveRun
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.permissions import may_read_code, require_admin, require_owner
 from caravel.store.leader.run_queries import RunQueries
@@ -24,7 +29,7 @@ from caravel.store.leader.usage_queries import UsageQueries
 from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.read_tokens import add_read_tokens, create_read_token
 from caravel.store.runs.reports import list_logs, list_tasks
-from caravel.store.runs.task_reports import list_failures, read_task_definitions
+from caravel.store.runs.task_reports import list_failures, list_task_calls, read_task_definitions
 from caravel.store.state import ShardState
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import Connection
@@ -59,7 +64,7 @@ class ClientGateway:
         submissions: RunSubmissions,
     ) -> None:
         self.queries = RunQueries(state, raft, workers.registry)
-        self._usage = UsageQueries(state, raft)
+        self._usage = UsageQueries(state, raft, workers.registry, workers.running_tasks)
         self._state = state
         self._raft = raft
         self._batcher = batcher
@@ -125,6 +130,8 @@ class ClientGateway:
                 return await self.queries.list_runs(principal, body)
             case ListUsage():
                 return await self._usage.list_usage(principal, body)
+            case CountHeldSlots():
+                return await self._usage.count_held_slots(body)
             case messages.ListTasks(run_id, start, stop):
                 return list_tasks(await self.queries.read_record(principal, run_id), start, stop)
             case messages.ListRunningTasks(run_id):
@@ -139,6 +146,10 @@ class ClientGateway:
                 return await self.queries.watch_outputs(principal, body)
             case ListFailures(run_id, start, stop):
                 return list_failures(*await self.queries.read_graph(principal, run_id), start, stop)
+            case ListTaskCalls(run_id, task_indices):
+                record, graph = await self.queries.read_graph(principal, run_id)
+                has_code = may_read_code(principal, record.header.user)
+                return list_task_calls(record, graph, task_indices if has_code else [])
             case ReadTasks(run_id, task_indices):
                 record, graph = await self.queries.read_graph(principal, run_id)
                 has_code = may_read_code(principal, record.header.user)
@@ -153,7 +164,9 @@ class ClientGateway:
                 if (submission := self._submission_tasks.get(run_id)) is not None:
                     await asyncio.wait([submission])
                 await self._check_owner(principal, run_id, "cancel")
-                await self._batcher.execute_operation(CancelActiveRun(run_id, principal.name))
+                if run := self._state.table.runs.get(run_id):
+                    operation = await self._running_tasks.build_cancellation(run, principal.name)
+                    await self._batcher.execute_operation(operation)
             case messages.DeleteRun():
                 await self._delete_run(principal, body)
             case messages.ListWorkers():

@@ -130,7 +130,10 @@ class RunQueries:
         if not 0 <= query.limit <= MAX_LISTED_RUN_COUNT:
             raise InvalidArgumentError(f"limit={query.limit} is not in 0..{MAX_LISTED_RUN_COUNT}")
         await self._raft.confirm_read()
-        active_infos = (build_run_info(run.record) for run in self._state.table.runs.values())
+        records = (run.record for run in self._state.table.runs.values())
+        active_infos = (
+            build_run_info(x) for x in records if query.retry_of in (None, x.header.retry_of)
+        )
         infos = {info.id: info for info in active_infos if matches_query(info, query)}
         # A run that finishes meanwhile may be in both, and its final status wins.
         infos.update((info.id, info) for info in await self._state.history.list_runs(query))

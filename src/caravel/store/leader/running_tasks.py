@@ -3,12 +3,19 @@
 import asyncio
 import itertools
 import time
+from collections.abc import Container
 
 from caravel.protocol.client_messages import RunningTask, TaskLog
+from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.limits import MAX_RUN_LOG_SIZE
 from caravel.protocol.run_data_limits import MAX_RUNNING_LOGS_SIZE, RUNNING_LOGS_TIMEOUT_S
 from caravel.protocol.worker_messages import ReadRunningTasks, Register, RunningTasks
+from caravel.store.commands import CancelActiveRun
 from caravel.store.leader.sessions import WorkerRegistry
+from caravel.store.runs.record import FaultCounts
 from caravel.store.runs.run import ActiveRun
+
+_Reply = tuple[Register, RunningTasks, float]  # With the Unix time of the request.
 
 
 class RunningTaskReader:
@@ -17,43 +24,34 @@ class RunningTaskReader:
         self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[RunningTasks]] = {}
 
-    async def list_tasks(self, run: ActiveRun) -> list[RunningTask]:
-        now = time.time()
-        tasks = [
-            RunningTask(
-                task_index,
-                run.get_template(task_index).name,
-                worker.worker_id,
-                worker.name,
-                now - elapsed_s,
-                elapsed_s,
-            )
-            for worker, reply in await self._query_owners(run, includes_logs=False)
-            for task_index, epoch, elapsed_s in reply.elapsed_times
-            if _is_current_attempt(run, task_index, epoch)
-        ]
-        return sorted(tasks, key=lambda task: task.started_at)
+    async def list_tasks(
+        self, run: ActiveRun, worker_ids: Container[WorkerId] | None = None
+    ) -> list[RunningTask]:
+        return _list_tasks(run, await self._query_owners(run, False, worker_ids))
 
     async def read_logs(self, run: ActiveRun) -> list[TaskLog]:
-        replies = await self._query_owners(run, includes_logs=True)
-        logs, total_size = [], 0
-        for task_index, epoch, text in sorted(item for _, reply in replies for item in reply.logs):
-            total_size += len(text.encode())
-            # The record has the log of an attempt that has ended meanwhile.
-            if _is_current_attempt(run, task_index, epoch) and total_size <= MAX_RUNNING_LOGS_SIZE:
-                logs.append(TaskLog(task_index, run.get_template(task_index).name, text))
-        return logs
+        return _list_logs(run, await self._query_owners(run, True), MAX_RUNNING_LOGS_SIZE)
+
+    async def build_cancellation(self, run: ActiveRun, user: str) -> CancelActiveRun:
+        """The workers discard what they know of an attempt once its run has ended."""
+        replies = await self._query_owners(run, True)
+        slot_s = sum(
+            task.elapsed_s * run.get_template(task.index).cpu_count
+            for task in _list_tasks(run, replies)
+        )
+        return CancelActiveRun(run.run_id, user, _list_logs(run, replies, MAX_RUN_LOG_SIZE), slot_s)
 
     def handle_reply(self, reply: RunningTasks) -> None:
         if future := self._replies.pop(reply.request_id, None):
             future.set_result(reply)
 
     async def _query_owners(
-        self, run: ActiveRun, includes_logs: bool
-    ) -> list[tuple[Register, RunningTasks]]:
-        replies, workers = {}, {}
+        self, run: ActiveRun, includes_logs: bool, worker_ids: Container[WorkerId] | None = None
+    ) -> list[_Reply]:
+        replies, workers, request_time = {}, {}, time.time()
         for owner in {assignment.owner for assignment in run.record.assignments.values()}:
-            if session := self._registry.sessions.get(owner or ""):
+            is_selected = worker_ids is None or owner in worker_ids
+            if is_selected and (session := self._registry.sessions.get(owner or "")):
                 replies[request_id := next(self._request_ids)] = asyncio.Future[RunningTasks]()
                 workers[replies[request_id]] = session.registration
                 session.connection.send(ReadRunningTasks(request_id, run.run_id, includes_logs))
@@ -65,7 +63,37 @@ class RunningTaskReader:
         finally:
             for request_id in replies:
                 self._replies.pop(request_id, None)
-        return [(workers[reply], reply.result()) for reply in done]
+        return [(workers[reply], reply.result(), request_time) for reply in done]
+
+
+def _list_tasks(run: ActiveRun, replies: list[_Reply]) -> list[RunningTask]:
+    tasks, no_faults = [], FaultCounts()
+    for worker, reply, request_time in replies:
+        for task_index, epoch, elapsed_s in reply.elapsed_times:
+            if _is_current_attempt(run, task_index, epoch):
+                faults = run.record.fault_counts.get(task_index, no_faults)
+                task = RunningTask(
+                    task_index,
+                    run.get_template(task_index).name,
+                    worker.worker_id,
+                    worker.name,
+                    request_time - elapsed_s,
+                    elapsed_s,
+                    faults.failure_count + faults.crash_count + 1,
+                    faults.last_error,
+                )
+                tasks.append(task)
+    return sorted(tasks, key=lambda task: task.started_at)
+
+
+def _list_logs(run: ActiveRun, replies: list[_Reply], max_size: int) -> list[TaskLog]:
+    logs, total_size = [], 0
+    for task_index, epoch, text in sorted(item for _, reply, _ in replies for item in reply.logs):
+        total_size += len(text.encode())
+        # The record has the log of an attempt that has ended meanwhile.
+        if _is_current_attempt(run, task_index, epoch) and total_size <= max_size:
+            logs.append(TaskLog(task_index, run.get_template(task_index).name, text))
+    return logs
 
 
 def _is_current_attempt(run: ActiveRun, task_index: int, epoch: int) -> bool:

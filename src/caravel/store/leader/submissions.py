@@ -174,6 +174,7 @@ class RunSubmissions:
         prepare_operation: Callable[[], Awaitable[AddRun | AddRetry]],
     ) -> RunId:
         self._check_header(header, key)
+        header.pool_slot_count = self._registry.find_group(header.pool, plan).slot_count
         if len(fingerprint) > MAX_FINGERPRINT_SIZE:
             raise InvalidArgumentError(
                 f"graph_fingerprint has size={len(fingerprint)}, over {MAX_FINGERPRINT_SIZE}"

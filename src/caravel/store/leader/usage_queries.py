@@ -1,21 +1,47 @@
 """Adds the unfinished runs of a shard to the usage in its history."""
 
 import asyncio
+import math
+import random
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 
-from caravel.protocol.usage_messages import ListUsage, RunUsage, UserUsage, merge_usage
+from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.usage_messages import (
+    MAX_SAMPLE_TIME_COUNT,
+    CountHeldSlots,
+    ListUsage,
+    RunUsage,
+    UserUsage,
+    merge_usage,
+)
 from caravel.raft.node import RaftNode
+from caravel.store.leader.running_tasks import RunningTaskReader
+from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
+from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.usage import compute_run_usage
 from caravel.store.state import ShardState
 from caravel.transport.credentials import Principal
 
 COMPUTE_SLICE_S = 0.001
+SAMPLED_WORKER_COUNT = 16
+
+# A user held a number of slots from one Unix time to another.
+_Load = tuple[str, float, float, float]
 
 
 class UsageQueries:
-    def __init__(self, state: ShardState, raft: RaftNode) -> None:
+    def __init__(
+        self,
+        state: ShardState,
+        raft: RaftNode,
+        registry: WorkerRegistry,
+        running_tasks: RunningTaskReader,
+    ) -> None:
+        self._registry = registry
+        self._running_tasks = running_tasks
         self._state = state
         self._raft = raft
 
@@ -35,6 +61,48 @@ class UsageQueries:
             totals = usage.task_count, usage.slot_s, usage.wait_s, usage.stored_size
             rows.append(UserUsage(record.header.user, 1, *totals))
         return merge_usage(rows)
+
+    async def count_held_slots(self, query: CountHeldSlots) -> dict[str, float]:
+        if (time_count := len(query.times)) > MAX_SAMPLE_TIME_COUNT:
+            raise InvalidArgumentError(f"{time_count=} exceeds {MAX_SAMPLE_TIME_COUNT}")
+        runs = [
+            run
+            for run in self._state.table.runs.values()
+            if run.record.header.pool == query.pool
+            and run.run_id != query.excluded_run_id
+            and run.record.submitted_at < max(query.times, default=0.0)
+        ]
+        loads = await self._list_running_loads(query.pool, runs)
+        async for record, usage in _compute_usages(run.record for run in runs):
+            if (span_s := usage.ended_at - usage.started_at) > 0:
+                user, slot_count = record.header.user, usage.slot_s / span_s
+                loads.append((user, slot_count, usage.started_at, usage.ended_at))
+        excluded_ids = [query.excluded_run_id, *(run.run_id for run in runs)]
+        totals = defaultdict(float, await self._state.history.sum_held_slots(query, excluded_ids))
+        for user, slot_count, start_time, end_time in loads:
+            totals[user] += slot_count * sum(start_time <= x < end_time for x in query.times)
+        return {user: total / time_count for user, total in totals.items() if total}
+
+    async def _list_running_loads(self, pool: str, runs: list[ActiveRun]) -> list[_Load]:
+        """Ask a sample of the pool's workers, so that the cost does not grow with the pool."""
+        groups = self._registry.groups[pool].values() if pool in self._registry.groups else ()
+        sessions = [session for group in groups for session in group.sessions]
+        sample = random.sample(sessions, min(len(sessions), SAMPLED_WORKER_COUNT))
+        worker_ids = {session.registration.worker_id for session in sample}
+        runs = [run for run in runs if any(map(run.ownership.is_owner, worker_ids))]
+        run_tasks = await asyncio.gather(
+            *(self._running_tasks.list_tasks(run, worker_ids) for run in runs)
+        )
+        return [
+            (
+                run.record.header.user,
+                run.get_template(task.index).cpu_count * len(sessions) / len(sample),
+                task.started_at,
+                math.inf,
+            )
+            for run, tasks in zip(runs, run_tasks, strict=True)
+            for task in tasks
+        ]
 
 
 async def _compute_usages(

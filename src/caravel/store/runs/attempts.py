@@ -15,6 +15,10 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
     if failure.log_text:
         run.append_log(task_index, failure.log_text)
     faults = run.get_fault_counts(task_index)
+    record.uncommitted_slot_s += failure.duration_s * run.get_template(task_index).cpu_count
+    if failure.kind != "declined":
+        error_text = f"{failure.type_name}: {failure.message}"
+        faults.last_error = error_text[: run.context.rules.min_failure_text_length]
     retries = run.get_template(task_index).retries
     max_crash_count = max(run.context.rules.max_crash_count, retries + 1)
     # The counts are totals, and each restore has as many attempts as the first execution.

@@ -28,6 +28,7 @@ class RunHeader(Record):
     retry_of: RunId | None = None
     reuse_of: RunId | None = None
     rerun_reasons: list[RerunReason] = []
+    pool_slot_count: int = 0
 
 
 class Assignment(Record):
@@ -73,6 +74,7 @@ class FaultCounts(Record):
     tried_reader_ids: list[WorkerId] = []  # They became the holder because they may have a copy.
     lost_holder: WorkerId | None = None  # While one of those readers takes its place.
     exit_epochs: list[int] = []  # Of the executions whose owner's exit waived `takeover_delay_s`.
+    last_error: str | None = None
 
 
 class Decline(Record):

@@ -46,6 +46,7 @@ def build_run_info(
         retry_of=header.retry_of,
         reuse_of=header.reuse_of,
         rerun_reasons=header.rerun_reasons,
+        pool_slot_count=header.pool_slot_count,
     )
 
 
@@ -136,6 +137,8 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
             input_commits = filter(None, map(record.commits.__getitem__, inputs))
             commit_times = (input_commit.committed_at for input_commit in input_commits)
             ready_at = max(commit_times, default=record.submitted_at)
+            if index not in record.reused_indices:  # A retry has the original's commit times.
+                ready_at = max(ready_at, record.submitted_at)
         tasks.append(
             TaskInfo(
                 index=index,
@@ -158,6 +161,9 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 result_index=None if result_index == index else result_index,
                 is_reused=index in record.reused_indices,
                 reused_from=_find_source_run(record, graph, index),
+                cpus=graph.get_template(index).cpu_count,
+                is_stored=output is not None and output.is_stored,
+                last_error=faults.last_error,
             )
         )
     return tasks

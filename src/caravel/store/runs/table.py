@@ -1,8 +1,9 @@
 """All unfinished runs of a shard: the entry point of the run state machine."""
 
 import logging
+from collections.abc import Iterable
 
-from caravel.protocol.client_messages import RunFailure, RunStatus
+from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.placement import TaskHandle
 from caravel.protocol.plan import Plan
@@ -138,8 +139,14 @@ class RunTable:
             attempts.abandon_declined_task(run, task_index, epoch)
             self._finish_command(run)
 
-    def cancel_run(self, run_id: RunId, user: str) -> None:
+    def cancel_run(
+        self, run_id: RunId, user: str, logs: Iterable[TaskLog] = (), slot_s: float = 0.0
+    ) -> None:
         if run := self.runs.get(run_id):
+            run.record.uncommitted_slot_s += slot_s
+            for log in logs:
+                if log.task_index in run.record.assignments:  # Else its commit had the log.
+                    run.append_log(log.task_index, log.text)
             failure = TaskFailure("cancelled", "Cancelled", f"cancelled by user={user!r}")
             run.record.failure = RunFailure(None, None, 0, failure)
             run.finish(RunStatus.FAILED)

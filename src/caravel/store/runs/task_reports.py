@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from caravel.protocol import run_data_limits as limits
-from caravel.protocol.client_messages import FailurePage
+from caravel.protocol.client_messages import CallPage, FailurePage
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.run_data_messages import ImportedOutput, TaskDefinition, TaskDefinitions
@@ -26,8 +26,7 @@ def read_task_definitions(
     page, page_size = TaskDefinitions(), 0
     blob_ids: set[BlobId | None] = set()
     for task_index in task_indices[: limits.MAX_PAGE_TASK_COUNT]:
-        if task_index not in range(task_count := len(record.outputs)):
-            raise InvalidArgumentError(f"{task_index=} is not in a run with {task_count=}")
+        _check_task_index(record, task_index)
         arguments, literal_blob_ids = graph.get_arguments(task_index)
         task = TaskDefinition(
             task_index,
@@ -79,15 +78,36 @@ def list_failures(record: RunRecord, graph: TaskGraph, start: int, stop: int) ->
     for failure in failures[max(start, 0) : stop][: limits.MAX_PAGE_FAILURE_COUNT]:
         task_indices = [] if failure.task_index is None else _trace_task(graph, failure.task_index)
         page.failures.append(failure)
-        page.traced_indices.append(task_indices)
-        for index in task_indices:
-            arguments = graph.get_arguments(index)[0]
-            if index not in page.calls and len(arguments) <= limits.MAX_TRACED_ARGUMENTS_SIZE:
-                page.calls[index] = graph.get_template(index).name, arguments
-                page_size += len(arguments)
+        if (page_size := page_size + _add_calls(page, graph, task_indices)) >= limits.MAX_PAGE_SIZE:
+            break
+    return page
+
+
+def list_task_calls(record: RunRecord, graph: TaskGraph, task_indices: list[int]) -> CallPage:
+    page, page_size = CallPage(), 0
+    for task_index in task_indices[: limits.MAX_PAGE_FAILURE_COUNT]:
+        _check_task_index(record, task_index)
+        page_size += _add_calls(page, graph, _trace_task(graph, task_index))
         if page_size >= limits.MAX_PAGE_SIZE:
             break
     return page
+
+
+def _check_task_index(record: RunRecord, task_index: int) -> None:
+    if task_index not in range(task_count := len(record.outputs)):
+        raise InvalidArgumentError(f"{task_index=} is not in a run with {task_count=}")
+
+
+def _add_calls(page: FailurePage | CallPage, graph: TaskGraph, task_indices: list[int]) -> int:
+    """Return the size of the added arguments."""
+    page.traced_indices.append(task_indices)
+    size = 0
+    for index in task_indices:
+        arguments = graph.get_arguments(index)[0]
+        if index not in page.calls and len(arguments) <= limits.MAX_TRACED_ARGUMENTS_SIZE:
+            page.calls[index] = graph.get_template(index).name, arguments
+            size += len(arguments)
+    return size
 
 
 def _trace_task(graph: TaskGraph, task_index: int) -> list[int]:

@@ -32,4 +32,6 @@ def compute_run_usage(record: RunRecord) -> RunUsage:
     sizes = {item.digest: item.size for item in record.outputs if item and item.is_stored}
     inline_size = sum([len(item.inline_data or b"") for item in record.outputs if item])
     started_at = min([commit.started_at for commit in commits if commit], default=submitted_at)
-    return RunUsage(task_count, slot_s, wait_s, sum(sizes.values()) + inline_size, started_at)
+    ended_at = record.finished_at or max(entry_times.values(), default=submitted_at)
+    stored_size = sum(sizes.values()) + inline_size
+    return RunUsage(task_count, slot_s, wait_s, stored_size, started_at, ended_at)

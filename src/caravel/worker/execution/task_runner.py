@@ -288,6 +288,8 @@ class TaskRunner:
         self._store.unpin_objects(execution.pinned_objects)
         execution.release_output_buffer()
         if failure.kind != "cancelled":
+            if execution.submitted_at:
+                failure.duration_s = time.monotonic() - execution.submitted_at
             self.events.handle_task_failure(execution.spec, failure)
 
     def _build_output(self, spec: TaskSpec, result: TaskSucceeded, log_text: str) -> TaskOutput:

@@ -1,0 +1,41 @@
+"""Reads what a run's time report, trace and timeline are built from."""
+
+import asyncio
+import collections
+import dataclasses
+
+from caravel.client.critical_path import CriticalPath, find_critical_path, merge_running_tasks
+from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.time_report import TimeReport, build_time_report, select_wait_times
+from caravel.protocol.client_messages import ListWorkers, RunInfo, RunningTask, TaskInfo, WorkerInfo
+from caravel.protocol.identifiers import WorkerId, get_shard_index
+from caravel.protocol.usage_messages import CountHeldSlots
+
+# A shard that does not answer in this time only lacks from the slot counts.
+SHARD_TIMEOUT_S = 2.0
+
+
+@dataclasses.dataclass(slots=True)
+class RunAnalysis:
+    info: RunInfo
+    tasks: list[TaskInfo]  # A running task has its times so far.
+    path: CriticalPath
+    report: TimeReport
+    worker_names: dict[WorkerId, str]  # Of the connected workers.
+
+
+async def analyze_run(
+    router: ShardRouter, info: RunInfo, tasks: list[TaskInfo], running_tasks: list[RunningTask]
+) -> RunAnalysis:
+    path = await asyncio.to_thread(find_critical_path, info, tasks, running_tasks)
+    request = CountHeldSlots(info.pool, select_wait_times(path), info.id)
+    workers: list[WorkerInfo]
+    shard_counts, workers = await asyncio.gather(
+        router.call_current_shards(request, dict[str, float], SHARD_TIMEOUT_S, allow_partial=True),
+        router.call(get_shard_index(info.id), ListWorkers(), list[WorkerInfo], REQUEST_TIMEOUT_S),
+    )
+    slot_counts = sum(map(collections.Counter, shard_counts), collections.Counter[str]())
+    names = {worker.id: worker.name for worker in workers}
+    tasks = merge_running_tasks(tasks, running_tasks)
+    report = await asyncio.to_thread(build_time_report, info, tasks, path, slot_counts, names)
+    return RunAnalysis(info, tasks, path, report, names)

@@ -1,0 +1,62 @@
+import json
+import time
+
+import pytest
+
+import caravel
+from caravel.client.formatting import convert_to_builtins
+from tests.integration.client_tasks import add, wait_for_file
+from tests.support import run_caravel, wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with caravel.LocalCluster(workers=1, slots=2, shards=2, replicas=1) as cluster:
+        yield cluster
+
+
+@caravel.task(retries=1, retry_delay=0, cpus=2)
+def fail_slowly():
+    time.sleep(0.1)
+    raise ValueError("no valid pixels")
+
+
+@pytest.mark.parametrize("ending", ["release", "cancel"])
+def test_wait_names_the_user_that_held_the_slots(cluster, client, tmp_path, ending):
+    path = tmp_path / "release"
+    blocking_run = client.submit(wait_for_file.options(cpus=2).bind(path), user="bob")
+    wait_until(blocking_run.list_running_tasks)
+    with cluster.connect(user="ada") as user_client:
+        run = user_client.submit(add.bind(1, 2))
+        wait_until(lambda: run.explain_time().duration_s > 1)
+        report = run.explain_time()
+        assert report.phase_durations_s["queue"] == report.duration_s
+        assert report.user_slot_counts == {"bob": 2}
+        text = run_caravel("status", run.id, "--cluster", cluster.cluster_file).stdout
+        assert "of 2 slots, other runs of bob held 2.0" in text
+
+        path.touch() if ending == "release" else blocking_run.cancel()
+        blocking_run.wait()
+        blocking_run.delete()
+        assert run.wait() == "completed"
+        report, info = run.explain_time(), run.get_info()
+    assert report.duration_s == pytest.approx(info.finished_at - info.submitted_at)
+    assert sum(report.phase_durations_s.values()) == pytest.approx(report.duration_s)
+    assert report.phase_durations_s["queue"] > 1
+    assert list(report.user_slot_counts) == ["bob"]
+    for command in (["status"], ["trace", "--output", tmp_path / "trace.json"]):
+        arguments = *command, run.id, "--cluster", cluster.cluster_file
+        assert json.loads(run_caravel(*arguments, "--json").stdout)["time"] == (
+            convert_to_builtins(report)
+        )
+        assert str(report) in run_caravel(*arguments).stdout
+
+
+def test_failed_attempts_count_as_slot_time(cluster):
+    with cluster.connect(user="failing") as client:
+        run = client.submit(fail_slowly.bind())
+        assert run.wait() == "failed"
+        assert client.list_usage()[0].slot_s >= 2 * 2 * 0.1
+        report = run.explain_time()
+        assert report.phase_durations_s["uncommitted"] == report.duration_s > 0
+        assert run.list_tasks()[0].last_error == "ValueError: no valid pixels"
