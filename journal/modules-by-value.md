@@ -67,10 +67,10 @@ that, but only for sweeps of a plain global, and it needs a second format for `r
 ## Size
 
 We expected `serialization/` to lose over a thousand lines. It lost its import cycle, and grew from 9,000 lines to 11,687.
-Eight files with 846 lines went, half of them from `executor/`: the guards of top levels, the merging of their values, the hashing of modules
+Eight files with 846 lines went, 347 of those from `executor/`: the guards of top levels, the merging of their values, the hashing of modules
 and the scan for draws. But a top level had also done work that now needs code:
 
-| Part | Added lines |
+| Part | Net added lines |
 |---|---|
 | The table of resources, which the import used to reopen | 689 |
 | Context: the check of configuration calls, options and variables | 691 |
