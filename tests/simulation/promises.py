@@ -61,6 +61,11 @@ class PromiseChecker:
         self._system.counters["expansions"] += graph.add_committed_expansions(record)
         blob_ids.update(template.function_blob_id for template in record.plan.templates)
         held_indices = {index for index, item in record.assignments.items() if item.is_replaceable}
+        for assignment in record.assignments.values() if record.finished_at is None else ():
+            if (awaited := assignment.awaited_inputs) is not None:
+                assert awaited and awaited.keys() <= record.assignments.keys(), (
+                    "P1: a restore is blocked by no other restore"
+                )
         for task_index, task in enumerate(graph.tasks):
             key, output = (workload.run_id, task_index), record.outputs[task_index]
             digest, ready_index = output and output.digest, record.ready_indices[task_index]

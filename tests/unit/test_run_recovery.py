@@ -177,7 +177,7 @@ def test_mismatch_directs_readers_to_a_worker_that_has_read_the_output():
 def test_readers_copy_is_tried_before_a_restore(has_exited):
     run = commit_root_and_reader()
     run.table.release_worker("w1", has_exited)
-    assert not run.report_output("w3", ROOT).handles
+    assert ROOT not in run.record.assignments
     assert run.record.outputs[ROOT].holder == "w2"
     run.restore_snapshot()
     assert run.report_output("w3", ROOT).handles

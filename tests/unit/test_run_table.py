@@ -75,8 +75,8 @@ def test_restore_does_not_repeat_the_timeout_of_its_reporter():
     run = DiamondRun()
     for task_index in ROOT, LEFT, RIGHT:
         run.commit_task("w1", task_index)
-    run.table.release_worker("w1")
     handles = run.apply_command(RestoreOutputs, "w2", [(LEFT, 0)]).handles
+    run.table.release_worker("w1")
     run.apply_command(ClaimTasks, "w3", list_task_epochs(handles))
     assert ("w3", HoldersSuspected(["w1"], are_unreachable=True)) in run.context.outbox
 

@@ -15,12 +15,15 @@ class TaskOwnership:
         self._epochs = record.epochs
         self._tasks_by_owner: defaultdict[WorkerId | None, set[int]] = defaultdict(set)
         self.directed_indices: set[int] = set()  # Unowned, but not in `_tasks_by_owner`.
+        self._blocked_indices: set[int] = set()  # Likewise.
         for task_index, assignment in record.assignments.items():
             self._get_task_set(assignment).add(task_index)
         holders = (output.holder for output in filter(None, record.outputs))
         self._participant_ids = {holder: holder for holder in holders if holder}
 
     def _get_task_set(self, assignment: Assignment) -> set[int]:
+        if assignment.awaited_inputs is not None:
+            return self._blocked_indices
         if assignment.delay_s is None:
             return self._tasks_by_owner[assignment.owner]
         return self.directed_indices
@@ -33,10 +36,7 @@ class TaskOwnership:
 
     def unassign_task(self, task_index: int) -> Assignment:
         assignment = self._assignments.pop(task_index)
-        if assignment.delay_s is None:
-            self._tasks_by_owner[assignment.owner].remove(task_index)
-        else:
-            self.directed_indices.remove(task_index)
+        self._get_task_set(assignment).remove(task_index)
         return assignment
 
     def renew_assignment(self, task_index: int, owner: WorkerId | None) -> None:
@@ -50,8 +50,23 @@ class TaskOwnership:
     ) -> None:
         assignment = self._assignments[task_index]
         self._get_task_set(assignment).remove(task_index)
-        assignment.owner, assignment.delay_s = owner, delay_s
+        assignment.owner, assignment.delay_s, assignment.awaited_inputs = owner, delay_s, None
         self._get_task_set(assignment).add(task_index)
+
+    def transfer_task(self, task_index: int, owner: WorkerId) -> None:
+        """Start a new epoch. An earlier execution still counts only if it is `owner`'s."""
+        assignment = self._assignments[task_index]
+        self._epochs[task_index] += 1
+        self.set_owner(task_index, owner)
+        if assignment.suspected_execution and assignment.suspected_execution[0] != owner:
+            assignment.suspected_execution = None
+
+    def block_restore(self, task_index: int, input_indices: list[int]) -> None:
+        assignment = self._assignments[task_index]
+        self._get_task_set(assignment).remove(task_index)
+        assignment.owner = assignment.delay_s = None
+        assignment.awaited_inputs = dict.fromkeys(input_indices)
+        self._blocked_indices.add(task_index)
 
     def is_current_execution(self, worker_id: WorkerId, task_index: int, epoch: int | None) -> bool:
         """Return whether no later execution of the task can have started."""
@@ -71,15 +86,10 @@ class TaskOwnership:
             if assignment is None:
                 continue
             if self._epochs[task_index] == epoch:
-                self._epochs[task_index] = epoch + 1
-                self.set_owner(task_index, command.worker_id)
+                self.transfer_task(task_index, command.worker_id)
                 assignment.claim_request_id = command.request_id
                 assignment.is_isolated = command.is_isolated
                 assignment.is_started = command.is_starting
-                if (suspected := assignment.suspected_execution) and suspected[
-                    0
-                ] != command.worker_id:
-                    assignment.suspected_execution = None
                 won_indices.append(task_index)
             elif (
                 assignment.claim_request_id == command.request_id

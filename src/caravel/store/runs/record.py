@@ -45,6 +45,8 @@ class Assignment(Record):
     delayed_at: float = 0.0
     # A released owner and its epoch, until another worker claims the task. It may still commit.
     suspected_execution: tuple[WorkerId, int] | None = None
+    # Set while a restore is blocked: it is unowned and not on offer until these are restored.
+    awaited_inputs: dict[int, None] | None = None
 
 
 class Commit(Record):

@@ -4,6 +4,7 @@ from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import HoldersSuspected
 from caravel.store.runs.attempts import abandon_task
+from caravel.store.runs.lineage import restore_lineage
 from caravel.store.runs.restores import restore_awaited_output
 from caravel.store.runs.run import ActiveRun
 
@@ -21,6 +22,10 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> Non
     for output in held_outputs:
         if run.record.pending_reader_counts[output.task_index] and not output.is_durable:
             restore_awaited_output(run, output.task_index)
+    if held_outputs and run.context.rules.version >= 3 and run.record.finished_at is None:
+        assignments = run.record.assignments
+        unowned_indices = [index for index in assignments if assignments[index].owner is None]
+        restore_lineage(run, unowned_indices, run.context.rules.max_unreported_restore_ms / 1000)
 
 
 def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId, has_exited: bool) -> None:

@@ -5,6 +5,19 @@ from msgspec.structs import replace
 from caravel.protocol.identifiers import WorkerId, get_cpu_type
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.worker_messages import AdoptOutputs, CommitTask, OutputsMoved, RestoreOutputs
+from caravel.store.runs.holders import (
+    find_untried_reader,
+    is_holder_lost,
+    is_holder_released,
+    move_output,
+    redirect_to_copy,
+)
+from caravel.store.runs.lineage import (
+    list_blocked_readers,
+    restore_lineage,
+    start_restore,
+    unblock_readers,
+)
 from caravel.store.runs.record import Assignment, Commit
 from caravel.store.runs.run import ActiveRun
 
@@ -21,15 +34,13 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> list[int]:
             moved_outputs.append(output)
             continue
         assignment = record.assignments.get(task_index)
-        if assignment is None and (copy := _redirect_to_copy(run, output, reporter)):
+        if assignment is None and (copy := redirect_to_copy(run, output, [reporter])):
             moved_outputs.append(copy)
             continue
-        if assignment is None and _should_restore_on_reporter(run, output, reporter):
-            assignment = start_restore(run, task_index, reporter)
-            owned_indices.append(task_index)
-        elif assignment is None:
-            assignment = start_restore(run, task_index, None)
-            run.request_directed_offer(task_index)
+        if assignment is None:
+            assignment = _start_reported_restore(run, output, reporter)
+            if assignment.owner == reporter:
+                owned_indices.append(task_index)
         if assignment.waiters is None:
             assignment.waiters = []
         if reporter not in assignment.waiters:
@@ -39,27 +50,18 @@ def restore_outputs(run: ActiveRun, command: RestoreOutputs) -> list[int]:
     return owned_indices
 
 
-def _redirect_to_copy(
+def _start_reported_restore(
     run: ActiveRun, output: OutputReference, reporter: WorkerId
-) -> OutputReference | None:
-    """Replace a released holder by a reader, whose cached copy would spare the whole lineage."""
-    if not run.context.rules.max_tried_copy_count:
-        return None
-    faults = run.get_fault_counts(output.task_index)
-    if faults.lost_holder in run.context.live_worker_ids and run.context.rules.version >= 3:
-        returned_holder, faults.lost_holder = faults.lost_holder, None
-        return _move_output(run, output, returned_holder)
-    lost_holder = faults.lost_holder or output.holder
-    if (
-        lost_holder is None
-        or lost_holder in run.context.live_worker_ids
-        or len(faults.tried_reader_ids) >= run.context.rules.max_tried_copy_count
-        or (reader := _find_untried_reader(run, output, [reporter])) is None
-    ):
-        return None
-    faults.lost_holder = lost_holder
-    faults.tried_reader_ids.append(reader)
-    return _move_output(run, output, reader)
+) -> Assignment:
+    task_index, is_local = output.task_index, _should_restore_on_reporter(run, output, reporter)
+    assignment = start_restore(run, task_index, reporter if is_local else None)
+    if not is_local:
+        run.request_directed_offer(task_index)
+    # With a live holder the cause may be a partition, which hides other workers' restores too.
+    output = run.record.outputs[task_index] or output
+    if run.context.rules.version >= 3 and is_holder_released(run, output):
+        restore_lineage(run, [task_index])
+    return assignment
 
 
 def _should_restore_on_reporter(
@@ -70,17 +72,6 @@ def _should_restore_on_reporter(
     # A partition may hide every result but the reporter's own.
     was_restored = run.get_fault_counts(output.task_index).restore_count > 0
     return was_restored and output.holder in run.context.live_worker_ids
-
-
-def start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
-    faults, output = run.record.fault_counts.get(task_index), run.record.outputs[task_index]
-    if output and faults and faults.lost_holder:
-        # If the restore gives other bytes, the run needs this holder to return.
-        _move_output(run, output, faults.lost_holder)
-        faults.lost_holder = None
-    for input_index in run.get_inputs(task_index):
-        run.record.pending_reader_counts[input_index] += 1
-    return run.ownership.assign_task(task_index, owner)
 
 
 def restore_awaited_output(run: ActiveRun, task_index: int) -> None:
@@ -120,7 +111,7 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
             run.record.commits[task_index] = Commit(
                 worker_id, 0, 0.0, result.started_at, result.duration_s, result.fetch_s
             )
-        return _end_restore(run, _move_output(run, output, worker_id), worker_id)
+        return _end_restore(run, move_output(run, output, worker_id), worker_id)
     if not command.is_restore:
         return []
     if not faults.has_cpu_mismatch and get_cpu_type(worker_id) != run.get_producer_cpu_type(
@@ -130,12 +121,12 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
         run.ownership.renew_assignment(task_index, None)
         run.request_directed_offer(task_index)
     elif (
-        _is_holder_lost(run, output)
+        is_holder_lost(run, output)
         and len(faults.tried_reader_ids) < run.context.rules.max_mismatched_restore_count
-        and (reader := _find_untried_reader(run, output, assignment.waiters or []))
+        and (reader := find_untried_reader(run, output, assignment.waiters or []))
     ):
         faults.tried_reader_ids.append(reader)
-        _end_restore(run, _move_output(run, output, reader), None)
+        _end_restore(run, move_output(run, output, reader), None)
     else:
         message = (
             f"the output of {run.get_template(task_index).name} is on no reachable worker, a task "
@@ -145,29 +136,6 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
         failure = TaskFailure("digest_mismatch", "DigestMismatch", message)
         abandon_restore(run, output, failure, command.mismatch_timeout_s)
     return []
-
-
-def _find_untried_reader(
-    run: ActiveRun, output: OutputReference, reporters: list[WorkerId]
-) -> WorkerId | None:
-    """Return a live worker that has read the lost `output`, and so may have a cached copy."""
-    excluded_ids = {*run.get_fault_counts(output.task_index).tried_reader_ids, *reporters}
-    for successor in run.get_successors(output.task_index):
-        commit, assignment = run.record.commits[successor], run.record.assignments.get(successor)
-        reader = commit.worker_id if commit else assignment.owner if assignment else None
-        if reader in run.context.live_worker_ids and reader not in excluded_ids:
-            return reader
-    return None
-
-
-def _is_holder_lost(run: ActiveRun, output: OutputReference) -> bool:
-    """Return False if the holder may only be slow, paused or cut off."""
-    holder = output.holder
-    if holder is None:
-        return run.context.rules.version > 1
-    if run.record.released_holders.get(holder) and holder not in run.context.live_worker_ids:
-        return True
-    return holder in run.get_fault_counts(output.task_index).tried_reader_ids
 
 
 def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> list[int]:
@@ -180,7 +148,7 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> list[int]:
         output = record.outputs[task_index]
         if output is None or output.generation != generation:
             continue
-        output = _move_output(run, output, worker_id)
+        output = move_output(run, output, worker_id)
         if faults := record.fault_counts.get(task_index):
             faults.lost_holder = None
         if (assignment := record.assignments.get(task_index)) is None:
@@ -192,7 +160,7 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> list[int]:
         _notify_waiters(run, assignment, output)
         if version >= 3:
             ready_indices += _release_successors(run, task_index, assignment, worker_id)
-    return ready_indices
+    return [index for index in ready_indices if index in record.assignments]
 
 
 def cancel_unneeded_restores(run: ActiveRun) -> None:
@@ -212,7 +180,10 @@ def abandon_restore(
 ) -> None:
     """Fail the run if a task waits for the output, and its holder has had its time to return."""
     outputs, max_count = _list_dependent_restores(run, failed_output), 1
-    if all(_is_holder_lost(run, output) for output in outputs):
+    reported_outputs = [item for item in outputs if run.record.assignments[item.task_index].waiters]
+    if all(output.holder != failed_output.holder for output in reported_outputs):
+        outputs = [failed_output]  # No reader has tried its holder, so the blocked ones do.
+    if all(is_holder_lost(run, output) for output in outputs):
         timeout_s = 0
     elif failure.kind == "digest_mismatch":
         max_count = run.context.rules.max_mismatched_restore_count
@@ -234,12 +205,6 @@ def abandon_restore(
             run.request_directed_offer(task_index)
 
 
-def _move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> OutputReference:
-    moved_output = replace(output, holder=holder, generation=output.generation + 1)
-    run.record.outputs[output.task_index] = moved_output
-    return moved_output
-
-
 def _end_restore(run: ActiveRun, output: OutputReference, owner: WorkerId | None) -> list[int]:
     """Return the successors that waited only for the restore. They are now ready and `owner`'s."""
     task_index = output.task_index
@@ -257,7 +222,7 @@ def _release_successors(
     run: ActiveRun, task_index: int, assignment: Assignment, owner: WorkerId | None
 ) -> list[int]:
     if not (assignment.is_replaceable and (commit := run.record.commits[task_index])):
-        return []
+        return unblock_readers(run, task_index, owner)
     assignment.is_replaceable = False
     commit.log_index, commit.committed_at = run.context.log_index, run.context.now
     return run.decrement_successors(task_index, owner)
@@ -281,8 +246,8 @@ def _list_dependent_restores(run: ActiveRun, output: OutputReference) -> list[Ou
 
 
 def _list_waiting_tasks(run: ActiveRun, output: OutputReference) -> list[int]:
-    """Return the assigned readers of `output`, if a reader has reported it as unreachable."""
+    """Return the blocked readers of `output`, or all assigned ones if a reader has reported it."""
     assignments = run.record.assignments
     if not assignments[output.task_index].waiters:
-        return []
+        return list_blocked_readers(run, output.task_index)
     return [index for index in run.get_successors(output.task_index) if index in assignments]

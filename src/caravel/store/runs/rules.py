@@ -12,7 +12,8 @@ class ApplyRules(FrozenRecord, frozen=True):
     """A new field needs a literal default: the value that applied to earlier entries."""
 
     # Selects the transitions. In version 1 a retry stays on its worker, no output is replaced, and
-    # a run completes without waiting for its restores. Before version 3 no restore is cancelled.
+    # a run completes without waiting for its restores. Before version 3 no restore is cancelled,
+    # and each lost ancestor of a restore needs a report of its own.
     version: int
     max_run_log_size: int
     max_reported_function_count: int
@@ -28,6 +29,8 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_total_failure_size: int = 0
     min_failure_text_length: int = 200
     max_tried_copy_count: int = 0  # Readers that are asked for a lost output before its restore.
+    # A needless restore delays its run by its duration, so a longer one waits for a failed fetch.
+    max_unreported_restore_ms: int = 0
 
 
 CURRENT_RULES = ApplyRules(
@@ -46,6 +49,7 @@ CURRENT_RULES = ApplyRules(
     max_total_failure_size=run_data_limits.MAX_TOTAL_FAILURE_SIZE,
     min_failure_text_length=run_data_limits.MIN_FAILURE_TEXT_LENGTH,
     max_tried_copy_count=3,
+    max_unreported_restore_ms=2000,
 )
 
 # The constants of 0.2.1 and earlier releases. They are part of log entry format 1.

@@ -1,0 +1,82 @@
+"""Finds all the lost ancestors of tasks in one step, and recomputes them in dataflow order."""
+
+import math
+from collections.abc import Iterable
+
+from caravel.protocol.identifiers import WorkerId, get_cpu_type
+from caravel.store.runs.holders import is_holder_released, move_output, redirect_to_copy
+from caravel.store.runs.record import Assignment
+from caravel.store.runs.run import ActiveRun
+
+
+def start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> Assignment:
+    faults, output = run.record.fault_counts.get(task_index), run.record.outputs[task_index]
+    if output and faults and faults.lost_holder:
+        # If the restore gives other bytes, the run needs this holder to return.
+        move_output(run, output, faults.lost_holder)
+        faults.lost_holder = None
+    for input_index in run.get_inputs(task_index):
+        run.record.pending_reader_counts[input_index] += 1
+    return run.ownership.assign_task(task_index, owner)
+
+
+def restore_lineage(
+    run: ActiveRun, task_indices: Iterable[int], max_duration_s: float = math.inf
+) -> None:
+    """Restore the inputs of `task_indices` whose holder is released, and in turn their inputs.
+
+    An output whose task took longer than `max_duration_s` is left for its reader to report.
+    A restore is blocked until its inputs are restored. A task that has never committed is not:
+    its owner tries the holder meanwhile, which may be reachable.
+    """
+    record, pending_indices = run.record, list(task_indices)
+    while pending_indices:
+        task_index = pending_indices.pop()
+        awaited_indices = []
+        for index in run.get_inputs(task_index):
+            output, commit = record.outputs[index], record.commits[index]
+            if output is None or not is_holder_released(run, output):
+                continue
+            if index not in record.assignments:
+                is_long = commit is not None and commit.duration_s > max_duration_s
+                if redirect_to_copy(run, output, []) or is_long:
+                    continue
+                start_restore(run, index, None)
+                run.request_directed_offer(index)
+                pending_indices.append(index)
+            awaited_indices.append(index)
+        is_restore = record.outputs[task_index] is not None
+        if awaited_indices and is_restore and not record.assignments[task_index].delay_s:
+            run.ownership.block_restore(task_index, awaited_indices)
+
+
+def list_blocked_readers(run: ActiveRun, task_index: int) -> list[int]:
+    """Return the restores that are blocked until the restore of `task_index` ends."""
+    assignments = run.record.assignments
+    return [
+        index
+        for index in run.get_successors(task_index)
+        if index in assignments and task_index in (assignments[index].awaited_inputs or ())
+    ]
+
+
+def unblock_readers(run: ActiveRun, task_index: int, owner: WorkerId | None) -> list[int]:
+    """Return the restores that were blocked only by `task_index`, and that are now `owner`'s."""
+    owned_indices = []
+    for index in list_blocked_readers(run, task_index):
+        awaited_inputs = run.record.assignments[index].awaited_inputs or {}
+        awaited_inputs.pop(task_index, None)
+        if awaited_inputs:
+            continue
+        faults = run.record.fault_counts.get(index)
+        if (
+            owner is None
+            or get_cpu_type(owner) != run.get_producer_cpu_type(index)
+            or (faults and faults.worker_errors)
+            or run.get_declining_workers(index)
+        ):
+            run.request_directed_offer(index)
+        else:
+            run.ownership.transfer_task(index, owner)
+            owned_indices.append(index)
+    return owned_indices
