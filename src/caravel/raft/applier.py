@@ -61,6 +61,15 @@ class Applier:
             or sum(map(get_entry_size, map(log.get_entry, indices))) >= MAX_DEFERRED_BYTES
         )
 
+    def has_work(self) -> bool:
+        """Of a round's three events at the leader, only one commits an entry."""
+        core = self._core
+        return (
+            self.applied_index < core.log.commit_index
+            or bool(self._reads)
+            or core.is_serving != self.is_leader
+        )
+
     def apply_entries(self) -> None:
         core, log = self._core, self._core.log
         # Leadership ends before a successor's entry is applied, so none passes for a proposal.

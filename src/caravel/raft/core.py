@@ -284,7 +284,7 @@ class RaftCore:
                 self._start_campaign(is_transfer=False)
 
     def _handle_leader_timer(self, replication: Replication) -> None:
-        next_sequence = replication.request_heartbeats()
+        next_sequence = replication.request_idle_heartbeats()
         if self._now >= self._transfer_deadline:
             self._transfer_id = None
         self._advance_membership(replication)

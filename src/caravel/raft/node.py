@@ -210,7 +210,10 @@ class RaftNode:
             )
         if not (self.is_leader and self._core.propose(payload)):
             return False
-        self._schedule_step()
+        if not self._is_step_pending:
+            self._flush_effects()
+            if self._core.replication is None:  # The flush has completed a leadership transfer.
+                self._schedule_step()
         return True
 
     async def confirm_read(self) -> None:
@@ -320,8 +323,9 @@ class RaftNode:
             if is_follower and (is_snapshot_unsynced or (can_defer and self.is_verified)):
                 self._is_step_pending = False
                 return
-            self._applier.apply_entries()
-            self._flush_effects()
+            if self._applier.has_work():
+                self._applier.apply_entries()
+                self._flush_effects()
         except Exception as error:
             abort_process(error)
         self._is_step_pending = False

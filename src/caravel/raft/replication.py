@@ -55,6 +55,7 @@ class Progress(Voter):
     rewound_sequence: int = 0
     acknowledged_sequence: int = 0
     match_index: int = 0
+    tick_match_index: int = 0  # At the leader's last timer tick.
     complete_version: int = 0
     is_probing: bool = False
     is_heartbeat_due: bool = True
@@ -145,6 +146,13 @@ class Replication:
         """Schedule a request to each follower, and return the first sequence number they use."""
         for progress in self.followers.values():
             progress.is_heartbeat_due = True
+        return self.sequence + 1
+
+    def request_idle_heartbeats(self) -> int:
+        """As `request_heartbeats`, but not for a follower that has just acknowledged an entry."""
+        for progress in self.followers.values():
+            progress.is_heartbeat_due |= progress.match_index == progress.tick_match_index
+            progress.tick_match_index = progress.match_index
         return self.sequence + 1
 
     def start_read(self) -> ReadBarrier:
