@@ -1,6 +1,6 @@
 """What the leader tells workers about tasks and their code, and when it releases workers."""
 
-from unittest.mock import Mock
+from unittest.mock import Mock, call
 
 import pytest
 
@@ -8,10 +8,13 @@ from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol.placement import Backlog, TaskHandle
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import (
+    ClaimTasks,
     CodeBlobs,
     CommandResult,
+    Heartbeat,
     HoldersSuspected,
     Offer,
+    OutputsConsumed,
     Register,
 )
 from caravel.store.leader.stalls import describe_stall
@@ -169,5 +172,34 @@ def test_readers_learn_of_a_lost_holder_at_its_release():
     gateway.hints, reader.connection, idle.connection = Mock(), Mock(), Mock()
     reader.run_ids.add(RUN_ID)
     gateway.handle_releases(["host:9/a", idle.registration.worker_id])
-    reader.connection.send.assert_called_once_with(HoldersSuspected(["host:9/a"]))
-    idle.connection.send.assert_not_called()
+    assert reader.connection.mock_calls == [
+        call.defer_message(HoldersSuspected(["host:9/a"])),
+        call.flush(),
+    ]
+    assert not idle.connection.mock_calls
+
+
+@pytest.mark.parametrize(("stored_size", "is_deferred"), [(100, True), (900, False)])
+def test_notice_of_consumed_outputs_waits_only_while_memory_is_free(stored_size, is_deferred):
+    gateway, (holder,) = start_busy_workers(1)
+    holder.connection, holder.load.memory_limit, holder.load.stored_size = Mock(), 1000, stored_size
+    gateway.send_messages([(holder.registration.worker_id, notice := OutputsConsumed(RUN_ID, [0]))])
+    expected_call = call.defer_message(notice) if is_deferred else call.send(notice)
+    assert holder.connection.mock_calls == [expected_call]
+
+
+@pytest.mark.parametrize(
+    ("commander_id", "expected_names"),
+    [("host:1/a", ["defer_message", "flush"]), ("host:2/a", ["send"])],
+)
+def test_heartbeat_reply_waits_for_its_own_command_but_not_past_a_tick(
+    commander_id, expected_names
+):
+    batcher = Mock(queued_commands=[ClaimTasks(commander_id, 0, RUN_ID, [])])
+    gateway = WorkerGateway(Mock(table=RunTable(ApplyContext(Mock()))), batcher, list)
+    gateway.accept_connection(connection := Mock())
+    connection.on_message(Register("host:1/a", "worker", 8, "3.11"))
+    connection.reset_mock()
+    connection.on_message(Heartbeat([], 0, 0, 0))
+    gateway.handle_tick()
+    assert [name for name, *_ in connection.mock_calls] == expected_names

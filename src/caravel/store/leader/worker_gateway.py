@@ -16,7 +16,6 @@ from caravel.protocol.worker_messages import (
     FailAttempt,
     HandOver,
     Heartbeat,
-    HoldersSuspected,
     Membership,
     Register,
     RequestOffer,
@@ -27,6 +26,7 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.store.commands import ReleaseWorker
 from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.deferred_writes import DeferredWrites, announce_lost_workers
 from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.heartbeat_replies import build_ownership, list_output_corrections
@@ -83,6 +83,7 @@ class WorkerGateway:
         self.on_activity: Callable[[], None] = lambda: None
         self._state = state
         self._batcher = batcher
+        self._writes = DeferredWrites(batcher.queued_commands)
         self._log_budgets = LogBudgets(state)
         self._get_shards = get_shards
         self._shards = get_shards()
@@ -126,7 +127,7 @@ class WorkerGateway:
                     self.hints.record_commit(hints, message.committed_index, outbox)
                 self._send_result(sessions.get(worker_id), message, hints)
             elif session := sessions.get(worker_id):
-                session.connection.send(message)
+                self._writes.send_notice(session, message)
 
     def send_offer(
         self,
@@ -177,13 +178,12 @@ class WorkerGateway:
                 session.heartbeat.is_complete = True
                 self._answer_heartbeat(session)
         if lost_ids := [item for item in worker_ids if item not in self.registry.sessions]:
-            for session in self.registry.sessions.values():
-                if session.run_ids:  # It may be waiting for their outputs.
-                    session.connection.send(HoldersSuspected(lost_ids))
+            announce_lost_workers(self._state.table, self.registry, lost_ids)
         self.offers.offer_all_runs()
 
     def handle_tick(self) -> None:
         self._tick_count += 1
+        self._writes.flush_replies()
         self._close_silent_connections()
         if self._tick_count > self._last_return_tick:
             self.registry.previous_worker_count = 0
@@ -267,10 +267,10 @@ class WorkerGateway:
 
     def _answer_heartbeat(self, session: WorkerSession) -> None:
         for message in list_output_corrections(self._state, session):
-            session.connection.send(message)
+            session.connection.defer_message(message)
         ownership = build_ownership(self._state, self.hints, session)
         ownership.has_peers = bool(session.group.sessions or self.registry.previous_worker_count)
-        session.connection.send(ownership)
+        self._writes.send_ownership(session, ownership)
 
     def _close_silent_connections(self) -> None:
         sessions, limit = self.registry.sessions, self._silence_limit
