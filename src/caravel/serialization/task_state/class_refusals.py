@@ -1,20 +1,18 @@
 """Recognizes the classes that a framework has made impossible to copy."""
 
+import enum
 from typing import Any
 
-from caravel.serialization.classes import (
-    has_base_class,
-)
+from caravel.serialization.classes import has_base_class
 from caravel.serialization.pickler import reduce_class_definition
 from caravel.serialization.task_state import class_state
-from caravel.serialization.task_state.resource_search import (
-    find_pickling_error,
-)
+from caravel.serialization.task_state.resource_search import find_pickling_error
 
 
 def describe_class_error(cls: type, user_attributes: dict[str, Any]) -> str | None:
     """Return a message if a framework has given `cls` state that cannot be pickled."""
-    _, _, (content, _), *_ = reduce_class_definition(cls)
+    state = reduce_class_definition(cls)[2]
+    content, _ = state[1] if issubclass(cls, enum.Enum) else state  # See `extend_enum_reduction`.
     reasons = (
         f"{name}: {error}"
         for name, value in content.items()
