@@ -2,6 +2,7 @@
 
 import pickle
 
+from caravel.serialization.classes import register_class
 from caravel.serialization.identity.pickles import PickleHasher
 
 
@@ -29,3 +30,12 @@ def test_set_order_and_string_identity_do_not_count():
     first, second = set(range(0, 9, 8)), set(range(8, -1, -8))
     assert list(first) != list(second) and hash_value(first) == hash_value(second)
     assert hash_value(["band"] * 2) == hash_value(["band", "".join(["ba", "nd"])])
+
+
+def test_token_of_an_attrs_class_ignores_its_randomized_hash():
+    def compute_token_prefix(type_hash):
+        source = f"class Key:\n def __hash__(self): return hash(({type_hash}, self.index, None))"
+        exec(compile(source, "<attrs generated hash>", "exec"), namespace := {})
+        return register_class(namespace["Key"]).rpartition("-")[0]
+
+    assert len(set(map(compute_token_prefix, [2**62, -(2**62), 2**55]))) == 1

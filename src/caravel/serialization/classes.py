@@ -73,7 +73,7 @@ def register_class(cls: type) -> str:
             _classes_by_token[token] = running_task.defined_classes[token] = cls
         return token
     methods = [
-        (name, item.__code__.co_code, item.__code__.co_names, _list_literals(item.__code__))
+        (name, *_describe_code(normalize_code(item.__code__)))
         for name, item in vars(cls).items()
         if type(item) is types.FunctionType
     ]
@@ -96,8 +96,9 @@ def release_defined_classes() -> None:
             del _classes_by_token[token]
 
 
-def _list_literals(code: types.CodeType) -> list[object]:
-    return [item for item in normalize_code(code).co_consts if type(item) in (int, float, str)]
+def _describe_code(code: types.CodeType) -> tuple[object, ...]:
+    literals = [item for item in code.co_consts if type(item) in (int, float, str)]
+    return code.co_code, code.co_names, literals
 
 
 def is_copied_class(cls: type) -> bool:
