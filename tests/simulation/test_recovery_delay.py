@@ -53,3 +53,19 @@ def test_takeover_waits_briefly_for_a_released_holder(system):
     system.workers[get_record().outputs[1].holder].process.pause(TIMEOUT_S)
     assert system.clock.run_until(lambda: get_record().released_holders, TIMEOUT_S)
     assert measure_remaining_s(system, get_record) < 3 * TASK_DURATION_S + 0.9
+
+
+@pytest.mark.parametrize("input_count", [12, 40], ids=["narrow", "wide"])
+def test_input_that_was_prefetched_for_a_join_is_not_recomputed(system, input_count):
+    shape = [*[[]] * input_count, list(range(input_count))]
+    get_record = submit_run(system, shape, TASK_DURATION_S, "user", durations_s={0: 10})
+    system.clock.run_for(5)
+    record = get_record()
+    [leader] = system.shard.get_leaders()
+    hints = leader.application.gateway.hints.get_run_hints(record.header.run_id)
+    holders = {output.holder for output in record.outputs if output}
+    holders -= {record.assignments[0].owner, *hints.joins.collectors.values()}
+    system.workers[min(holders)].kill(closes_connections=True)
+    measure_remaining_s(system, get_record)
+    assert any(item.generation for item in get_record().outputs)
+    assert {task.execution_count for task in system.workloads[record.header.run_id].tasks} == {1}

@@ -169,7 +169,8 @@ def test_delegation_restarts_the_silence_timeout_unless_a_heartbeat_is_overdue(i
 
 def test_readers_learn_of_a_lost_holder_at_its_release():
     gateway, (reader, idle) = start_busy_workers(2)
-    gateway.hints, reader.connection, idle.connection = Mock(), Mock(), Mock()
+    reader.connection, idle.connection = Mock(), Mock()
+    gateway.hints = Mock(remove_worker=lambda _: [])
     reader.run_ids.add(RUN_ID)
     gateway.handle_releases(["host:9/a", idle.registration.worker_id])
     assert reader.connection.mock_calls == [

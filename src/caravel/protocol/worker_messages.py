@@ -116,7 +116,7 @@ class CollectInputs(Message):
 
 
 class HandOver(Message):
-    """Asks `recipient` to copy and adopt outputs: a draining worker's, or its own."""
+    """Asks `recipient` to copy and adopt outputs: its own, or a draining or lost worker's."""
 
     run_id: RunId
     recipient: WorkerId

@@ -173,7 +173,7 @@ class WorkerGateway:
     def handle_releases(self, worker_ids: list[WorkerId]) -> None:
         self._releasing_ids.difference_update(worker_ids)
         for worker_id in worker_ids:
-            self.hints.remove_worker(worker_id)
+            self.send_messages(self.hints.remove_worker(worker_id))
             if (session := self.registry.sessions.get(worker_id)) and session.heartbeat_at:
                 session.heartbeat.is_complete = True
                 self._answer_heartbeat(session)

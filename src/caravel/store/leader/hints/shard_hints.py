@@ -9,6 +9,7 @@ from caravel.protocol.placement import Load, TaskEstimate, TaskHandle, TaskProfi
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Offer
+from caravel.store.leader.hints.copies import list_adoption_requests
 from caravel.store.leader.hints.joins import Outbox
 from caravel.store.leader.hints.run_hints import RunHints
 from caravel.store.leader.hints.urgency import UserBacklogs
@@ -53,9 +54,14 @@ class ShardHints:
             header = hints.run.record.header
             self.backlogs.remove_run(header.user, header.pool, hints.work_s)
 
-    def remove_worker(self, worker_id: WorkerId) -> None:
+    def remove_worker(self, worker_id: WorkerId) -> Outbox:
+        """Return the requests to adopt the released worker's outputs."""
+        outbox: Outbox = []
         for hints in self._runs.values():
             hints.joins.remove_collector(worker_id)
+            if worker_id in hints.run.record.released_holders:
+                outbox += list_adoption_requests(hints.run, hints.joins.collectors, worker_id)
+        return outbox
 
     def record_commit(self, hints: RunHints, task_index: int, outbox: Outbox) -> None:
         record = hints.run.record
