@@ -132,3 +132,16 @@ def test_entries_of_version_2_restore_one_output_per_report():
     assert list(run.record.assignments) == [3]
     assert run.report_output("w2", 2).handles
     assert sorted(run.record.assignments) == [2, 3]
+
+
+def test_only_a_chained_restore_starts_without_a_claim():
+    run = commit_all_but_last(TREE)
+    run.table.release_worker("w1", True)
+    for task_index in 0, 1:
+        assert run.claim_task("w2", task_index).must_claim_start
+        [spec] = run.commit_task("w2", task_index).specs
+        assert not spec.must_claim_start
+    assert run.claim_task("w3", 3).must_claim_start
+    run.commit_task("w2", 2)
+    [join_spec] = run.commit_task("w3", 3).specs
+    assert join_spec.must_claim_start

@@ -80,3 +80,11 @@ def unblock_readers(run: ActiveRun, task_index: int, owner: WorkerId | None) -> 
             run.ownership.transfer_task(index, owner)
             owned_indices.append(index)
     return owned_indices
+
+
+def mark_chained_restores(run: ActiveRun, task_indices: list[int]) -> None:
+    """A restore whose owner has just computed its only input starts without a further claim."""
+    for index in task_indices:
+        faults = run.record.fault_counts.get(index)
+        if run.record.outputs[index] and run.graph.count_inputs(index) == 1:
+            run.record.assignments[index].is_started = not (faults and faults.loss_count)

@@ -38,7 +38,7 @@ class Assignment(Record):
     claim_request_id: int = -1  # Identifies a repeat of the claim that set `owner`.
     is_isolated: bool = False
     waiters: list[WorkerId] | None = None  # Workers that reported the output as unreachable.
-    is_started: bool = False  # Known only with `TaskSpec.must_claim_start`.
+    is_started: bool = False  # Known only for restores and with `TaskSpec.must_claim_start`.
     is_replaceable: bool = False  # No task has read the output, and its successors wait.
     # Set while the task is unowned and the leader is to choose its worker, after this delay.
     delay_s: float | None = None

@@ -14,6 +14,7 @@ from caravel.store.runs.holders import (
 )
 from caravel.store.runs.lineage import (
     list_blocked_readers,
+    mark_chained_restores,
     restore_lineage,
     start_restore,
     unblock_readers,
@@ -111,7 +112,9 @@ def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference)
             run.record.commits[task_index] = Commit(
                 worker_id, 0, 0.0, result.started_at, result.duration_s, result.fetch_s
             )
-        return _end_restore(run, move_output(run, output, worker_id), worker_id)
+        ready_indices = _end_restore(run, move_output(run, output, worker_id), worker_id)
+        mark_chained_restores(run, ready_indices)
+        return ready_indices
     if not command.is_restore:
         return []
     if not faults.has_cpu_mismatch and get_cpu_type(worker_id) != run.get_producer_cpu_type(

@@ -87,7 +87,8 @@ class ActiveRun:
         )
         if (faults := record.fault_counts.get(task_index)) or record.declines:
             spec.excluded_worker_ids = self.list_excluded_workers(task_index)
-        spec.must_claim_start = output is not None  # Until it starts, a restore can be cancelled.
+        if output is not None:  # Until it starts, a restore can be cancelled.
+            spec.must_claim_start = not record.assignments[task_index].is_started
         if faults:
             spec.must_claim_start |= faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
             loss_count = limits.START_CLAIM_LOSS_COUNT + faults.started_loss_count
