@@ -32,21 +32,26 @@ def add_runs(backlogs, user, run_count, work_s):
     return backlog
 
 
-def test_splitting_work_over_runs_and_shards_gains_nothing():
+def test_splitting_work_over_runs_and_shards_gains_at_most_one_second_of_the_pool():
     local, remote = UserBacklogs(), UserBacklogs()
     split, other = add_runs(local, "ada", 2, 10.0), add_runs(local, "bob", 1, 60.0)
     add_runs(remote, "ada", 30, 10.0)
     for _ in range(2):
         local.apply_report(remote.build_report(1))
-    assert split.compute_fair_work_s(10.0, 0.0) == 320
-    assert split.compute_fair_work_s(1.0, 9.0) == 311
-    assert other.compute_fair_work_s(60.0, 100.0) == 60
+    assert split.compute_fair_work_s(10.0, 0.0, slot_count=4) == 316
+    assert split.compute_fair_work_s(1.0, 9.0, slot_count=4) == 311
+    assert other.compute_fair_work_s(60.0, 100.0, slot_count=4) == 60
 
 
 def test_small_run_does_not_count_its_users_large_run():
     backlogs = UserBacklogs()
     add_runs(backlogs, "ada", 1, 1e4)
-    assert add_runs(backlogs, "ada", 1, 5.0).compute_fair_work_s(5.0, 0.0) == 10
+    assert add_runs(backlogs, "ada", 1, 5.0).compute_fair_work_s(5.0, 0.0, slot_count=4) == 10
+
+
+def test_other_runs_of_a_user_with_a_small_backlog_do_not_count():
+    backlog = add_runs(UserBacklogs(), "ada", 5, 100.0)
+    assert backlog.compute_fair_work_s(100.0, 50.0, slot_count=1000) == 100
 
 
 def test_report_of_a_silent_shard_expires(monkeypatch):
@@ -57,4 +62,4 @@ def test_report_of_a_silent_shard_expires(monkeypatch):
     local.apply_report(remote.build_report(1))
     assert local.build_report(0).backlogs == [("ada", "default", 1, 10.0)]
     local.remove_expired_reports()
-    assert backlog.compute_fair_work_s(10.0, 0.0) == 10
+    assert backlog.compute_fair_work_s(10.0, 0.0, slot_count=4) == 10

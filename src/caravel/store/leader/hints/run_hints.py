@@ -140,7 +140,9 @@ class RunHints:
             self._update_work(self._changed_template_indices.pop())
         record, slot_count = self.run.record, self._count_pool_slots()
         path_s = self._estimate_path_s()
-        fair_work_s = self.backlog.compute_fair_work_s(self.work_s, self._finished_work_s)
+        fair_work_s = self.backlog.compute_fair_work_s(
+            self.work_s, self._finished_work_s, slot_count
+        )
         cluster_time_s = (self._finished_work_s + self.backlog.compute_total_work_s()) / slot_count
         self._max_cluster_time_s = max(self._max_cluster_time_s, cluster_time_s)
         urgency_key = compute_urgency_key(

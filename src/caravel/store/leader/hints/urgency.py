@@ -9,7 +9,8 @@ from caravel.protocol.leader_messages import BacklogReport
 
 # At twice its ideal duration, a run ranks with a new one of 1/16 of its work, so none starves.
 AGING_WEIGHT = 4.0
-BOUND_WEIGHT = 0.0
+# A user's other runs count only beyond the work that the whole pool does in this time.
+UNCOUNTED_BACKLOG_S = 1.0
 MIN_WORK_S = 1e-6
 REPORT_LIFETIME_S = 3.0
 
@@ -18,13 +19,8 @@ _BacklogKey = tuple[str, str]  # The user and the pool.
 
 def compute_urgency_key(work_s: float, projected_duration_s: float, bound_s: float) -> float:
     """Return ln(remaining work) - 4 ln(projected slowdown). The lowest key goes first."""
-    bound_s = max(bound_s, MIN_WORK_S)
-    slowdown = max(projected_duration_s / bound_s, 1.0)
-    return (
-        math.log(max(work_s, MIN_WORK_S))
-        - AGING_WEIGHT * math.log(slowdown)
-        + BOUND_WEIGHT * math.log(bound_s)
-    )
+    slowdown = max(projected_duration_s / max(bound_s, MIN_WORK_S), 1.0)
+    return math.log(max(work_s, MIN_WORK_S)) - AGING_WEIGHT * math.log(slowdown)
 
 
 @dataclass(slots=True)
@@ -35,14 +31,19 @@ class UserBacklog:
     work_s: float = 0.0  # Slot time.
     remote: dict[int, tuple[int, float]] = field(default_factory=dict)  # Both, by other shard.
 
-    def compute_fair_work_s(self, remaining_work_s: float, finished_work_s: float) -> float:
+    def compute_fair_work_s(
+        self, remaining_work_s: float, finished_work_s: float, slot_count: int
+    ) -> float:
         """Return a bound on the slot time that the user consumes until one of the runs ends.
 
-        Splitting work into many small runs therefore gains a user nothing.
+        Splitting work into many small runs therefore gains a user at most `UNCOUNTED_BACKLOG_S`.
         """
         other_count = self.run_count - 1 + sum([count for count, _ in self.remote.values()])
-        work_s = remaining_work_s + other_count * (remaining_work_s + finished_work_s)
-        return min(work_s, self.compute_total_work_s())
+        other_work_s = min(
+            other_count * (remaining_work_s + finished_work_s),
+            self.compute_total_work_s() - remaining_work_s - UNCOUNTED_BACKLOG_S * slot_count,
+        )
+        return remaining_work_s + max(other_work_s, 0.0)
 
     def compute_total_work_s(self) -> float:
         return self.work_s + sum([work_s for _, work_s in self.remote.values()])
