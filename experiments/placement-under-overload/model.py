@@ -39,16 +39,16 @@ from tests.simulation.store import FakeHistory
 from tests.simulation.workload import Behavior, Task, Workload
 
 MESSAGE_S = 0.001
-ROUND_INTERVAL_S = 0.005
-REPLICATION_S = 0.004
+ROUND_INTERVAL_S = 0.008
+REPLICATION_S = 0.01
 PACKET_CPU_S = 50e-6
 MESSAGE_CPU_S = 12e-6
 BYTE_CPU_S = 15e-9
 ROUND_CPU_S = 600e-6
 COMMAND_CPU_S = 25e-6
 CONNECT_S = 0.006
-DISPATCH_S = 0.004
-EXECUTOR_START_S = 0.012
+DISPATCH_S = 0.006
+EXECUTOR_START_S = 0.015
 UPLOAD_S = 0.02
 CHUNK_S = 0.008
 SLOT_COUNT = 8
@@ -56,8 +56,8 @@ HAS_EXACT_LOADS = False  # Leaders read current loads, which bounds the gain of 
 
 # Name: workers, shards, tasks/s per worker, seconds, payload scale, Mbit/s.
 CASES = {
-    "mix": (128, 8, 15, 20, 0.056, 520),
-    "wide-mix": (256, 8, 15, 25, 0.056, 520),
+    "mix": (128, 6, 15, 20, 0.056, 520),
+    "wide-mix": (256, 3, 15, 40, 0.056, 520),
     "light-mix": (128, 8, 8, 20, 0.056, 520),
     "overload": (128, 4, 22, 20, 0.056, 520),
     "backlog": (96, 4, 0, 16, 0.056, 520),
@@ -182,6 +182,7 @@ class Worker:
         self.worker_id, self.tasks, self.copies = worker_id, tasks, copies
         self.link_rate = options.link_mbit * 125_000
         self.uploads, self.is_sending, self.ingress_idle_at = [], False, 0.0
+        self.spawner_idle_at = 0.0  # Executors start one at a time.
         self.connected_ids, self.run_ids, self.connections = set(), set(), []
         self.call_later, self.executor_counts, self.busy_counts = (
             clock.call_later,
@@ -288,7 +289,9 @@ class Worker:
         if self.busy_counts[spec.run_id] > self.executor_counts[spec.run_id]:
             self.executor_counts[spec.run_id] += 1
             counts["starts"] += 1
-            delay_s += max(task.requested_at + EXECUTOR_START_S - clock.now, 0)
+            self.spawner_idle_at = max(self.spawner_idle_at, task.requested_at) + EXECUTOR_START_S
+            delay_s += max(self.spawner_idle_at - clock.now, 0)
+        task.started_at += delay_s
         clock.call_later(task.duration_s + delay_s, self.finish_task, spec, task)
 
     def finish_task(self, spec, task):
@@ -403,7 +406,14 @@ def simulate_case(case, variant, seed):
         arrivals = sorted(arrivals, key=lambda arrival: arrival.time_s)
     else:  # Runs shrink with the cluster, so that each has as many tasks per slot as at the peak.
         arrivals = generate_arrivals(
-            seed, rate * worker_count, duration_s, scale, None, "caldera", 900, 6 * worker_count
+            seed,
+            rate * worker_count,
+            duration_s,
+            scale,
+            None,
+            "caldera",
+            900,
+            1500 * worker_count // 256,
         )
     finish_times, tasks, copies, bounds_s = {}, {}, {}, []
     shards = [Shard(finish_times, shard_count) for _ in range(shard_count)]

@@ -146,3 +146,11 @@ def test_interleaved_handles_become_contiguous_subtrees(leaf_count, expected_cou
     defragment_handles(handles, candidates)
     assert [handle for candidate in candidates for handle in candidate.handles] == handles
     assert [len(candidate.handles) for candidate in candidates] == expected_counts
+
+
+def test_last_siblings_of_a_fan_out_do_not_queue_while_a_slot_is_free():
+    candidates = [Candidate(build_load(str(index)), URGENCY_KEY) for index in range(24)]
+    handles = [TaskHandle(index, 1, join_index=119) for index in range(119)]
+    cost_model = build_cost_model(LINK_RATE, 0.005, 0.6)
+    assign_handles(handles, [TaskProfile(0.4, 0, [])], candidates, None, cost_model)
+    assert max(len(candidate.handles) for candidate in candidates) == 8

@@ -78,6 +78,8 @@ class WorkerSession:
         self.incoming.slot_count += backlog.slot_count
         self.incoming.work_s += backlog.work_s
         self._extend_load(backlog)
+        if not self.load.has_spare_slots(1):
+            self.group.spare_sessions.pop(self, None)
 
     def remove_incoming_backlog(self, backlog: Backlog) -> None:
         self.incoming.slot_count -= backlog.slot_count

@@ -9,7 +9,6 @@ from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 
 from caravel.protocol.placement import TaskHandle, TaskProfile
-from caravel.worker.scheduling import policy
 from caravel.worker.scheduling.policy import Candidate, CostModel
 
 # Long ranges keep subtrees on one worker, but set workers far apart in the depth-first order.
@@ -17,7 +16,7 @@ MAX_BATCH_TASKS_PER_SLOT = 16
 MAX_CUT_SHIFT = 8
 # With fewer tasks per slot, even queue lengths matter more than whole subtrees.
 MIN_SUBTREE_TASKS_PER_SLOT = 4
-# A fan-out of more tasks than this share of the slots queues anyway, so siblings stay together.
+# Siblings stay together if their fan-out must queue and exceeds this share of the slots.
 WHOLE_GROUP_SHARE = 0.5
 MAX_COMPARED_COPY_COUNT = 8
 
@@ -37,7 +36,8 @@ def assign_handles(
     least_loaded = _LeastLoaded([candidate for candidate in candidates if candidate is not owner])
     readers: dict[int, list[Candidate]] = {}  # By input: the candidates that were to fetch it.
     total_slot_count = sum([candidate.load.slot_count for candidate in candidates])
-    can_extend = len(handles) > WHOLE_GROUP_SHARE * total_slot_count
+    free_count = sum([candidate.slot_times_s.count(0.0) for candidate in candidates])
+    can_extend = len(handles) > max(WHOLE_GROUP_SHARE * total_slot_count, free_count)
     previous, previous_join_index, position = None, -1, 0
     while position < len(handles):
         handle = handles[position]
@@ -174,9 +174,7 @@ def count_surplus_tasks(
     owner: Candidate, peers: Iterable[Candidate], task_count: int, task_work_s: float, move_s: float
 ) -> int:
     """Return how many of a run's `task_count` queued tasks could start sooner on `peers`."""
-    wait_s = (
-        min(owner.slot_times_s[0], owner.slot_times_s[-1] - task_work_s) - move_s
-    ) / policy.WAIT_TOLERANCE
+    wait_s = min(owner.slot_times_s[0], owner.slot_times_s[-1] - task_work_s) - move_s
     surplus_count = 0
     for peer in peers:
         for time_s in peer.slot_times_s[: bisect_right(peer.slot_times_s, wait_s)]:

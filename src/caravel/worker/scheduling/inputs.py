@@ -45,7 +45,7 @@ class InputRequests:
         else:
             outputs = self._list_unrequested(run, spec.inputs)
             transfer_s = self._record_requests(run, outputs)
-            task.inputs_due_at, task.has_transfer = state.link_idle_at, bool(outputs)
+            task.inputs_due_at, task.transfer_s = state.link_idle_at, transfer_s * bool(outputs)
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
             state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
 

@@ -1,7 +1,6 @@
 """Measures this worker's load and reports it to the shards."""
 
 import itertools
-import math
 from collections.abc import Callable
 
 from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
@@ -12,6 +11,7 @@ from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import REPORTING, RESERVING
 
 MIN_REPORT_INTERVAL_S = 0.01
+MOVE_CHECK_INTERVAL_S = 0.05
 # A correction may go to every shard, so it waits this long per shard for a commit to carry it.
 CORRECTION_DELAY_PER_SHARD_S = 0.02
 
@@ -27,6 +27,8 @@ def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
             earliest_s = max(estimate.duration_s - 2 * estimate.deviation_s - elapsed_s, 0.0)
             latest_s = abs(estimate.duration_s + 2 * estimate.deviation_s - elapsed_s)
             time_s = earliest_s + (latest_s - earliest_s) * (position + 1) / (holder_count + 1)
+            # The first samples are the shortest tasks, so a late task is not about to end.
+            time_s = max(time_s, elapsed_s - estimate.duration_s)
         else:
             estimate.duration_s = max(estimate.duration_s, 2 * elapsed_s)
             time_s = estimate.duration_s - elapsed_s
@@ -92,12 +94,12 @@ class LoadReporter:
         self._host = host
         self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
         self._reported_counts: dict[int, int] = {}
-        self._has_timer = False
+        self._has_timer = self._has_move_timer = False
 
     def send_load(self, shard_index: int) -> None:
         self._send_report(shard_index, self._build_report(shard_index))
 
-    def request_move(self, shard_index: int, urgency_key: float = -math.inf) -> None:
+    def request_move(self, shard_index: int, urgency_key: float) -> None:
         """Ask for peers if tasks wait, unless a pending request is as urgent as `urgency_key`."""
         if self._state.queue.task_count > self._state.free_slot_count:
             pending_key, expiry_time = self._move_requests.get(shard_index, (0.0, 0.0))
@@ -105,6 +107,19 @@ class LoadReporter:
                 load = self._build_report(shard_index)
                 if load.move_request:
                     self._send_report(shard_index, load)
+
+    def schedule_move_requests(self) -> None:
+        """A worker whose tasks outlast their estimates has no event that would make it ask."""
+        state = self._state
+        if not self._has_move_timer and state.queue.task_count > state.free_slot_count:
+            self._has_move_timer = True
+            self._host.call_later(MOVE_CHECK_INTERVAL_S, self._request_moves)
+
+    def _request_moves(self) -> None:
+        self._has_move_timer = False
+        for run in self._state.queue.first_runs[:MAX_REPORTED_BACKLOG_COUNT]:
+            self.request_move(run.shard_index, run.urgency_key)
+        self.schedule_move_requests()
 
     def _build_report(self, shard_index: int) -> Load:
         load = measure_load(self._state, self._host.get_time())

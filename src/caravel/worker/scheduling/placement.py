@@ -1,7 +1,8 @@
 """Applies the policy to the tasks that this worker owns, and delegates those that should move."""
 
 import itertools
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
 
 from caravel.protocol.identifiers import get_cpu_type
 from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT
@@ -26,7 +27,6 @@ from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.memory import BUDGET_SHARE
 from caravel.worker.scheduling.policy import (
-    WAIT_TOLERANCE,
     Candidate,
     CostModel,
     build_cost_model,
@@ -47,8 +47,9 @@ from caravel.worker.scheduling.tasks import (
 MAX_SCANNED_RUN_COUNT = 8
 # The tasks that move are chosen from the surplus at the end of a queue, and this many more.
 EXTRA_MOVABLE_TASK_COUNT = 32
-# A task for which bytes were fetched moves only after it has waited this long with its inputs.
-FETCHED_TASK_TIMEOUT_S = 1.0
+# A move wastes the bytes that were fetched for a task, so its wait must be this multiple of their
+# link time.
+FETCHED_TASK_WAIT_FACTOR = 20
 
 
 class Placer:
@@ -126,14 +127,18 @@ class Placer:
             if slot_count > 1:
                 add_tasks(slot_times_s, slot_count - 1, (slot_count - 1) * task_s)
             if run.shard_index == shard_index and (wait_s := slot_times_s[0]):
-                last_tasks = itertools.islice(reversed(run.queued_tasks), load.slot_count)
-                tasks = [task for task in last_tasks if _is_movable(task, now)]
+                tasks = list(itertools.islice(reversed(run.queued_tasks), load.slot_count))
+                for task in tasks:
+                    if task.start_due_at == math.inf:
+                        task.start_due_at = now + wait_s
+                wait_s = max(wait_s, _measure_overdue_s(tasks, now))
+                tasks = [task for task in tasks if _is_movable(task, wait_s)]
                 if tasks:
                     cost_model = self._build_cost_model(run)
                     link_s = min(map(self._measure_local_size, tasks)) / cost_model.link_rate
                     wait_s -= cost_model.link_weight * link_s + 2 * cost_model.move_s
                     if wait_s > link_s + cost_model.move_s:
-                        return MoveRequest(run.urgency_key, slot_count, wait_s / WAIT_TOLERANCE)
+                        return MoveRequest(run.urgency_key, slot_count, wait_s)
             add_tasks(slot_times_s, 1, task_s)
         return None
 
@@ -171,6 +176,9 @@ class Placer:
             return
         now, move_s = self._host.get_time(), self._build_cost_model(run).move_s
         load = measure_load(self._state, now)
+        last_tasks = itertools.islice(reversed(run.queued_tasks), load.slot_count)
+        overdue_s = _measure_overdue_s(last_tasks, now)
+        load.slot_times_s = [time_s and max(time_s, overdue_s) for time_s in load.slot_times_s]
         owner = Candidate(load, run.urgency_key, is_owner=True)
         peers = self._list_candidates(run, loads, run.urgency_key)
         task_count = len(run.queued_tasks)
@@ -182,7 +190,7 @@ class Placer:
         last_tasks = itertools.islice(
             reversed(run.queued_tasks), surplus_count + EXTRA_MOVABLE_TASK_COUNT
         )
-        tasks = [task for task in last_tasks if _is_movable(task, now)]
+        tasks = [task for task in last_tasks if _is_movable(task, owner.estimate_wait_s())]
         tasks = sorted(tasks, key=self._measure_local_size)[:surplus_count]
         if not tasks:
             return
@@ -282,10 +290,13 @@ class Placer:
             self._host.send_to_store(run.shard_index, Delegate(run.run_id, delegations, is_pinned))
 
 
-def _is_movable(task: LocalTask, now: float) -> bool:
-    if task.is_pinned or task.state is FETCHING:
-        return False
-    return not task.has_transfer or now > task.inputs_due_at + FETCHED_TASK_TIMEOUT_S
+def _measure_overdue_s(tasks: Iterable[LocalTask], now: float) -> float:
+    """A task that is late by this time probably waits as long again, whatever the estimates say."""
+    return max(now - min([task.start_due_at for task in tasks]), 0.0)
+
+
+def _is_movable(task: LocalTask, wait_s: float) -> bool:
+    return not task.is_pinned and FETCHED_TASK_WAIT_FACTOR * task.transfer_s < wait_s
 
 
 def _build_profile(run: LocalRun, spec: TaskSpec) -> TaskProfile:

@@ -21,8 +21,6 @@ LINK_WEIGHT_SLOPE = 5.0
 # worker gets few tasks of a fan-out.
 READERS_PER_SLOT = 0.25
 SPILL_BYTES_PER_S = 1e8
-# Another worker's wait is less certain than the owner's, so it counts this much more.
-WAIT_TOLERANCE = 1.25
 
 
 class CostModel(NamedTuple):
@@ -119,8 +117,6 @@ class Candidate:
                         item.reader_count, max(load.slot_count * cost_model.readers_per_slot, 1)
                     )
         cost_s = self.estimate_wait_s(self.count_task_slots(profile))
-        if not self.is_owner:
-            cost_s += (WAIT_TOLERANCE - 1) * min(cost_s, profile.duration_s)
         if missing_size:
             cost_s = max(cost_s, self.transfer_s + missing_size / cost_model.link_rate)
             cost_s += cost_model.link_weight * charged_size / cost_model.link_rate

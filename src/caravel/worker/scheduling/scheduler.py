@@ -146,6 +146,7 @@ class Scheduler:
             return
         dispatcher.start_tasks()
         self._loads.schedule_corrections()
+        self._loads.schedule_move_requests()
         if not self._has_poll_timer and state.deferred_tasks:
             self._schedule_poll(0.0)
 

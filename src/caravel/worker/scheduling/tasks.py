@@ -1,6 +1,7 @@
 """The tasks that a worker holds, and their legal transitions."""
 
 import enum
+import math
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -120,8 +121,9 @@ class LocalTask(msgspec.Struct, eq=False):
     state: TaskState = ABSENT
     started_at: float = 0.0
     finished_at: float = 0.0
+    start_due_at: float = math.inf  # By the first estimate of its wait for a slot.
     inputs_due_at: float = 0.0
-    has_transfer: bool = False  # It was the first to request one of its inputs.
+    transfer_s: float = 0.0  # The link time of the inputs that it was the first to request.
     missing_indices: set[int] | None = None
     output: TaskOutput | None = None
 

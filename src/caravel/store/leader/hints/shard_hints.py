@@ -83,6 +83,12 @@ class ShardHints:
     ) -> None:
         run, specs = hints.run, result.specs
         result.summary = hints.get_summary(len(result.handles) > 0)
+        free_count = session.load.slot_times_s.count(0.0)
+        if result.handles and result.request_id >= 0:
+            # Two decisions on one sample would fill the same slots, so the offer has all that wait.
+            while len(specs) > max(free_count, 1):
+                spec = specs.pop()
+                result.handles.insert(0, TaskHandle(spec.task_index, spec.epoch))
         peer_ids: list[WorkerId] = []
         for spec in specs:
             index = spec.task_index
@@ -100,7 +106,7 @@ class ShardHints:
         if result.request_id < 0:  # Another worker has just placed these tasks.
             return
         if (
-            (len(specs) > 1 and len(specs) > session.load.slot_times_s.count(0.0))
+            (len(specs) > 1 and len(specs) > free_count)
             or hints.has_resource_needs
             or not session.is_available
         ):
