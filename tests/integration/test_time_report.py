@@ -32,6 +32,8 @@ def test_wait_names_the_user_that_held_the_slots(cluster, client, tmp_path, endi
         report = run.explain_time()
         assert report.phase_durations_s["queue"] == report.duration_s
         assert report.user_slot_counts == {"bob": 2}
+        wait_until(lambda: "wait for slots" in (run.get_info().stall_reason or ""))
+        assert blocking_run.get_info().stall_reason is None
         text = run_caravel("status", run.id, "--cluster", cluster.cluster_file).stdout
         assert "of 2 slots, other runs of bob held 2.0" in text
 

@@ -15,6 +15,7 @@ SCENARIOS = {
     "raft": simulate_raft,
     "system": simulate_system,
     "dynamic": functools.partial(simulate_system, is_dynamic=True),
+    "limited": functools.partial(simulate_system, is_dynamic=True, has_limits=True),
 }
 MAX_TRACEBACK_COUNT = 2
 

@@ -88,8 +88,23 @@ class PromiseChecker:
                 )
             if output and output.is_stored:
                 blob_ids.add(build_output_blob_id(workload.run_id, digest))
-            if is_ready and output is None and record.failure is None:
+            if is_ready and output is None and not (record.failure or workload.is_limited(task)):
                 assert task_index in record.assignments, "P1: a ready task has no ownership record"
+        if workload.max_concurrency is not None and not record.status.is_final:
+            self._check_concurrency(workload, record, graph)
+
+    def _check_concurrency(self, workload, record, graph):
+        indices = {index for index, task in enumerate(graph.tasks) if workload.is_limited(task)}
+        indices -= {failure.task_index for failure in record.task_failures}
+        ready_count = sum(
+            record.ready_indices[index] is not None and record.outputs[index] is None
+            for index in indices
+        )
+        self._system.counters["entries with a limited task"] += (
+            ready_count > workload.max_concurrency
+        )
+        expected = min(ready_count, workload.max_concurrency)
+        assert len(indices & record.assignments.keys()) == expected, "max_concurrency is not exact"
 
     def _check_status(self, workload, record):
         graph = self._graphs[workload.run_id]

@@ -29,8 +29,8 @@ class System:
 
     memory_limit = None  # Per worker. With None, it follows `is_memory_scarce`.
 
-    def __init__(self, seed, is_dynamic=False):
-        self.is_dynamic = is_dynamic
+    def __init__(self, seed, is_dynamic=False, has_limits=False):
+        self.is_dynamic, self.has_limits = is_dynamic, has_limits
         self.shard = Shard(seed, partial(StoreApplication, system=self))
         self.clock, self.counters = self.shard.clock, self.shard.counters
         choose = self.clock.random.choice
@@ -117,6 +117,8 @@ class Client:
         self._workload = Workload(self._clock.random)
         if system.is_dynamic:
             self._workload.add_dynamic_behaviors(self._clock.random, system.worker_nodes)
+        if system.has_limits:
+            self._workload.max_concurrency = self._clock.random.randint(1, 3)
         self._run_id = self._workload.run_id
         system.workloads[self._run_id] = self._workload
         for action, probability in [
@@ -202,12 +204,13 @@ def patch_global_state(system, seed):
         yield
 
 
-def simulate_system(seed, is_dynamic=False):
+def simulate_system(seed, is_dynamic=False, has_limits=False):
     """Run one seed and return its counters. A violation raises AssertionError.
 
     With `is_dynamic`, tasks return graphs, and workers differ in CPU type and in what they can run.
+    With `has_limits`, the checkpoints of a run are one function with `max_concurrency`.
     """
-    system = System(seed, is_dynamic)
+    system = System(seed, is_dynamic, has_limits)
     system.start_nodes()
     with patch_global_state(system, seed):
         _run_scenario(system)

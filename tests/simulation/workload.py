@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from caravel.protocol.identifiers import compute_content_blob_id, compute_digest
 from caravel.protocol.limits import MIB
-from caravel.protocol.plan import ReturnedGraph, pack_indices
+from caravel.protocol.plan import ConcurrencyLimit, ReturnedGraph, pack_indices
 from caravel.store.runs.record import RunHeader
 from tests.run_driver import build_plan, build_template
 
@@ -89,6 +89,7 @@ class Workload:
         self.header = RunHeader(self.run_id, None, user, 0, random.random() < 0.3)
         self.code_blob_id = compute_content_blob_id(b"code %d" % random.randrange(2))
         self.tasks = tasks or _draw_tasks(random)
+        self.max_concurrency = None
         self.plan_task_count = len(self.tasks)
         self._successors = [[] for _ in self.tasks]
         for task in self.tasks:
@@ -125,7 +126,7 @@ class Workload:
             task.inputs[:0] = [parent.inputs[position] for position in positions]
         self.tasks += tasks
         blob_id = compute_content_blob_id(b"code %d" % random.randrange(4))
-        templates = [_build_template(task, blob_id) for task in [tasks[0]] * offset + tasks]
+        templates = [self._build_template(task, blob_id) for task in [tasks[0]] * offset + tasks]
         plan = build_plan(rows, templates)
         plan.arguments = b"".join([b"%4d" % task.index for task in tasks])
         plan.argument_offsets = pack_indices([0] * offset + [*range(0, len(plan.arguments) + 1, 4)])
@@ -135,14 +136,18 @@ class Workload:
 
     def build_plan(self):
         tasks = self.tasks[: self.plan_task_count]
-        templates = [_build_template(task, self.code_blob_id) for task in tasks]
+        templates = [self._build_template(task, self.code_blob_id) for task in tasks]
         return build_plan([task.inputs for task in tasks], templates, self.output_indices)
 
+    def is_limited(self, task):
+        return task.is_checkpoint and self.max_concurrency is not None
 
-def _build_template(task, blob_id):
-    return build_template(
-        " ".join(["function", *sorted(task.declining_nodes)]),
-        function_blob_id=blob_id,
-        retries=RETRY_COUNT,
-        is_checkpoint=task.is_checkpoint,
-    )
+    def _build_template(self, task, blob_id):
+        limit = ConcurrencyLimit("service", self.max_concurrency) if self.is_limited(task) else None
+        return build_template(
+            " ".join(["function", *sorted(task.declining_nodes)]),
+            function_blob_id=blob_id,
+            retries=RETRY_COUNT,
+            is_checkpoint=task.is_checkpoint,
+            concurrency_limit=limit,
+        )

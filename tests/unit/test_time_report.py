@@ -51,6 +51,12 @@ def test_wide_run_waits_for_itself_and_is_bound_by_its_work(slot_count):
     assert (report.own_slot_count, report.slot_count, report.slow_workers) == (2, 2, [])
 
 
+def test_concurrency_limit_is_a_bound():
+    tasks = build_fan_out({"a": [1] * 10, "b": [1] * 10})
+    report = build_report([replace(task, max_concurrency=2) for task in tasks], slot_count=64)
+    assert report.findings[0].endswith("is 10.00 s: 20.00 s of task at max_concurrency=2.")
+
+
 def test_wait_times_cover_the_waits_in_proportion():
     tasks = [build_task(0, [], 4, 100, 100), build_task(1, [0], 112, 113, 113)]
     expected = [start + 0.5 for start in (*range(4), *range(100, 112))]

@@ -5,7 +5,7 @@ import collections
 import dataclasses
 import itertools
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from caravel.client.critical_path import CriticalPath, Phase, get_execution_time
 from caravel.client.formatting import format_duration
@@ -42,7 +42,7 @@ class TimeReport:
     """The phases add up to `duration_s`. For an unfinished run, all figures are those so far."""
 
     duration_s: float
-    min_duration_s: float  # The larger of `chain_s` and `slot_s / slot_count`.
+    min_duration_s: float  # The least of any schedule: see `_list_bounds`.
     chain_s: float  # The execution time of the longest chain of tasks.
     slot_s: float
     slot_count: int
@@ -101,9 +101,12 @@ def build_time_report(
             name = worker_names.get(worker) or get_worker_address(worker)
             slow_workers.append(SlowWorker(worker, name, ratio, duration_s * (1 - 1 / ratio)))
     chain_s = max(chains_s, default=0.0)
+    min_duration_s, bound_text = max(
+        _list_bounds(tasks, chain_s, slot_s, slot_count), key=lambda x: x[0]
+    )
     report = TimeReport(
         path.duration_s,
-        min(max(chain_s, slot_s / slot_count), path.duration_s),  # Clocks may differ.
+        min(min_duration_s, path.duration_s),  # Clocks may differ.
         chain_s,
         slot_s,
         slot_count,
@@ -113,7 +116,7 @@ def build_time_report(
         _sort_descending(user_slot_counts),
         slow_workers,
     )
-    report.findings = _list_findings(report, info)
+    report.findings = [_describe_duration(report, info, bound_text), *_list_causes(report)]
     return report
 
 
@@ -130,6 +133,20 @@ def _compute_chains_s(tasks: Sequence[TaskInfo], durations_s: list[float | None]
         start_s = max(map(chains_s.__getitem__, indices), default=0.0)
         chains_s[task.index] = start_s + (durations_s[task.index] or 0.0)
     return chains_s
+
+
+def _list_bounds(
+    tasks: Sequence[TaskInfo], chain_s: float, slot_s: float, slot_count: int
+) -> Iterator[tuple[float, str]]:
+    """Yield each lower bound of the run's duration, with its description."""
+    yield chain_s, "its longest chain of tasks"
+    yield slot_s / slot_count, f"{format_duration(slot_s)} of work on {slot_count} slots"
+    limited_times_s = collections.defaultdict[tuple[str, int], float](float)
+    for task in tasks:
+        if task.max_concurrency:
+            limited_times_s[task.name, task.max_concurrency] += get_execution_time(task) or 0.0
+    for (name, max_concurrency), time_s in limited_times_s.items():
+        yield time_s / max_concurrency, f"{format_duration(time_s)} of {name} at {max_concurrency=}"
 
 
 def _count_held_slots(
@@ -169,8 +186,8 @@ def _measure_slowness(tasks: Sequence[TaskInfo], worker: WorkerId) -> float | No
     return ratio if ratio >= MIN_SLOW_WORKER_RATIO else None
 
 
-def _list_findings(report: TimeReport, info: RunInfo) -> list[str]:
-    findings = [_describe_bound(report, info)]
+def _list_causes(report: TimeReport) -> list[str]:
+    findings = []
     for phase, duration_s in sorted(report.phase_durations_s.items(), key=lambda item: -item[1]):
         if duration_s and duration_s >= MIN_FINDING_SHARE * report.duration_s:
             share = duration_s / report.duration_s
@@ -188,18 +205,14 @@ def _list_findings(report: TimeReport, info: RunInfo) -> list[str]:
     return findings
 
 
-def _describe_bound(report: TimeReport, info: RunInfo) -> str:
+def _describe_duration(report: TimeReport, info: RunInfo, bound_text: str) -> str:
     text = f"The run {'has taken' if info.finished_at is None else 'took'} "
     text += format_duration(report.duration_s)
     if not report.slot_s:
         return f"{text}."
-    limit = "its longest chain of tasks"
-    if report.slot_s / report.slot_count > report.chain_s:
-        limit = f"{format_duration(report.slot_s)} of work on {report.slot_count} slots"
     scope = " for its tasks so far" if info.status != "completed" else ""
-    return (
-        f"{text}. The least possible{scope} is {format_duration(report.min_duration_s)}: {limit}."
-    )
+    min_text = format_duration(report.min_duration_s)
+    return f"{text}. The least possible{scope} is {min_text}: {bound_text}."
 
 
 def _describe_functions(report: TimeReport) -> str:

@@ -264,10 +264,11 @@ def _build_templates(
             environment_blob_id,
             options.retries,
             timeout_s,
-            options.checkpoint,
+            options.checkpoint or options.max_concurrency is not None,
             cpu_count=options.cpus,
             memory_size=options.parse_memory_size(),
             retry_delay_s=None if options.retry_delay is None else float(options.retry_delay),
+            concurrency_limit=item.build_concurrency_limit(),
         )
         template_indices[binding] = templates.setdefault(template, len(templates))
     return list(templates), template_indices

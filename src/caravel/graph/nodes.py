@@ -17,6 +17,7 @@ from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOpti
 from caravel.graph.signatures import check_signature
 from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
+from caravel.protocol.plan import ConcurrencyLimit
 from caravel.protocol.structs import convert_to_exact_str
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import (
@@ -228,6 +229,15 @@ class Task(Generic[P, R_co]):
         """Return a task with the same function and with `overrides` applied to its options."""
         return Task(self.function, self.task_options.apply_overrides(overrides))
 
+    def build_concurrency_limit(self) -> ConcurrencyLimit | None:
+        """Other options, such as `name`, do not give a function's tasks a second limit."""
+        if (max_concurrency := self.task_options.max_concurrency) is None:
+            return None
+        function = _unwrap_partial(self.function)
+        definition = function if hasattr(function, "__qualname__") else type(function)
+        name = f"{getattr(definition, '__module__', '')}:{definition.__qualname__}"
+        return ConcurrencyLimit(name[-MAX_NAME_LENGTH:], max_concurrency)
+
     def reduce_by_value(self) -> tuple[Any, ...]:
         return Task, (self.function, self.task_options)
 
@@ -252,6 +262,8 @@ def task(function: Any = None, /, **options: Unpack[TaskOptionOverrides]) -> Any
 
     retries: further attempts after an exception or a timeout (default 2).
     retry_delay: seconds before the first retry; each later one waits twice as long (default 0.1).
+    max_concurrency: the most tasks of this function that one run gives to workers at once. It
+        implies `checkpoint`.
     timeout: seconds for each attempt (default None, unlimited).
     checkpoint: make the output durable, so that it is never recomputed (default False).
     name: the name in status and errors (default: the function's).
@@ -334,9 +346,14 @@ def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:
     return snapshot
 
 
-def _get_function_name(function: Any) -> str:
+def _unwrap_partial(function: Any) -> Any:
     while isinstance(function, functools.partial):
         function = function.func
+    return function
+
+
+def _get_function_name(function: Any) -> str:
+    function = _unwrap_partial(function)
     return str(getattr(function, "__name__", type(function).__name__))[:MAX_NAME_LENGTH]
 
 

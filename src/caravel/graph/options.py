@@ -10,6 +10,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import (
     MAX_NAME_LENGTH,
     MAX_RETRY_COUNT,
+    MAX_TASK_COUNT,
     MAX_TASK_CPU_COUNT,
     MAX_TASK_MEMORY_SIZE,
     MAX_TASK_RETRY_DELAY_S,
@@ -26,6 +27,7 @@ class TaskOptionOverrides(TypedDict, total=False):
     cpus: int
     memory: float | str | None
     retry_delay: float | None
+    max_concurrency: int | None
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -37,6 +39,7 @@ class TaskOptions:
     cpus: int = 1
     memory: float | str | None = None  # Bytes, or a size such as "8GiB".
     retry_delay: float | None = None  # Seconds before the first retry.
+    max_concurrency: int | None = None
 
     def __post_init__(self) -> None:
         retries, timeout, checkpoint, name = self.retries, self.timeout, self.checkpoint, self.name
@@ -63,6 +66,11 @@ class TaskOptions:
         ):
             raise GraphError(
                 f"{retry_delay=!r:.80} must be 0 to {MAX_TASK_RETRY_DELAY_S} seconds, or None"
+            )
+        limit = self.max_concurrency
+        if limit is not None and not (type(limit) is int and 1 <= limit <= MAX_TASK_COUNT):
+            raise GraphError(
+                f"max_concurrency={limit!r:.80} must be an int from 1 to {MAX_TASK_COUNT}, or None"
             )
 
     def parse_memory_size(self) -> int:
@@ -91,6 +99,17 @@ class TaskOptions:
 
 OPTION_NAMES = [field.name for field in dataclasses.fields(TaskOptions)]
 DEFAULT_OPTIONS = TaskOptions()
+
+
+def _set_options_state(options: TaskOptions, values: list[Any]) -> None:
+    """A pickle from an earlier release lacks the later options."""
+    defaults = dataclasses.astuple(DEFAULT_OPTIONS)[len(values) :]
+    for name, value in zip(OPTION_NAMES, (*values, *defaults), strict=True):
+        object.__setattr__(options, name, value)
+
+
+# Before Python 3.11.4, `dataclass` replaces a method of this name in a frozen class with slots.
+TaskOptions.__setstate__ = _set_options_state  # type: ignore[attr-defined]
 
 
 def validate_environment_variables(variables: Mapping[str, str] | None) -> dict[str, str]:

@@ -183,6 +183,7 @@ class TaskInfo(Record):
     cpus: int = 1
     is_stored: bool = False  # Its output was uploaded, as a large result or checkpoint.
     last_error: str | None = None  # Of its last failed attempt, shortened.
+    max_concurrency: int | None = None
 
 
 class TaskLog(Record):

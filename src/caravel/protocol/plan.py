@@ -10,6 +10,11 @@ USER_KEY_SIZE = 8  # A prefix of `client_key` that depends only on the user.
 RANDOM_SEEDS_SIZE = 24
 
 
+class ConcurrencyLimit(FrozenRecord, frozen=True):
+    function: str  # The tasks of a run with the same value are counted together.
+    max_concurrency: int
+
+
 class TaskTemplate(FrozenRecord, frozen=True):
     """What the tasks of one function with one set of options have in common."""
 
@@ -26,6 +31,7 @@ class TaskTemplate(FrozenRecord, frozen=True):
     client_key: bytes = b""
     package_versions: str = ""  # Set by the leader. A worker with others declines the task.
     retry_delay_s: float | None = None  # Before the first retry. None selects the default.
+    concurrency_limit: ConcurrencyLimit | None = None  # It requires `is_checkpoint`.
 
 
 class Plan(Record):
@@ -62,6 +68,7 @@ class ReturnedGraph(Record):
     # These tasks of `plan` stand for inputs of the returning task, at these positions.
     input_positions: dict[int, int]
     call_keys: list[bytes] = []  # By task index, in a run that may reuse outputs for them.
+    unmet_need: str | None = None  # Set by the leader if no worker can run one of its tasks.
 
 
 def build_task_seed(plan_seeds: bytes, position: int) -> bytes:

@@ -63,7 +63,7 @@ class ClientGateway:
         workers: WorkerGateway,
         submissions: RunSubmissions,
     ) -> None:
-        self.queries = RunQueries(state, raft, workers.registry)
+        self.queries = RunQueries(state, raft, workers.registry, workers.running_tasks)
         self._usage = UsageQueries(state, raft, workers.registry, workers.running_tasks)
         self._state = state
         self._raft = raft

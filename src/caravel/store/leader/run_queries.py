@@ -15,7 +15,9 @@ from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.raft.node import RaftNode
 from caravel.store.history.run_history import matches_query
 from caravel.store.leader.permissions import redact_run_info, require_reader
+from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
+from caravel.store.leader.slot_waits import SLOT_WAIT_REASON, SlotWaitDetector
 from caravel.store.leader.stalls import (
     DEADLOCK_REASON,
     MIN_STALL_AGE_S,
@@ -34,7 +36,14 @@ MAX_WATCH_S = 600.0
 class RunQueries:
     """Every method that returns a run's data takes the `principal` to authorize."""
 
-    def __init__(self, state: ShardState, raft: RaftNode, registry: WorkerRegistry) -> None:
+    def __init__(
+        self,
+        state: ShardState,
+        raft: RaftNode,
+        registry: WorkerRegistry,
+        running_tasks: RunningTaskReader,
+    ) -> None:
+        self._slot_waits = SlotWaitDetector(registry, running_tasks)
         self._state = state
         self._raft = raft
         self._registry = registry
@@ -101,7 +110,10 @@ class RunQueries:
     async def _read_result(self, run_id: RunId) -> RunResult:
         await self._raft.confirm_read()
         if run := self._state.table.runs.get(run_id):
-            return RunResult(self._add_stall_reason(build_run_info(run.record)), [], b"")
+            info = self._add_stall_reason(build_run_info(run.record))
+            if info.stall_reason is None and await self._slot_waits.is_waiting(run):
+                info.stall_reason = SLOT_WAIT_REASON
+            return RunResult(info, [], b"")
         if (data := await self._state.history.read_detail(run_id, "result")) is None:
             raise self._state.build_missing_run_error(run_id)
         return msgspec.msgpack.decode(data, type=RunResult)

@@ -15,6 +15,8 @@ from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import FaultCounts
 from caravel.store.runs.run import ActiveRun
 
+IDLE_QUERY_TIMEOUT_S = 0.1  # A status request waits for it.
+
 _Reply = tuple[Register, RunningTasks, float]  # With the Unix time of the request.
 
 
@@ -28,6 +30,11 @@ class RunningTaskReader:
         self, run: ActiveRun, worker_ids: Container[WorkerId] | None = None
     ) -> list[RunningTask]:
         return _list_tasks(run, await self._query_owners(run, False, worker_ids))
+
+    async def is_idle(self, run: ActiveRun, owner_count: int) -> bool:
+        """Return whether all owners say at once that they execute no task of `run`."""
+        replies = await self._query_owners(run, False, timeout_s=IDLE_QUERY_TIMEOUT_S)
+        return len(replies) == owner_count and not any(x.elapsed_times for _, x, _ in replies)
 
     async def read_logs(self, run: ActiveRun) -> list[TaskLog]:
         return _list_logs(run, await self._query_owners(run, True), MAX_RUNNING_LOGS_SIZE)
@@ -46,7 +53,11 @@ class RunningTaskReader:
             future.set_result(reply)
 
     async def _query_owners(
-        self, run: ActiveRun, includes_logs: bool, worker_ids: Container[WorkerId] | None = None
+        self,
+        run: ActiveRun,
+        includes_logs: bool,
+        worker_ids: Container[WorkerId] | None = None,
+        timeout_s: float = RUNNING_LOGS_TIMEOUT_S,
     ) -> list[_Reply]:
         replies, workers, request_time = {}, {}, time.time()
         for owner in {assignment.owner for assignment in run.record.assignments.values()}:
@@ -59,7 +70,7 @@ class RunningTaskReader:
             return []
         self._replies.update(replies)
         try:
-            done, _ = await asyncio.wait(replies.values(), timeout=RUNNING_LOGS_TIMEOUT_S)
+            done, _ = await asyncio.wait(replies.values(), timeout=timeout_s)
         finally:
             for request_id in replies:
                 self._replies.pop(request_id, None)

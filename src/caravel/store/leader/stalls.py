@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 
 from caravel.protocol.errors import InvalidArgumentError
-from caravel.protocol.plan import Plan, TaskTemplate
+from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
@@ -40,11 +40,26 @@ def describe_unmet_need(
 
 def check_needs(plan: Plan, pool: str, registry: WorkerRegistry) -> None:
     """Refuse a run that fits no worker of its pool. A pool without workers may yet get one."""
+    if reason := _find_unmet_need(plan.templates, plan, pool, registry):
+        raise InvalidArgumentError(reason)
+
+
+def check_returned_needs(graph: ReturnedGraph, record: RunRecord, registry: WorkerRegistry) -> None:
+    """Mark a graph that `submit` would refuse. A need that the run already has is not refused."""
+    accepted_needs = {(item.cpu_count, item.memory_size) for item in record.plan.templates}
+    templates = [
+        x for x in graph.plan.templates if (x.cpu_count, x.memory_size) not in accepted_needs
+    ]
+    graph.unmet_need = _find_unmet_need(templates, record.plan, record.header.pool, registry)
+
+
+def _find_unmet_need(
+    templates: Iterable[TaskTemplate], plan: Plan, pool: str, registry: WorkerRegistry
+) -> str | None:
     group = registry.find_group(pool, plan)
     if registry.previous_worker_count > len(registry.sessions) or not group.sessions:
-        return
-    if reason := describe_unmet_need(plan.templates, group.known_capacities, pool):
-        raise InvalidArgumentError(reason)
+        return None
+    return describe_unmet_need(templates, group.known_capacities, pool)
 
 
 def find_deadlocked_pools(table: RunTable, registry: WorkerRegistry) -> set[str]:

@@ -42,6 +42,7 @@ from caravel.store.leader.silence_limit import (
     LATE_TICK_COUNT,
     SilenceLimit,
 )
+from caravel.store.leader.stalls import check_returned_needs
 from caravel.store.leader.waiting_workers import WaitingWorkers
 from caravel.store.leader.worker_reports import WorkerReports
 from caravel.store.state import BatchEffects, ShardState
@@ -208,8 +209,13 @@ class WorkerGateway:
             elif len(queue) >= MAX_QUEUED_COMMAND_COUNT:
                 connection.close()
             else:
-                if type(message) is CommitTask and message.output.log_text:
-                    self._log_budgets.limit_commit_log(message)
+                if type(message) is CommitTask:
+                    if message.output.log_text:
+                        self._log_budgets.limit_commit_log(message)
+                    if (graph := message.output.returned_graph) and (
+                        run := self._state.table.runs.get(message.run_id)
+                    ):
+                        check_returned_needs(graph, run.record, self.registry)
                 elif type(message) is FailAttempt:
                     self._log_budgets.limit_failure_log(message)
                 add_command(message)

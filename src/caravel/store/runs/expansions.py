@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from caravel.protocol.errors import GraphTooLargeError
+from caravel.protocol.errors import GraphTooLargeError, InvalidArgumentError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
 from caravel.protocol.tasks import OutputReference, TaskFailure
@@ -23,9 +23,10 @@ def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) 
     ]
     if not context.are_receipts_current(command.output.receipts or [], blob_ids):
         return CommandResult(command.request_id, [], [], are_receipts_stale=True)
-    if failure := _reserve_size(run, graph):
+    if failure := _check_needs(graph) or _reserve_size(run, graph):
         run.fail_task(parent_index, failure)
         return CommandResult(command.request_id, [], [], is_output_rejected=True)
+    run.prepare_limiter(graph.plan.templates)
     _add_blobs(run, graph.plan, blob_ids)
     expansion, run_indices = _convert_graph(run, parent_index, graph)
     task_indices = list(add_expansion(run, expansion))
@@ -38,6 +39,8 @@ def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) 
     ready_indices = [index for index in task_indices if not record.pending_input_counts[index]]
     for task_index in ready_indices:
         run.mark_ready(task_index, command.worker_id)
+    if run.limiter:
+        ready_indices = run.limiter.admit_tasks(parent_index, ready_indices, command.worker_id)
     if is_result_reused:
         run.finish_if_done()
     result = run.build_result(command.request_id, ready_indices, command.spec_count)
@@ -74,6 +77,13 @@ def add_expansion(run: ActiveRun, expansion: Expansion) -> range:
         sum([run.templates[task.template_index].is_checkpoint for task in expansion.tasks]),
     )
     return range(len(outputs) - task_count, len(outputs))
+
+
+def _check_needs(graph: ReturnedGraph) -> TaskFailure | None:
+    if graph.unmet_need is None:
+        return None
+    message = f"in the graph that this task returned, {graph.unmet_need}"
+    return TaskFailure("serialization", InvalidArgumentError.__name__, message)
 
 
 def _reserve_size(run: ActiveRun, graph: ReturnedGraph) -> TaskFailure | None:

@@ -50,7 +50,7 @@ def select_reused_outputs(
     while pending_indices:
         task_index = pending_indices.pop()
         output = matches.get(task_index)
-        if output and not output.is_readable:
+        if output and not _can_provide_value(graph, task_index, output):
             pending_indices += _discard_descendants(graph, matches, task_index)
         elif task_index not in visited_indices and not (output and output.reference.is_durable):
             visited_indices.add(task_index)
@@ -62,6 +62,12 @@ def select_reused_outputs(
             reused_outputs[task_index] = matches.pop(task_index)
             pending_indices += graph.get_inputs(task_index)
     return reused_outputs
+
+
+def _can_provide_value(graph: TaskGraph, task_index: int, output: ImportedOutput) -> bool:
+    """A restore would not count toward `max_concurrency`."""
+    may_restore = graph.get_template(task_index).concurrency_limit is None
+    return output.is_readable and (may_restore or output.reference.is_durable)
 
 
 def _discard_descendants(

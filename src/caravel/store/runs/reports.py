@@ -130,7 +130,8 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
         commit_index = commit.log_index if commit else None
         if commit_index == record.ready_indices[index] and index in record.reused_indices:
             commit = None  # The run imported the output, and knows no execution.
-        assignment = record.assignments.get(index)
+        assignment, template = record.assignments.get(index), graph.get_template(index)
+        limit = template.concurrency_limit
         faults = record.fault_counts.get(index, no_faults)
         ready_at, result_index = None, graph.get_result_index(index)
         if record.ready_indices[index] is not None:
@@ -142,7 +143,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
         tasks.append(
             TaskInfo(
                 index=index,
-                name=graph.get_template(index).name,
+                name=template.name,
                 inputs=inputs,
                 worker=commit.worker_id if commit else assignment.owner if assignment else None,
                 attempts=faults.failure_count + faults.crash_count + (commit is not None),
@@ -161,9 +162,10 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 result_index=None if result_index == index else result_index,
                 is_reused=index in record.reused_indices,
                 reused_from=_find_source_run(record, graph, index),
-                cpus=graph.get_template(index).cpu_count,
+                cpus=template.cpu_count,
                 is_stored=output is not None and output.is_stored,
                 last_error=faults.last_error,
+                max_concurrency=limit.max_concurrency if limit else None,
             )
         )
     return tasks

@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -12,6 +12,7 @@ from caravel.protocol.identifiers import BlobId, WorkerId, build_output_blob_id,
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
+from caravel.store.runs.concurrency import ConcurrencyLimiter
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.inline_sizes import InlineSizes
 from caravel.store.runs.ownership import TaskOwnership
@@ -33,6 +34,13 @@ class ActiveRun:
         self.inline_sizes = InlineSizes(record)
         self.unneeded_restore_indices: list[int] = []  # Empty between commands.
         self.remaining_task_count = len(record.outputs) - sum(record.template_commit_counts)
+        self.limiter: ConcurrencyLimiter | None = None
+        self.prepare_limiter(self.templates)
+
+    def prepare_limiter(self, templates: Iterable[TaskTemplate]) -> None:
+        """Call this before a task of `templates` becomes ready."""
+        if self.limiter is None and any(template.concurrency_limit for template in templates):
+            self.limiter = ConcurrencyLimiter(self.record, self.graph, self.ownership)
 
     @functools.cached_property
     def template_indices(self) -> dict[TaskTemplate, int]:
@@ -103,6 +111,8 @@ class ActiveRun:
         for task_index in root_indices:
             record.ready_indices[task_index] = log_index
             self.ownership.assign_task(task_index, None)
+        if self.limiter:
+            self.limiter.admit_tasks(None, root_indices, None)
         self.finish_if_done()
 
     def claim_tasks(self, command: ClaimTasks) -> CommandResult:
@@ -217,6 +227,8 @@ class ActiveRun:
                 record.ready_indices[successor] = self.context.log_index
                 self.ownership.assign_task(successor, owner)
                 ready_indices.append(successor)
+        if self.limiter:
+            return self.limiter.admit_tasks(task_index, ready_indices, owner)
         return ready_indices
 
     def mark_ready(self, task_index: int, owner: WorkerId | None) -> None:
@@ -258,6 +270,8 @@ class ActiveRun:
         name = self.get_template(task_index).name
         self._record_failure(RunFailure(task_index, name, max(attempt_count, 1), failure))
         if record.header.finish_branches and record.outputs[task_index] is None:
+            for index in self.limiter.admit_tasks(task_index, [], None) if self.limiter else ():
+                self.request_directed_offer(index)
             self.finish_if_done()
         else:
             self.finish(RunStatus.FAILED)

@@ -37,6 +37,9 @@ def validate_plan(plan: Plan) -> None:
             and (template.timeout_s is None or 0 < template.timeout_s < math.inf),
             "templates",
         )
+        if item := template.concurrency_limit:
+            is_valid = item.max_concurrency >= 1 and len(item.function) <= limits.MAX_NAME_LENGTH
+            _require(is_valid and template.is_checkpoint, "templates")
 
 
 def _validate_edges(plan: Plan) -> None:

@@ -1,0 +1,45 @@
+"""Finds out whether a run stands still because other runs hold the slots."""
+
+import time
+import weakref
+
+from caravel.store.leader.running_tasks import RunningTaskReader
+from caravel.store.leader.sessions import WorkerRegistry
+from caravel.store.leader.stalls import MIN_STALL_AGE_S
+from caravel.store.runs.run import ActiveRun
+
+SLOT_WAIT_REASON = "its ready tasks wait for slots that other runs hold"
+MAX_ASKED_WORKER_COUNT = 16
+
+
+class SlotWaitDetector:
+    """Only workers know what executes. They are asked about a run once a second at most."""
+
+    def __init__(self, registry: WorkerRegistry, running_tasks: RunningTaskReader) -> None:
+        self._registry = registry
+        self._running_tasks = running_tasks
+        # By run: the time of the last check, the run's commit count then, and the answer.
+        self._checks = weakref.WeakKeyDictionary[ActiveRun, tuple[float, int, bool]]()
+
+    async def is_waiting(self, run: ActiveRun) -> bool:
+        now, commit_count = time.time(), sum(run.record.template_commit_counts)
+        checked_at, last_count, was_waiting = self._checks.get(
+            run, (run.record.submitted_at, commit_count, False)
+        )
+        if abs(now - checked_at) < MIN_STALL_AGE_S:
+            return was_waiting and commit_count == last_count
+        self._checks[run] = now, commit_count, False
+        is_waiting = commit_count == last_count and await self._ask_owners(run)
+        self._checks[run] = now, commit_count, is_waiting
+        return is_waiting
+
+    async def _ask_owners(self, run: ActiveRun) -> bool:
+        owners = {assignment.owner for assignment in run.record.assignments.values()} - {None}
+        sessions = [self._registry.sessions.get(owner or "") for owner in owners]
+        return (
+            0 < len(owners) <= MAX_ASKED_WORKER_COUNT
+            and all(
+                x and x.heartbeat.busy_slot_count >= x.registration.slot_count for x in sessions
+            )
+            and await self._running_tasks.is_idle(run, len(owners))
+        )
