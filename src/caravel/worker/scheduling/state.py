@@ -145,7 +145,7 @@ class WorkerState:
             self.slot_holders[task] = None
             self.free_slot_count -= task.cpu_count
             if len(self.finished_tasks) > self.free_slot_count:
-                del self.finished_tasks[: len(self.finished_tasks) - self.free_slot_count]
+                self._trim_finished_tasks(run)
             self.unreserved_memory_size -= task.spec.template.memory_size
         if previous_state is FETCHING or previous_state is RESERVING:
             del self.expiry_times[task]
@@ -162,6 +162,12 @@ class WorkerState:
             self.expiry_times[task] = expiry_time
         elif state is DEFERRED:
             insert_sorted(self.deferred_tasks.setdefault(run, deque()), task, _get_task_index)
+
+    def _trim_finished_tasks(self, run: LocalRun) -> None:
+        """A task of `run` takes a slot that is not reserved against it, or else the oldest."""
+        tasks = self.finished_tasks
+        while len(tasks) > max(self.free_slot_count, 0):
+            tasks.remove(next((x for x in tasks if not x.run.clearly_precedes(run)), tasks[0]))
 
     def validate_invariants(self) -> None:
         """Compare every index and counter with the tasks' states. The simulator calls this."""
