@@ -88,7 +88,7 @@ class LoadReporter:
         build_move_request: Callable[[Load, int], MoveRequest | None],
     ) -> None:
         self._build_move_request = build_move_request
-        # By shard index: the urgency key and the expiry time of the last request.
+        # By shard index: the urgency key and the expiry time of the last request or check.
         self._move_requests: dict[int, tuple[float, float]] = {}
         self._state = state
         self._host = host
@@ -102,8 +102,10 @@ class LoadReporter:
     def request_move(self, shard_index: int, urgency_key: float) -> None:
         """Ask for peers if tasks wait, unless a pending request is as urgent as `urgency_key`."""
         if self._state.queue.task_count > self._state.free_slot_count:
+            now = self._host.get_time()
             pending_key, expiry_time = self._move_requests.get(shard_index, (0.0, 0.0))
-            if expiry_time < self._host.get_time() or urgency_key + URGENCY_MARGIN < pending_key:
+            if expiry_time < now or urgency_key + URGENCY_MARGIN < pending_key:
+                self._move_requests[shard_index] = urgency_key, now + MIN_REPORT_INTERVAL_S
                 load = self._build_report(shard_index)
                 if load.move_request:
                     self._send_report(shard_index, load)

@@ -72,7 +72,7 @@ class Scheduler:
             else:
                 self._commands.handle_result(message)
             self._advance()
-            if message.summary:
+            if message.summary and not self.dispatcher.short_tasks.is_deferred:
                 self._loads.request_move(shard_index, message.summary.urgency_key)
             return
         elif type(message) is OutputsConsumed:
