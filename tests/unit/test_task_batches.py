@@ -78,6 +78,15 @@ def test_batch_is_bounded_and_returns_each_output_in_order(run_scenario):
     run_scenario(check_outputs)
 
 
+def test_batch_of_one_task_is_an_ordinary_execution(run_scenario):
+    async def check_output(driver):
+        assert driver.start_batch("a") == 1
+        [kind], [output] = await driver.receive_events(1)
+        assert (kind, deserialize_value(output.inline_data)) == ("success", "a")
+
+    run_scenario(check_output)
+
+
 @pytest.mark.parametrize(
     "options", [{"timeout_s": 5.0}, {"inputs": [OutputReference(9, b"", 1, "w", 0, None, False)]}]
 )

@@ -147,8 +147,11 @@ class ExecutorPool(Generic[ExecutionT]):
             return 0
         if (executor := self._supply.take_idle_executor(first_execution)) is None:
             return 0
+        if (second_execution := next(executions, None)) is None:
+            self._start_execution(executor, first_execution)  # It needs no tokens and no timer.
+            return 1
         batch, requests = [first_execution], [self._build_request(executor, first_execution)]
-        for execution in executions:
+        for execution in itertools.chain([second_execution], executions):
             if execution.executor_key != executor.key or (
                 executor.exclusive_run_id not in (None, execution.spec.run_id)
             ):
