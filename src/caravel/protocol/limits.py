@@ -157,7 +157,7 @@ POLLED_SHARD_COUNT = 2
 # --- Execution ---
 
 # Short tasks go to an executor in batches. The size is that of their arguments and inputs.
-MAX_TASK_BATCH_COUNT = 32
+MAX_TASK_BATCH_COUNT = 128
 MAX_TASK_BATCH_SIZE = 64 * KIB
 MAX_SHORT_TEMPLATE_COUNT = 4096
 # From this size on, an executor keeps the heap pages of a task's values for its next task.

@@ -47,7 +47,7 @@ from caravel.worker.execution.task_timer import TaskTimer
 from caravel.worker.execution.upcoming_tasks import UpcomingTasks
 
 # The tasks of a batch that have not started by then return to the scheduler.
-BATCH_TIMEOUT_S = 0.01
+BATCH_TIMEOUT_S = 0.02
 _SIGNAL_NAMES = {member.value: member.name for member in signal.Signals}
 
 
