@@ -89,7 +89,7 @@ with tempfile.TemporaryDirectory() as directory:
     for index in range(1000):
         gateway.accept_connection(connection := FakeConnection(f"10.0.0.1:{index}/abcdef"))
         connection.on_message(messages.Register(connection.worker_id, "worker", 8, "3.11"))
-    for repeat_index in range(15):
+    for repeat_index in range(15):  # noqa: B007
         inbox.clear()
         with measure_phase("validation"):
             validate_plan(plan)
