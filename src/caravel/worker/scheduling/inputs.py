@@ -1,10 +1,14 @@
 """Requests inputs from the runner: those of queued tasks, and those of joins that are not ready."""
 
+from collections import Counter
+
+from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.placement import URGENCY_MARGIN
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import CollectInputs, JoinInputsCommitted, WideJoinOpened
 from caravel.worker.scheduling.host import SchedulerHost
+from caravel.worker.scheduling.policy import compute_link_weight
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import FETCHING, RUNNABLE, RUNNING, LocalRun, LocalTask
@@ -52,7 +56,19 @@ class InputRequests:
     def collect_siblings(self, task: LocalTask) -> None:
         """Fetch the other inputs of the joins that wait only for the running `task`."""
         outputs, task.spec.sibling_outputs = task.spec.sibling_outputs, []
-        self._prefetch_outputs(task.run, outputs, task.run.urgency_key)
+        # A prefetch saves the task's duration at most, and it draws the join to this worker.
+        link_weight = compute_link_weight(task.run.tasks_per_slot)
+        if link_weight * self._estimate_excess_link_s(task, outputs) <= task.estimate.duration_s:
+            self._prefetch_outputs(task.run, outputs, task.run.urgency_key)
+
+    def _estimate_excess_link_s(self, task: LocalTask, outputs: list[OutputReference]) -> float:
+        """Return how much longer a join would fetch here than on the best holder of `outputs`."""
+        sizes: Counter[WorkerId | None] = Counter()
+        for output in outputs:
+            is_local = output.task_index in task.run.fetched_indices
+            sizes[self._state.worker_id if is_local else output.holder] += output.size_per_reader
+        local_size = sizes.pop(self._state.worker_id, 0) + task.estimate.output_size
+        return (max(sizes.values(), default=0) - local_size) / self._runner.get_link_rate()
 
     def handle_wide_join(self, message: WideJoinOpened) -> None:
         run = self._state.runs.get(message.run_id)

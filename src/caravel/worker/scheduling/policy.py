@@ -30,11 +30,14 @@ class CostModel(NamedTuple):
     readers_per_slot: float
 
 
+def compute_link_weight(tasks_per_slot: float) -> float:
+    return min(MIN_LINK_WEIGHT + LINK_WEIGHT_SLOPE * tasks_per_slot, MAX_LINK_WEIGHT)
+
+
 def build_cost_model(link_rate: float, commit_latency_s: float, tasks_per_slot: float) -> CostModel:
-    link_weight = min(MIN_LINK_WEIGHT + LINK_WEIGHT_SLOPE * tasks_per_slot, MAX_LINK_WEIGHT)
     return CostModel(
         link_rate,
-        link_weight,
+        compute_link_weight(tasks_per_slot),
         MOVE_COST_FACTOR * commit_latency_s,
         READERS_PER_SLOT * max(tasks_per_slot, 1),
     )
