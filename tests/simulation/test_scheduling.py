@@ -145,6 +145,44 @@ def test_producer_of_a_late_shared_input_collects_no_inputs_of_its_readers(
     assert not prefetch_outputs.called
 
 
+def measure_remote_input_size(system, get_record, shape):
+    """Return the bytes that the run's tasks read from another worker than their own."""
+    holders, sizes = {}, {}
+
+    def record_until_finished():
+        for output in filter(None, get_record().outputs):
+            holders[output.task_index] = holders.get(output.task_index) or output.holder
+            sizes[output.task_index] = output.size
+        return get_record().status == "completed"
+
+    assert system.clock.run_until(record_until_finished, TIMEOUT_S)
+    return sum(
+        sizes[source]
+        for index, inputs in enumerate(shape)
+        for source in inputs
+        if holders[index] and holders[source] != holders[index]
+    )
+
+
+def test_short_producer_of_a_small_input_collects_no_large_input(start_system):
+    # Each join reads a large root, and then a small output of one chain.
+    shape = [*[[]] * 32, *[[index] for index in range(31, 432)]]
+    shape += [[index, 400 + index] for index in range(31)]
+    system = start_system()
+    get_record = submit_run(system, shape, 0.05, "user", output_size=10_000)
+    [workload] = system.workloads.values()
+    for task in workload.tasks[:31]:
+        task.output_size = 30 * MIB
+    assert measure_remote_input_size(system, get_record, shape) < 30 * MIB
+
+
+def test_queued_roots_move_instead_of_the_readers_of_local_outputs(start_system):
+    shape = [inputs for index in range(200) for inputs in ([], [3 * index], [3 * index])]
+    system, durations_s = start_system(), dict.fromkeys(range(50), 0.4)
+    get_record = submit_run(system, shape, 0.1, "user", output_size=MIB, durations_s=durations_s)
+    assert measure_remote_input_size(system, get_record, shape) < 400 * MIB / 4
+
+
 def test_heartbeats_do_not_grow_with_the_queue(start_system, monkeypatch):
     system, messages = start_system(), []
     submit_run(system, build_reduction(2000), 1000.0, "user")

@@ -1,5 +1,6 @@
 """Applies the policy to the tasks that this worker owns, and delegates those that should move."""
 
+import functools
 import itertools
 import math
 from collections.abc import Iterable, Sequence
@@ -72,10 +73,12 @@ class Placer:
             urgency_key = run.urgency_key
             if all(map(is_expedited, specs)):  # They do not wait for their own run's backlogs.
                 urgency_key -= 2 * URGENCY_MARGIN
+            owner = self._build_owner(run, urgency_key)
+            placed_specs = self._substitute_queued_tasks(run, specs, owner) if owner else specs
             peers = self._list_candidates(run, result.loads, urgency_key)
-            moved_indices = self._place_specs(
-                run, specs, peers, self._build_owner(run, urgency_key)
-            )
+            moved_indices = self._place_specs(run, placed_specs, peers, owner)
+            for task_index in moved_indices & run.tasks.keys():
+                self.remove_task(run.tasks[task_index])
             specs = [spec for spec in specs if spec.task_index not in moved_indices]
         self._add_tasks(run, specs, is_pinned=False)
 
@@ -135,7 +138,8 @@ class Placer:
                 tasks = [task for task in tasks if _is_movable(task, wait_s)]
                 if tasks:
                     cost_model = self._build_cost_model(run)
-                    link_s = min(map(self._measure_local_size, tasks)) / cost_model.link_rate
+                    size = min(self._measure_local_size(run, task.spec) for task in tasks)
+                    link_s = size / cost_model.link_rate
                     wait_s -= cost_model.link_weight * link_s + 2 * cost_model.move_s
                     if wait_s > link_s + cost_model.move_s:
                         return MoveRequest(run.urgency_key, slot_count, wait_s)
@@ -191,7 +195,8 @@ class Placer:
             reversed(run.queued_tasks), surplus_count + EXTRA_MOVABLE_TASK_COUNT
         )
         tasks = [task for task in last_tasks if _is_movable(task, owner.estimate_wait_s())]
-        tasks = sorted(tasks, key=self._measure_local_size)[:surplus_count]
+        tasks.sort(key=lambda task: self._measure_local_size(run, task.spec))
+        del tasks[surplus_count:]
         if not tasks:
             return
         # The policy sees this worker without the tasks, and may assign them to it again.
@@ -203,12 +208,36 @@ class Placer:
         for task_index in self._place_specs(run, specs, peers, owner):
             self.remove_task(run.tasks[task_index])
 
-    def _measure_local_size(self, task: LocalTask) -> int:
-        worker_id, fetched_indices = self._state.worker_id, task.run.fetched_indices
+    def _substitute_queued_tasks(
+        self, run: LocalRun, specs: list[TaskSpec], owner: Candidate
+    ) -> list[TaskSpec]:
+        """Replace each of `specs` that should stay with its inputs by a task that is queued here.
+
+        Either one shortens this worker's queue alike if it moves.
+        """
+        measure_size = functools.partial(self._measure_local_size, run)
+        if not run.queued_tasks or not any(map(measure_size, specs)):
+            return specs
+        last_tasks = itertools.islice(reversed(run.queued_tasks), EXTRA_MOVABLE_TASK_COUNT)
+        wait_s = owner.estimate_wait_s()
+        substitutes = [task.spec for task in last_tasks if _is_movable(task, wait_s)]
+        substitutes.sort(key=measure_size)
+        placed_specs = specs.copy()
+        for position, spec in enumerate(specs):
+            can_stay = self._state.can_run(spec) and not spec.excluded_worker_ids
+            if substitutes and can_stay and not is_expedited(spec):
+                local_size = measure_size(spec)
+                remote_size = sum([output.size_per_reader for output in spec.inputs]) - local_size
+                if local_size - remote_size > measure_size(substitutes[0]):
+                    placed_specs[position] = substitutes.pop(0)
+        return placed_specs
+
+    def _measure_local_size(self, run: LocalRun, spec: TaskSpec) -> int:
+        worker_id, fetched_indices = self._state.worker_id, run.fetched_indices
         return sum(
             [
                 output.size_per_reader
-                for output in task.spec.inputs
+                for output in spec.inputs
                 if output.holder == worker_id or output.task_index in fetched_indices
             ]
         )
