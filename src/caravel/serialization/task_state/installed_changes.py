@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.context.imported_modules import TOOL_PACKAGES
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.modules.code_paths import (
     ANY_ATTRIBUTE,
@@ -41,9 +42,10 @@ from caravel.serialization.task_state.live_state import ABSENT, get_active_state
 _DEFINITION_TYPES = type, types.FunctionType, types.BuiltinFunctionType
 # These belong to the process, or travel in its context.
 _EXCLUDED_PREFIXES = (
-    *("sys.", "os.environ", "caravel.", "logging.", "warnings.", "tempfile.tempdir", "threading."),
+    *("sys.", "os.environ", "logging.", "warnings.", "tempfile.tempdir", "threading."),
     *("pandas.options.", "matplotlib.rcParams", "matplotlib.pyplot.rcParams", "dask.config."),
-    *("fsspec.config.", "pylab.rcParams", "IPython.", "pytest.", "dask.base.named_schedulers"),
+    *("fsspec.config.", "pylab.rcParams", "dask.base.named_schedulers"),
+    *(f"{name}." for name in TOOL_PACKAGES),
 )
 
 
