@@ -31,11 +31,17 @@ from caravel.store.snapshot_files import HISTORY_FILE_NAME
 USER_COUNT = 900
 RUNS_PER_TRANSACTION = 20_000
 FIRST_SUBMISSION_TIME = 1_700_000_000
+SUBMISSION_INTERVAL_S = 1.5  # 1.8 million runs take 31 days.
+RUN_DURATION_S = 6.0
 
 
 def build_run_id(run_index: int) -> str:
     suffix = random.Random(run_index).randbytes(9).hex()
     return f"00{FIRST_SUBMISSION_TIME + run_index:08x}{suffix}"
+
+
+def get_submission_time(run_index: int) -> float:
+    return FIRST_SUBMISSION_TIME + SUBMISSION_INTERVAL_S * run_index
 
 
 def get_expected_status(run_index: int) -> RunStatus:
@@ -59,33 +65,36 @@ def create_shard(directory: Path) -> str:
         return first_run.id
 
 
+def write_runs(path: Path, archive: bytes, run_indices: range) -> None:
+    """Add copies of the one-task run `archive`."""
+    written_index, record = database.prepare_database(path), decode_record(archive)
+    header, commit, encode = record.header, record.commits[0], msgspec.msgpack.encode
+    with contextlib.closing(database.connect_database(path)) as connection:
+        for start in range(0, len(run_indices), RUNS_PER_TRANSACTION):
+            changes = database.ChangeSet(written_index)
+            for run_index in run_indices[start : start + RUNS_PER_TRANSACTION]:
+                header.run_id = build_run_id(run_index)
+                header.user = f"analyst-{int(USER_COUNT ** random.random())}"  # Zipf-distributed.
+                header.name = f"{random.choice(['flood', 'crop'])}-{run_index % 5000}-{run_index}"
+                record.status = get_expected_status(run_index)
+                record.submitted_at = commit.started_at = get_submission_time(run_index)
+                commit.duration_s = RUN_DURATION_S
+                record.finished_at = commit.committed_at = commit.started_at + RUN_DURATION_S
+                result = build_run_result(record)
+                encoded_values = encode(result.info), encode(result), encode_record(record)
+                row = database.RunRow(0, result.info, set(), *encoded_values, result.usage)
+                changes.runs[header.run_id] = row
+            database.write_changes(connection, changes)
+
+
 def populate_history(directory: Path, template_run_id: str, run_count: int) -> None:
     # The newest file satisfies the snapshots of all replicas.
     *other_paths, path = sorted(
         directory.glob(f"*/{HISTORY_FILE_NAME}"), key=database.prepare_database
     )
-    written_index = database.prepare_database(path)
     with contextlib.closing(database.connect_database(path)) as connection:
-        record = decode_record(database.read_detail(connection, template_run_id, "archive"))
-        header, encode = record.header, msgspec.msgpack.encode
-        for start in range(0, run_count, RUNS_PER_TRANSACTION):
-            changes = database.ChangeSet(written_index)
-            for run_index in range(start, min(start + RUNS_PER_TRANSACTION, run_count)):
-                header.run_id = build_run_id(run_index)
-                header.user = f"analyst-{int(USER_COUNT ** random.random())}"  # Zipf-distributed.
-                header.name = f"{random.choice(['flood', 'crop'])}-{run_index % 5000}-{run_index}"
-                record.status = get_expected_status(run_index)
-                record.submitted_at = float(FIRST_SUBMISSION_TIME + run_index)
-                result = build_run_result(record)
-                changes.runs[header.run_id] = database.RunRow(
-                    0,
-                    result.info,
-                    set(),
-                    encode(result.info),
-                    encode(result),
-                    encode_record(record),
-                )
-            database.write_changes(connection, changes)
+        archive = database.read_detail(connection, template_run_id, "archive")
+    write_runs(path, archive, range(run_count))
     for other_path in other_paths:
         database.remove_database(other_path)
         shutil.copyfile(path, other_path)
@@ -137,7 +146,7 @@ def measure_queries(client: caravel.Client, run_count: int) -> None:
         "user_and_status": lambda: {"user": choose_user(), "status": "failed"},
         "common_prefix": lambda: {"name_prefix": "flood"},
         "rare_prefix": lambda: {"name_prefix": f"crop-{random.randrange(100, 500)}"},
-        "time": lambda: {"submitted_before": FIRST_SUBMISSION_TIME + random.randint(1, run_count)},
+        "time": lambda: {"submitted_before": get_submission_time(random.randint(1, run_count))},
     }.items():
         report_latency(f"list_by_{name}", lambda build=build_filters: check_list(build()), 200)
 

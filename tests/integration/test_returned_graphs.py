@@ -14,6 +14,7 @@ import pytest
 import caravel
 from caravel.client.critical_path import find_critical_path
 from caravel.client.trace import build_trace
+from tests.integration.client_tasks import wait_for_file
 from tests.support import wait_until
 
 SCALE = 1
@@ -297,7 +298,8 @@ def test_invalid_argument_in_a_returned_graph_fails_its_task(client):
 
 def test_status_explains_tasks_that_wait_for_their_own_submissions(tmp_path):
     @caravel.task
-    def wait_for_submission(cluster_file):
+    def wait_for_submission(cluster_file, release_path):
+        wait_for_file(release_path)
         with caravel.connect(cluster_file) as client:
             return client.submit(square.bind(3)).result()
 
@@ -308,7 +310,12 @@ def test_status_explains_tasks_that_wait_for_their_own_submissions(tmp_path):
         user_file = tmp_path / "ada.toml"
         command = [sys.executable, "-m", "caravel", "user", "issue", "ada", "--output", user_file]
         subprocess.run([*command, "--cluster", cluster.cluster_file], check=True)
-        run = client.submit([wait_for_submission.bind(user_file) for _ in range(2)])
+        run = client.submit(
+            [wait_for_submission.bind(user_file, tmp_path / "release") for _ in range(2)]
+        )
+        # A run that is submitted while a slot is still free would complete.
+        wait_until(lambda: len(run.list_running_tasks()) == 2)
+        (tmp_path / "release").touch()
         wait_until(lambda: "return the graph" in (run.get_info().stall_reason or ""))
         cluster.add_worker()
         assert run.result(timeout=60) == [9, 9]
