@@ -1,4 +1,6 @@
 import json
+import os
+import signal
 import time
 
 import pytest
@@ -21,11 +23,17 @@ def fail_slowly():
     raise ValueError("no valid pixels")
 
 
+@caravel.task(cpus=2)
+def hold_slots(path):
+    print("started", flush=True)
+    wait_for_file(path)
+
+
 @pytest.mark.parametrize("ending", ["release", "cancel"])
 def test_wait_names_the_user_that_held_the_slots(cluster, client, tmp_path, ending):
     path = tmp_path / "release"
-    blocking_run = client.submit(wait_for_file.options(cpus=2).bind(path), user="bob")
-    wait_until(blocking_run.list_running_tasks)
+    blocking_run = client.submit(hold_slots.bind(path), user="bob")
+    next(blocking_run.iter_logs())  # A running task may still be waiting for its executor.
     with cluster.connect(user="ada") as user_client:
         run = user_client.submit(add.bind(1, 2))
         wait_until(lambda: run.explain_time().duration_s > 1)
@@ -52,6 +60,16 @@ def test_wait_names_the_user_that_held_the_slots(cluster, client, tmp_path, endi
             convert_to_builtins(report)
         )
         assert str(report) in run_caravel(*arguments).stdout
+
+
+def test_report_says_that_a_shard_did_not_answer(cluster, client):
+    (run := client.submit(add.bind(1, 2))).wait()
+    (node,) = [x for x in cluster.list_nodes() if x.role == "store" and x.shard != int(run.id[:2])]
+    os.kill(node.pid, signal.SIGSTOP)
+    try:
+        assert "omit 1 shards" in str(run.explain_time())
+    finally:
+        os.kill(node.pid, signal.SIGCONT)
 
 
 def test_failed_attempts_count_as_slot_time(cluster):

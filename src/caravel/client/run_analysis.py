@@ -11,7 +11,7 @@ from caravel.protocol.client_messages import ListWorkers, RunInfo, RunningTask, 
 from caravel.protocol.identifiers import WorkerId, get_shard_index
 from caravel.protocol.usage_messages import CountHeldSlots
 
-# A shard that does not answer in this time only lacks from the slot counts.
+# The report on one run must not wait for the outage of another shard.
 SHARD_TIMEOUT_S = 2.0
 
 
@@ -38,4 +38,6 @@ async def analyze_run(
     names = {worker.id: worker.name for worker in workers}
     tasks = merge_running_tasks(tasks, running_tasks)
     report = await asyncio.to_thread(build_time_report, info, tasks, path, slot_counts, names)
+    if (missing_count := len(router.shards) - len(shard_counts)) > 0:
+        report.findings.append(f"The slot counts omit {missing_count} shards that did not answer.")
     return RunAnalysis(info, tasks, path, report, names)
