@@ -78,5 +78,5 @@ def test_failed_attempts_count_as_slot_time(cluster):
         assert run.wait() == "failed"
         assert client.list_usage()[0].slot_s >= 2 * 2 * 0.1
         report = run.explain_time()
-        assert report.phase_durations_s["uncommitted"] == report.duration_s > 0
+        assert report.phase_durations_s["uncommitted"] >= 2 * 0.1
         assert run.list_tasks()[0].last_error == "ValueError: no valid pixels"

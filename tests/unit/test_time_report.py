@@ -55,6 +55,7 @@ def test_concurrency_limit_is_a_bound():
     tasks = build_fan_out({"a": [1] * 10, "b": [1] * 10})
     report = build_report([replace(task, max_concurrency=2) for task in tasks], slot_count=64)
     assert report.findings[0].endswith("is 10.00 s: 20.00 s of task at max_concurrency=2.")
+    assert "(90%) waiting because of max_concurrency" in report.findings[1]
 
 
 def test_wait_times_cover_the_waits_in_proportion():
@@ -69,6 +70,16 @@ def test_slow_worker_is_named():
         ("east-7", 4, 3)
     ]
     assert "east-7 took 4.0 times as long" in str(report)
+
+
+def test_slow_worker_is_named_when_the_path_avoids_it():
+    tasks = build_fan_out({"a": [1] * 100, "slow": [4] * 24})
+    assert [x.excess_s for x in build_report(tasks, slot_count=2).slow_workers] == [36]
+
+
+def test_wait_before_a_failed_attempt_is_not_recovery():
+    report = build_report([build_task(0, [], 99, 100, 100, attempts=2, first_attempt_at=97)])
+    assert (report.phase_durations_s["queue"], report.phase_durations_s["recovery"]) == (97, 2)
 
 
 def test_uneven_tasks_rarely_blame_a_worker():

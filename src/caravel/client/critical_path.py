@@ -132,6 +132,9 @@ def _list_phase_ends(
         is_repeated = task.loss_count > 0 or task.attempts > (task.started_at is not None)
         has_restored_input = any(tasks[index].restore_count for index in task.inputs)
         wait_phase: Phase = "recovery" if is_repeated or has_restored_input else "queue"
+        # Nothing records when a lost attempt started, so the whole wait before it is recovery.
+        if task.first_attempt_at is not None and not (task.loss_count or has_restored_input):
+            yield task.index, "queue", task.first_attempt_at
         if task.started_at is None or task.finished_at is None or task.committed_at is None:
             if info.finished_at is None:
                 yield task.index, wait_phase, time.time()

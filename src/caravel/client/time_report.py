@@ -25,7 +25,7 @@ _PHASE_DESCRIPTIONS: dict[Phase, str] = {
     "save": "saving results and checkpoints",
     "commit": "recording outputs in the store",
     "recovery": "repeating failed attempts and lost work",
-    "uncommitted": "after its last commit, until the failure or cancellation",
+    "uncommitted": "without a commit, until the failure or cancellation",
 }
 
 
@@ -34,7 +34,7 @@ class SlowWorker:
     worker: WorkerId
     name: str
     ratio: float  # The median of its tasks' times, each over the median on the other workers.
-    excess_s: float  # What that added to the critical path.
+    excess_s: float  # About what that added to the run's duration.
 
 
 @dataclasses.dataclass(slots=True)
@@ -93,6 +93,10 @@ def build_time_report(
             task = tasks[segment.task_index]
             function_durations_s[task.name] += segment.duration_s
             worker_durations_s[task.worker or ""] += segment.duration_s
+    chain_s = max(chains_s, default=0.0)
+    if slot_s / slot_count > chain_s:  # Then a worker also matters by its share of the work.
+        for worker, worker_slot_s in _sum_worker_times(tasks).items():
+            worker_durations_s[worker] = max(worker_durations_s[worker], worker_slot_s / slot_count)
     slow_workers = []
     for worker, duration_s in _sort_descending(worker_durations_s).items():
         if duration_s < MIN_FINDING_SHARE * path.duration_s:
@@ -100,7 +104,6 @@ def build_time_report(
         if ratio := _measure_slowness(tasks, worker):
             name = worker_names.get(worker) or get_worker_address(worker)
             slow_workers.append(SlowWorker(worker, name, ratio, duration_s * (1 - 1 / ratio)))
-    chain_s = max(chains_s, default=0.0)
     min_duration_s, bound_text = max(
         _list_bounds(tasks, chain_s, slot_s, slot_count), key=lambda x: x[0]
     )
@@ -116,7 +119,13 @@ def build_time_report(
         _sort_descending(user_slot_counts),
         slow_workers,
     )
-    report.findings = [_describe_duration(report, info, bound_text), *_list_causes(report)]
+    descriptions = _PHASE_DESCRIPTIONS.copy()
+    if any(tasks[index].max_concurrency for index in path.task_indices):
+        descriptions["queue"] = "waiting because of max_concurrency, or for a slot or an executor"
+    report.findings = [
+        _describe_duration(report, info, bound_text),
+        *_list_causes(report, descriptions),
+    ]
     return report
 
 
@@ -163,6 +172,13 @@ def _count_held_slots(
     return [change_time for change_time, _ in changes], list(counts)
 
 
+def _sum_worker_times(tasks: Sequence[TaskInfo]) -> dict[WorkerId, float]:
+    slot_times_s = collections.defaultdict[WorkerId, float](float)
+    for task in tasks:
+        slot_times_s[task.worker or ""] += task.cpus * (get_execution_time(task) or 0.0)
+    return slot_times_s
+
+
 def _measure_slowness(tasks: Sequence[TaskInfo], worker: WorkerId) -> float | None:
     """Return `SlowWorker.ratio`, unless uneven tasks can explain the worker's times."""
     own_times_s, other_times_s = [], collections.defaultdict[str, list[float]](list)
@@ -186,12 +202,12 @@ def _measure_slowness(tasks: Sequence[TaskInfo], worker: WorkerId) -> float | No
     return ratio if ratio >= MIN_SLOW_WORKER_RATIO else None
 
 
-def _list_causes(report: TimeReport) -> list[str]:
+def _list_causes(report: TimeReport, descriptions: Mapping[Phase, str]) -> list[str]:
     findings = []
     for phase, duration_s in sorted(report.phase_durations_s.items(), key=lambda item: -item[1]):
         if duration_s and duration_s >= MIN_FINDING_SHARE * report.duration_s:
             share = duration_s / report.duration_s
-            text = f"{format_duration(duration_s)} ({share:.0%}) {_PHASE_DESCRIPTIONS[phase]}"
+            text = f"{format_duration(duration_s)} ({share:.0%}) {descriptions[phase]}"
             if phase == "execute":
                 text += _describe_functions(report)
             elif phase == "queue":
@@ -199,7 +215,7 @@ def _list_causes(report: TimeReport) -> list[str]:
             findings.append(f"{text}.")
     findings += [
         f"The worker {worker.name} took {worker.ratio:.1f} times as long as the others for the "
-        f"same functions, which added {format_duration(worker.excess_s)}."
+        f"same functions, which added about {format_duration(worker.excess_s)}."
         for worker in report.slow_workers[:MAX_NAMED_COUNT]
     ]
     return findings

@@ -184,6 +184,7 @@ class TaskInfo(Record):
     is_stored: bool = False  # Its output was uploaded, as a large result or checkpoint.
     last_error: str | None = None  # Of its last failed attempt, shortened.
     max_concurrency: int | None = None
+    first_attempt_at: float | None = None  # Set if an attempt failed.
 
 
 class TaskLog(Record):

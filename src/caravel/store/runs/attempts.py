@@ -19,6 +19,7 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
     if failure.kind != "declined":
         error_text = f"{failure.type_name}: {failure.message}"
         faults.last_error = error_text[: run.context.rules.min_failure_text_length]
+        faults.first_attempt_at = faults.first_attempt_at or run.context.now - failure.duration_s
     retries = run.get_template(task_index).retries
     max_crash_count = max(run.context.rules.max_crash_count, retries + 1)
     # The counts are totals, and each restore has as many attempts as the first execution.

@@ -77,6 +77,7 @@ class FaultCounts(Record):
     lost_holder: WorkerId | None = None  # While one of those readers takes its place.
     exit_epochs: list[int] = []  # Of the executions whose owner's exit waived `takeover_delay_s`.
     last_error: str | None = None
+    first_attempt_at: float | None = None  # The start of its first failed attempt.
 
 
 class Decline(Record):

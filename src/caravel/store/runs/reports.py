@@ -165,6 +165,7 @@ def list_tasks(record: RunRecord, start: int, stop: int) -> list[TaskInfo]:
                 cpus=template.cpu_count,
                 is_stored=output is not None and output.is_stored,
                 last_error=faults.last_error,
+                first_attempt_at=faults.first_attempt_at,
                 max_concurrency=limit.max_concurrency if limit else None,
             )
         )
