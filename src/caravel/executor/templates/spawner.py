@@ -17,7 +17,7 @@ from typing import NoReturn
 
 import msgspec
 
-from caravel.configuration.machine_capacity import get_memory_capacity
+from caravel.configuration.machine_capacity import get_cpu_capacity, get_memory_capacity
 from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.heap import (
     collapse_heap,
@@ -68,7 +68,7 @@ class Spawner:
         self._socket_path: str = spawn_listener.getsockname()
         self._directory = scratch_directories.parent_directory = os.path.dirname(self._socket_path)
         self._max_client_count = get_memory_capacity() // limits.MACHINE_MEMORY_PER_CLIENT_SPAWNER
-        core_count = len(os.sched_getaffinity(0))
+        core_count = get_cpu_capacity()
         self._max_clone_count = min(core_count // _CORES_PER_SPAWNER, _MAX_SPAWNER_COUNT) - 1
         self._client_code: ClientCode | None = None  # Set in a client's spawner.
         self._start_process(spawn_listener, owner)
