@@ -103,13 +103,17 @@ class Connection:
         self.shard, self.is_leader, self.packet = shard, is_leader, []
 
     def send(self, message, *_, **__):
+        self.defer_message(message)
+        clock.call_later(0, self.flush)
+
+    def defer_message(self, message):
         counts[type(message).__name__] += 1
-        if not self.packet:
-            clock.call_later(0, self.flush_packet)
         self.packet.append(msgpack.encode(message))
 
-    def flush_packet(self):
+    def flush(self):
         packet, self.packet = self.packet, []
+        if not packet:
+            return
         size = sum(map(len, packet))
         counts["packets"] += 1
         counts["control_bytes"] += size
