@@ -111,7 +111,7 @@ class ShardHints:
             or not session.is_available
         ):
             templates = [spec.template for spec in specs if hints.has_resource_needs]
-            result.loads = self._sample_loads(session, 0, peer_ids, templates)
+            result.loads = self._sample_loads(session, specs[0].template, 0, peer_ids, templates)
         elif peer_ids:
             peers = self._list_holders(session, peer_ids)
             if not session.load.has_spare_slots(len(specs)):
@@ -158,12 +158,14 @@ class ShardHints:
         peer_ids = [item.holder for profile in profiles for item in profile.inputs if item.holder]
         peer_ids += hints.joins.collectors.values()
         needs = profiles if hints.has_resource_needs else []
-        loads = self._sample_loads(session, len(handles), peer_ids, needs)
+        template = run.get_template(handles[0].task_index) if handles else run.templates[0]
+        loads = self._sample_loads(session, template, len(handles), peer_ids, needs)
         return Offer(hints.get_summary(), handles, profiles, loads)
 
     def _sample_loads(
         self,
         session: WorkerSession,
+        template: TaskTemplate,
         task_count: int,
         holder_ids: list[WorkerId],
         needs: list[TaskTemplate] | list[TaskProfile],
@@ -176,6 +178,8 @@ class ShardHints:
             peers += session.group.sample_capable_sessions(
                 limits.LOAD_SAMPLE_SIZE + task_count, *need
             )
+        # Of equal candidates the first is chosen, and one that has run the function has executors.
+        peers.sort(key=lambda peer: template.function_blob_id not in peer.known_blob_ids)
         return session.list_peer_loads(peers)
 
     def _list_holders(
