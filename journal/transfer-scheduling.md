@@ -107,4 +107,4 @@ At 1,000 workers, two runs stalled after the shards had suspected four live work
 with its own tree, and two readers with references of different generations can be each other's parent. Keepalives hid the deadlock until four
 reader timeouts had passed: 121.5 s with five nodes on loopback. A relay now fails a transfer after 8 s without a byte to forward, and the
 same case takes 8.3 s (one run each). Comparing generations would avoid that wait, but only for this cause of a cycle. Whether this cycle
-caused the two stalls is not proved.
+caused the two stalls is not proved. [Depths](stalls-after-faults.md) have since replaced the timeout.
