@@ -275,3 +275,15 @@ def test_restore_has_as_many_retries_as_the_first_execution(kind, retry_count):
         assert run.record.status == "running"
         run.fail_attempt("faulty", ROOT, kind)
     assert run.record.status == "failed"
+
+
+@pytest.mark.parametrize("uses_snapshot", [False, True])
+def test_release_of_a_reader_that_became_the_holder_is_independent_of_snapshots(uses_snapshot):
+    run = RunDriver(DIAMOND)
+    run.commit_task("w1", ROOT)
+    run.commit_task("w2", LEFT, inline_data=b"small")
+    if uses_snapshot:
+        run.restore_snapshot()
+    for worker_id in "w1", "w2":
+        run.table.release_worker(worker_id, True)
+    assert run.record.released_holders == {"w1": True, "w2": True}

@@ -8,6 +8,8 @@ from caravel.store.runs.run import ActiveRun
 
 
 def move_output(run: ActiveRun, output: OutputReference, holder: WorkerId) -> OutputReference:
+    # A replica that loaded a snapshot may not know a reader that becomes the holder.
+    run.ownership.add_participant(holder)
     moved_output = replace(output, holder=holder, generation=output.generation + 1)
     run.record.outputs[output.task_index] = moved_output
     return moved_output
