@@ -190,6 +190,11 @@ class Placer:
         surplus_count = count_surplus_tasks(owner, peers, task_count, task_work_s, move_s)
         if not (surplus_count := min(surplus_count, MAX_CLAIM_HANDLE_COUNT)):
             return
+        # Placing a long queue takes longer than running it, if its tasks are short.
+        if surplus_count > EXTRA_MOVABLE_TASK_COUNT and not self._has_cheaper_peer(
+            run, load, peers
+        ):
+            return
         # Any task that leaves shortens the queue alike, so those with the fewest bytes here do.
         last_tasks = itertools.islice(
             reversed(run.queued_tasks), surplus_count + EXTRA_MOVABLE_TASK_COUNT
@@ -207,6 +212,16 @@ class Placer:
         specs = [task.spec for task in reversed(tasks)]
         for task_index in self._place_specs(run, specs, peers, owner):
             self.remove_task(run.tasks[task_index])
+
+    def _has_cheaper_peer(self, run: LocalRun, load: Load, peers: list[Candidate]) -> bool:
+        """Return whether the last queued task with the fewest bytes here costs less on a peer."""
+        last_tasks = itertools.islice(reversed(run.queued_tasks), EXTRA_MOVABLE_TASK_COUNT)
+        specs = [task.spec for task in last_tasks]
+        spec = min(specs, key=functools.partial(self._measure_local_size, run))
+        arguments = _build_profile(run, spec), spec.epoch, self._build_cost_model(run)
+        owner = Candidate(load, run.urgency_key, run.fetched_indices, is_owner=True)
+        owner_cost_s = owner.estimate_cost_s(*arguments)
+        return any(peer.estimate_cost_s(*arguments) < owner_cost_s for peer in peers)
 
     def _substitute_queued_tasks(
         self, run: LocalRun, specs: list[TaskSpec], owner: Candidate
