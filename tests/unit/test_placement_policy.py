@@ -80,9 +80,11 @@ def test_task_of_a_wide_run_waits_longer_for_its_input(tasks_per_slot, expected_
     assert count_assignments(profile, loads, tasks_per_slot=tasks_per_slot) == expected_counts
 
 
-def test_short_readers_of_a_large_input_use_few_copies():
-    profile = TaskProfile(0.005, 0, [InputSummary(0, "0", 60_000_000, 1000)])
-    counts = count_assignments(profile, [build_load(str(index)) for index in range(128)], 1000)
+@pytest.mark.parametrize(("duration_s", "task_count"), [(0.005, 1000), (0.00002, 5000)])
+def test_short_readers_of_a_large_input_use_few_copies(duration_s, task_count):
+    profile = TaskProfile(duration_s, 0, [InputSummary(0, "0", 60_000_000, task_count)])
+    loads = [build_load(str(index)) for index in range(128)]
+    counts = count_assignments(profile, loads, task_count)
     assert 2 <= sum(map(bool, counts)) <= 16
 
 

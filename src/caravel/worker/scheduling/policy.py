@@ -6,6 +6,7 @@ Everything here is a pure function of its arguments. See journal/placement-in-se
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.placement import Backlog, Load, TaskHandle, TaskProfile
 from caravel.protocol.slot_times import add_tasks, estimate_slot_times
 from caravel.protocol.tasks import TaskSpec
@@ -21,6 +22,8 @@ LINK_WEIGHT_SLOPE = 5.0
 # worker gets few tasks of a fan-out.
 READERS_PER_SLOT = 0.25
 SPILL_BYTES_PER_S = 1e8
+# A task that reads from the arena joins no batch, so it wakes an executor and its worker.
+MIN_UNBATCHED_SLOT_TIME_S = 0.001
 
 
 class CostModel(NamedTuple):
@@ -54,6 +57,14 @@ def is_expedited(spec: TaskSpec) -> bool:
         return spec.expected_digest is not None
     sizes = [output.size for output in spec.inputs if output.reader_count == 1]
     return len(sizes) > 1 and sum(sizes) > spec.estimate.output_size
+
+
+def _estimate_slot_time_s(profile: TaskProfile) -> float:
+    if profile.duration_s < MIN_UNBATCHED_SLOT_TIME_S and any(
+        item.size > MAX_HEAP_OBJECT_SIZE for item in profile.inputs
+    ):
+        return MIN_UNBATCHED_SLOT_TIME_S
+    return profile.duration_s
 
 
 class Candidate:
@@ -139,8 +150,9 @@ class Candidate:
         self.handles += handles
         slot_count = len(handles) * self.count_task_slots(profile)
         self.backlog.slot_count += slot_count
-        self.backlog.work_s += slot_count * profile.duration_s
-        add_tasks(self.slot_times_s, slot_count, slot_count * profile.duration_s)
+        work_s = slot_count * _estimate_slot_time_s(profile)
+        self.backlog.work_s += work_s
+        add_tasks(self.slot_times_s, slot_count, work_s)
         if profile.is_fan_out:  # An unknown `output_size` is 0, and must still justify a move.
             self.upload_s += max(profile.output_size / cost_model.link_rate, 2 * cost_model.move_s)
         for item in profile.inputs:
