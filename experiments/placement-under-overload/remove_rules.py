@@ -17,6 +17,7 @@ HINTS = "store/leader/hints/"
 VARIANTS = {
     "default": None,
     "no-moves": (WORKER + "placement.py", "return MoveRequest(", "return None and ("),
+    "no-start-delay": (WORKER + "policy.py", "START_DELAY_FACTOR = 3", "START_DELAY_FACTOR = 0"),
     "no-overdue": (WORKER + "placement.py", "task.start_due_at = now + wait_s", "pass"),
     "no-link-weight": (WORKER + "policy.py", "MAX_LINK_WEIGHT = 15.0", "MAX_LINK_WEIGHT = 0.0"),
     "no-reservations": (WORKER + "reservations.py", "if end_time > now", "if False"),

@@ -220,6 +220,8 @@ class Dispatcher:
             state.outputs.set_output_size(task.run, spec.task_index, stored_size)
         if not is_batched:
             task.finished_at = self._host.get_time()
+        if task.state is RUNNING:
+            state.record_start_delay(task.finished_at - task.started_at - output.duration_s)
         if task.state is RUNNING and self._needs_backpressure(task):
             state.set_task_state(task, RESERVING, task.finished_at + MAX_BACKPRESSURE_S)
         else:

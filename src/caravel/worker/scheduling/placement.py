@@ -270,8 +270,9 @@ class Placer:
                 self.remove_task(run.tasks[task_index])
 
     def _build_cost_model(self, run: LocalRun) -> CostModel:
-        latency_s = self._state.commit_latencies_s[run.shard_index]
-        return build_cost_model(self._runner.get_link_rate(), latency_s, run.tasks_per_slot)
+        state, link_rate = self._state, self._runner.get_link_rate()
+        latency_s = state.commit_latencies_s[run.shard_index]
+        return build_cost_model(link_rate, latency_s, run.tasks_per_slot, state.start_delay_s)
 
     def _build_owner(self, run: LocalRun, urgency_key: float) -> Candidate | None:
         if self._state.is_draining:

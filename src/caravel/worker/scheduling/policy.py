@@ -11,8 +11,11 @@ from caravel.protocol.placement import Backlog, Load, TaskHandle, TaskProfile
 from caravel.protocol.slot_times import add_tasks, estimate_slot_times
 from caravel.protocol.tasks import TaskSpec
 
-# Times the commit latency: a move takes a log round, and relies on a load that is already old.
+# A move takes a log round, and relies on a load that is already old.
 MOVE_COST_FACTOR = 1.5
+# A task that moves usually needs a new executor, so it is delayed more than the average task. On
+# machines that are short of CPU, that cost stops the moves that would use yet more.
+START_DELAY_FACTOR = 3
 # A transfer also delays other transfers, and costs CPU time at both ends. Against that, one task's
 # wait matters less the more tasks per slot of the pool its run has left.
 MIN_LINK_WEIGHT = 2.0
@@ -37,11 +40,13 @@ def compute_link_weight(tasks_per_slot: float) -> float:
     return min(MIN_LINK_WEIGHT + LINK_WEIGHT_SLOPE * tasks_per_slot, MAX_LINK_WEIGHT)
 
 
-def build_cost_model(link_rate: float, commit_latency_s: float, tasks_per_slot: float) -> CostModel:
+def build_cost_model(
+    link_rate: float, commit_latency_s: float, tasks_per_slot: float, start_delay_s: float = 0.0
+) -> CostModel:
     return CostModel(
         link_rate,
         compute_link_weight(tasks_per_slot),
-        MOVE_COST_FACTOR * commit_latency_s,
+        MOVE_COST_FACTOR * commit_latency_s + START_DELAY_FACTOR * start_delay_s,
         READERS_PER_SLOT * max(tasks_per_slot, 1),
     )
 

@@ -26,9 +26,14 @@ from caravel.worker.scheduling.tasks import (
 
 INITIAL_COMMIT_LATENCY_S = 0.005
 LATENCY_SMOOTHING = 0.2
-MAX_LATENCY_GROWTH = 4  # Per sample, so that an election does not count as the usual latency.
+MAX_LATENCY_GROWTH = 4  # Per sample, so that an election or an import is not the usual latency.
 
 _get_task_index = attrgetter("spec.task_index")
+
+
+def _add_latency_sample(latency_s: float, sample_s: float) -> float:
+    sample_s = min(sample_s, MAX_LATENCY_GROWTH * max(latency_s, INITIAL_COMMIT_LATENCY_S))
+    return latency_s + LATENCY_SMOOTHING * (sample_s - latency_s)
 
 
 class WorkerState:
@@ -48,6 +53,7 @@ class WorkerState:
         # Each has left a slot that is still free, and has a successor. Oldest first.
         self.finished_tasks: list[LocalTask] = []
         self.commit_latencies_s = defaultdict[int, float](lambda: INITIAL_COMMIT_LATENCY_S)
+        self.start_delay_s = 0.0  # The usual slot time of a task outside its function.
         self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # In index order.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
@@ -93,9 +99,11 @@ class WorkerState:
         del self.runs[run.run_id], self.runs_by_shard[run.shard_index][run.run_id]
 
     def record_commit_latency(self, shard_index: int, sample_s: float) -> None:
-        latency_s = self.commit_latencies_s[shard_index]
-        sample_s = min(sample_s, MAX_LATENCY_GROWTH * max(latency_s, INITIAL_COMMIT_LATENCY_S))
-        self.commit_latencies_s[shard_index] += LATENCY_SMOOTHING * (sample_s - latency_s)
+        latencies_s = self.commit_latencies_s
+        latencies_s[shard_index] = _add_latency_sample(latencies_s[shard_index], sample_s)
+
+    def record_start_delay(self, sample_s: float) -> None:
+        self.start_delay_s = _add_latency_sample(self.start_delay_s, max(sample_s, 0.0))
 
     def can_run(self, spec: TaskSpec) -> bool:
         template = spec.template
