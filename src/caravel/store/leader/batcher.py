@@ -27,7 +27,7 @@ from caravel.store.leader.busy_polling import BusyPoller
 PIPELINED_COMMAND_COUNT = 128
 MAX_PIPELINE_DEPTH = 8
 # A smaller batch waits at most `MAX_ROUND_INTERVAL_S` for fewer than this many rounds in flight.
-MAX_TIMED_PIPELINE_DEPTH = 4
+MAX_TIMED_PIPELINE_DEPTH = 7
 OVERLOADED_ROUND_DURATION_S = 0.1
 MAX_BATCH_COMMAND_COUNT = 1024
 MAX_BATCH_SIZE = 4 * MIB
@@ -37,7 +37,7 @@ MAX_BATCH_SIZE = 4 * MIB
 ROUND_INTERVAL_FRACTION = 0.03
 MAX_OWN_DURATION_FRACTION = 0.15
 DURATION_SMOOTHING = 0.1
-MAX_ROUND_INTERVAL_S = 0.008
+MAX_ROUND_INTERVAL_S = 0.004
 # Commits of short tasks wait only while their runs have many other ready tasks. The interval per
 # task is below the leader's cost per commit, so it does not limit the throughput of those runs.
 ROUND_INTERVAL_PER_READY_TASK_S = 20e-6
