@@ -121,3 +121,80 @@ and 1.15.
 
 Ray needs about 20 s to start, so memory is now touched after the start. I expected that to help Ray.
 It gave 1.89 against 1.82.
+
+## Release 0.4: passes over each byte
+
+0.3.0 took more CPU and memory than 0.2.1 at full payloads, and two Dask workloads were slower. I expected needless copies. There were none:
+**the regressions came from placement,** and the memory is free arena pages.
+
+| Pass | Needed for | CPU s per GB | Share of a cold profile |
+|---|---|---|---|
+| Zero the heap page of a function's result | The kernel, after a release | 0.03 to 0.17, cold 3 to 7 | 32% |
+| Zero an arena page | Once per page of the worker's peak | The same | 18% |
+| The function's own read and write | | | 6% |
+| Copy the output to the arena, and hash it in the cache | A committed output that user code cannot modify | 0.12 | 6% |
+| Read a local input | No copy: it is mapped | 0 | |
+| Send with `sendfile`, receive into the arena, hash | A remote input | 0.37 and 0.04 | 3% |
+| Encrypt and decrypt, once each | Only between machines; it replaces `sendfile` by a copy | | |
+
+The profile is of 12 workers on a loaded machine. With seed 702, a task writes 14.5 MB and fetches 4.7 MB. On warm pages, Caravel's passes then need about 6 ms,
+and the function's 3.5. The measured 29 ms is three times that roofline; no warm profile of the rest was taken. A cold VM supplies about 3 GB/s, so a peak
+of 40 GB costs 13 s of its host's time, whatever the engine does. Only NumPy arrays allocated in the arena would remove a pass, with the heap's pages. That is still not
+built: a forked child, or an array that user code keeps, would write to shared memory.
+
+`benchmarks.mix --workers 32 --slots 8 --scale 1 --fault none --rate 450 --duration 20 --max-run-size 1500 --seed 702` on an idle 32-core VM that keeps its pages,
+so the first run (*) is cold and the second partly so. 0.2.1 ran the current harness, without its per-task reports. The ideal is 1.09 / 1.91, of 23 runs.
+
+| Three alternating runs | p50 | p99 | CPU ms per task | Peak GB | Fetches on the critical path, ms |
+|---|---|---|---|---|---|
+| 0.2.1 | 3.02*, 1.73, 1.71 | 6.16*, 2.53, 2.78 | 44.7*, 26.3, 26.4 | 31 to 33 | |
+| `4e10ef3`: free pages stay for 30 s (kept) | 1.92, 1.68, 1.64 | 2.74, 2.35, 2.17 | 35.2, 28.8, 28.5 | 43 to 46 | 340, 209, 84 |
+| The same with 2 s | 1.89, 1.70, 1.71 | 2.44, 2.30, 2.23 | 30.5, 29.1, 30.7 | 35 to 38 | 409, 286, 290 |
+
+Releasing pages sooner saves 8 GB and costs fetch time. The pages are within the workers' memory limits, so they stay. On warm pages p99 is 1.13 and 1.23 times the
+ideal, and on partly cold ones 1.43. Seed 706 at `06cfab2` (ideal 1.09 / 5.74) gave 2.68 / 6.35 at 42 ms per task, then 2.12 / 5.20 and 2.09 / 5.22 at 30 ms, in 56 to 58 GB.
+
+### Dask's QR and SVD
+
+Counting the bytes of edges between workers found two causes.
+
+1. The worker of a join's last input prefetched the others, and so drew the join. A `getitem` of 32 kB and 30 µs thus fetched 2 MB. It now prefetches only
+   if the further link time, with the run's link weight, is below the task's duration, which is all that a prefetch can save.
+2. A successor with 2 MB of local input moved to shorten a queue whose roots had no input at all. The queued task with the fewest local bytes now moves instead.
+
+| 4 workers x 2 slots | QR; SVD, MB | QR, s | SVD, s | Model at scale 0.056: mean slowdown; kB per task | At scale 1 |
+|---|---|---|---|---|---|
+| 0.2.1 | 190; 38 | 0.80, 0.76, 0.81 | 0.54, 0.49, 0.54 | | |
+| Before | 690; 190 | 1.09, 1.05, 1.14 | 0.67, 0.72, 0.68 | 1.359; 377 | 1.324; 6,519 |
+| Only 1 | 380; 72 | 1.03, 0.91, 1.00 | 0.69, 0.58, 0.67 | 1.366; 355 | 1.331; 6,172 |
+| Only 2 | 366; 92 | | | 1.365; 376 | 1.325; 6,576 |
+| Both (chosen) | 79; 30 | 0.90, 0.90, 0.97 | 0.45, 0.66, 0.71 | 1.365; 354 | 1.330; 6,292 |
+
+Times are alternating medians of five on an 8-core VM. The model is `experiments/placement-under-overload/model.py` with eight seeds, and at scale 1 with 32 workers and 12 Gbit/s.
+The model and the single changes' bytes are of a first version, with a fixed link weight of 15. The mix pays 0.5% of latency for 3 to 6% fewer bytes.
+
+### 5,000 short readers of 60 MB
+
+`benchmarks.payloads --scenarios broadcast` took 0.8 to 1.1 s in 0.2.1. At `06cfab2` a cluster's first run took 1.7 to 1.8 s, and later ones 6 to 10 s.
+
+1. Once the function was known to take 20 µs, all readers seemed to fit on two workers. But a task that reads from the arena joins no batch, and holds its slot for
+   0.5 to 1 ms. Placement now counts at least 1 ms for it.
+2. At each sample of loads, those workers placed their whole queue again and moved nothing, which was 80% of their CPU samples. They now try one task first.
+
+| 64 workers on an 8-core VM, three alternating clusters, s | First run | Two later runs |
+|---|---|---|
+| 0.2.1 | 1.6 to 5.0 | 1.8 to 2.5 |
+| Before | 2.8 to 3.8 | 5.5 to 7.7 |
+| Only 2 | 3.0 to 3.2 | 2.0 to 2.8 |
+| Both (chosen) | 3.2 to 3.4 | 1.5 to 2.7 |
+
+The holder sends two copies at most. The first change's own gain is small: later runs still often use few workers.
+
+### The 30 MB chain
+
+A hop costs 6.6 to 7.4 ms over the plain loop, and 5.8 to 6.4 in 0.2.1 (three alternating runs on 4 x 8 slots). Both miss the goal of 5. The copy and hash are 3.5 ms, at one core's memory
+bandwidth, and most of the rest is the commit. Two trials gained nothing (`experiments/early-commit/compare_checkouts.py`, medians of 15 in two sessions, ms per hop):
+
+| 0.2.1 | Now | The output's extent allocated before the task | Chunks of 128 KiB | Plain loop |
+|---|---|---|---|---|
+| 13.2, 13.2 | 13.2, 14.6 | 13.3, 14.5 | 13.2, 15.1 | 5.8, 6.3 |
