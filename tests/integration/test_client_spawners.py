@@ -2,12 +2,15 @@
 
 import dataclasses
 import enum
+import multiprocessing
 import os
 import random
 import signal
 import sys
 import tempfile
 import typing
+from concurrent.futures import ProcessPoolExecutor
+from unittest import mock
 
 import psutil
 import pytest
@@ -23,6 +26,23 @@ START_COUNT = 8
 def cluster():
     with caravel.LocalCluster(1, 1, shards=1, memory_limit=256 * limits.MIB) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def run_client(cluster):
+    """Call a function with a new client, in a process that has none of other tests' imports.
+
+    A client that has imported a package that no template can have, such as Polars, gets no spawner.
+    """
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        yield lambda function, *args: pool.submit(
+            call_with_client, cluster.cluster_file, function, *args
+        ).result()
+
+
+def call_with_client(cluster_file, function, *args):
+    with caravel.connect(cluster_file) as client:
+        return function(client, *args)
 
 
 def run_in_new_executors(client, function, count=START_COUNT):
@@ -43,22 +63,24 @@ class LoadRecord:
         return os.getpid, ()
 
 
-def test_spawner_loads_the_function_for_one_client_only(cluster):
+def describe_executors(client):
     record = LoadRecord()
 
     def describe_process():
         return os.getpid(), os.getppid(), record
 
-    with cluster.connect("ada") as client:
-        first, *_, previous, last = run_in_new_executors(client, describe_process)
+    return run_in_new_executors(client, describe_process)
+
+
+def test_spawner_loads_the_function_for_one_client_only(run_client):
+    first, *_, previous, last = run_client(describe_executors)
     assert first[2] == first[0]
     assert last[2] == last[1] == previous[1] != first[1]
     assert last[0] != previous[0]
-    with cluster.connect("ada") as client:
-        assert run_in_new_executors(client, os.getppid, 1) == [first[1]]
+    assert run_client(run_in_new_executors, os.getppid, 1) == [first[1]]
 
 
-def test_spawner_loads_instances_of_generated_classes(client):
+def check_generated_classes_load_in_the_spawner(client):
     class Window(typing.NamedTuple):
         size: int
 
@@ -71,8 +93,8 @@ def test_spawner_loads_instances_of_generated_classes(client):
     assert results[-1] == (True, 3)
 
 
-def test_executors_of_a_spawner_share_no_state(client, monkeypatch):
-    monkeypatch.setenv("TILE_MODE", "fast")
+@mock.patch.dict(os.environ, TILE_MODE="fast")
+def check_executors_share_no_state(client):
     calls = []
 
     def change_state():
@@ -94,12 +116,12 @@ class ProcessBound:
         self.pid = __import__("os").getpid()
 
 
-def test_user_code_that_runs_during_a_load_runs_in_each_executor(client):
+def check_user_code_of_a_load_runs_in_each_executor(client):
     value = ProcessBound()
     assert all(run_in_new_executors(client, lambda: value.pid == os.getpid()))
 
 
-def test_file_that_a_load_opens_is_not_shared(client):
+def check_file_of_a_load_is_not_shared(client):
     class OpenFile:
         def __reduce__(self):
             return tempfile.TemporaryFile, ()
@@ -109,9 +131,26 @@ def test_file_that_a_load_opens_is_not_shared(client):
     assert sizes == [1] * START_COUNT
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_tasks_run_after_a_signal_to_the_spawner(client, signal_number):
+@pytest.mark.parametrize(
+    "check",
+    [
+        check_generated_classes_load_in_the_spawner,
+        check_executors_share_no_state,
+        check_user_code_of_a_load_runs_in_each_executor,
+        check_file_of_a_load_is_not_shared,
+    ],
+)
+def test_client_with_a_spawner(run_client, check):
+    run_client(check)
+
+
+def check_tasks_run_after_a_signal(client, signal_number):
     first_pid, *_, spawner_pid = run_in_new_executors(client, os.getppid)
     assert psutil.Process(spawner_pid).ppid() == first_pid
     os.kill(spawner_pid, signal_number)
     assert spawner_pid not in run_in_new_executors(client, os.getppid)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_tasks_run_after_a_signal_to_the_spawner(run_client, signal_number):
+    run_client(check_tasks_run_after_a_signal, signal_number)
