@@ -254,3 +254,17 @@ def test_proposals_stop_until_the_pipeline_has_room():
     assert not leader.propose(b"payload")
     deliver_messages(leader, create_acknowledgement(leader, 1))
     assert leader.propose(b"payload")
+
+
+def test_candidate_campaigns_again_at_once_if_a_member_that_was_declared_lost_answers():
+    core = create_follower()
+    core.request_change(MemberChange(10, "10", is_predecessor_lost=True), now=0)
+    core.handle_peer_connected(now=0)
+    campaign_id = advance_time(core, 0.01)[0].campaign_id
+    replies = [
+        PreVoteReply(1, index, NONCES[index], NONCES[0], Trust.UNVERIFIED, campaign_id, True, 0)
+        for index in (1, 2)
+    ]
+    assert list(map(type, deliver_messages(core, replies[0]))) == [VoteRequest]
+    deliver_messages(core, replies[1])
+    assert list(map(type, advance_time(core, 0.01))) == [PreVoteRequest] * 2

@@ -329,7 +329,9 @@ class RaftCore:
             and message.recipient_nonce != self.state.nonce
         ):
             return
-        self.declarations.handle_contact(message.sender_id)
+        is_withdrawn = self.declarations.handle_contact(message.sender_id)
+        if is_withdrawn and self._campaign is not None and not self._campaign.is_pre_vote:
+            self._timer.expedite(now)  # The vote now needs the sender, which it has not asked.
         if message.term > self.state.term:
             self._enter_term(message.term, voted_for=None)
             self._become_follower()

@@ -21,12 +21,16 @@ class LossDeclarations:
     def clear(self) -> None:
         self._changes.clear()
 
-    def handle_contact(self, sender_id: int) -> None:
-        """The newest voter of a replica index can end the stall without counting as damaged."""
+    def handle_contact(self, sender_id: int) -> bool:
+        """Return whether a declaration is withdrawn.
+
+        The newest voter of a replica index can end the stall without counting as damaged.
+        """
         if self._changes:
             voters = {voter.replica_index: voter for voter in self._log.membership.list_voters()}
             if any(voter.member_id == sender_id for voter in voters.values()):
-                self._changes.pop(get_replica_index(sender_id), None)
+                return self._changes.pop(get_replica_index(sender_id), None) is not None
+        return False
 
     def build_membership(self) -> Membership:
         """Return the latest membership of the log, after the declared changes."""
