@@ -21,15 +21,15 @@ def list_reservation_ends(
     state: WorkerState, task: LocalTask, fetching_tasks: Sequence[LocalTask], now: float
 ) -> list[float]:
     """Return one end time for each free slot that `task` may not take now."""
-    duration_s, end_times = task.estimate.duration_s, []
+    max_gap_s, end_times = STAGE_GAP_SHARE * task.estimate.duration_s, []
     for other in fetching_tasks:
-        # If the fetch takes longer, `task` is done first. An overdue fetch may never end.
-        if other.run.clearly_precedes(task.run) and abs(other.inputs_due_at - now) < duration_s:
-            end_times.append(other.inputs_due_at + duration_s)
+        # A longer fetch would idle the slot for too long. An overdue fetch may never end.
+        if other.run.clearly_precedes(task.run) and abs(other.inputs_due_at - now) < max_gap_s:
+            end_times.append(other.inputs_due_at + max_gap_s)
     for other in state.finished_tasks:
         if other.run.clearly_precedes(task.run):
             key_excess = task.run.urgency_key - other.run.urgency_key - FULL_GAP_KEY_DIFFERENCE
-            gap_s = STAGE_GAP_SHARE * duration_s * math.exp(min(key_excess, 0))
+            gap_s = max_gap_s * math.exp(min(key_excess, 0))
             end_times.append(other.finished_at + max(gap_s, _get_commit_wait_s(state, other, task)))
     return [end_time for end_time in end_times if end_time > now]
 
