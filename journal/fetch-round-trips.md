@@ -61,6 +61,9 @@ I expected the blobs' syncs to explain commits of 20 to 30 ms. They add about 0.
 A copy costs the blob process 6 to 10 ms of CPU, for a mean of 0.8 MB. In a profile on a loaded machine, thread switches were 15% of that, creating the
 file 10%, writing it 7%, and syncs 5%. Copies in user space were 4%, the cipher 3% and the hash 1%. So the cost is per blob and per thread call, not per byte.
 
+On 256 workers at `06cfab2`, saving took 62 ms of a mean critical path of 4.3 s, and fetches 82 ms. With `os.nice(5)` in the blob process, saving took 67 ms,
+and commits stayed at 20 ms (p50) and 150 ms (p99). That was one run each, on nearby commits, and the change was dropped.
+
 Not built, since each would save 5 to 10 ms of a run of 3 s or more:
 
 - **Data before the grant** saves one round trip. The tiles of a map would then arrive unasked from hundreds of workers, which is what grants

@@ -173,6 +173,9 @@ Counting the bytes of edges between workers found two causes.
 Times are alternating medians of five on an 8-core VM. The model is `experiments/placement-under-overload/model.py` with eight seeds, and at scale 1 with 32 workers and 12 Gbit/s.
 The model and the single changes' bytes are of a first version, with a fixed link weight of 15. The mix pays 0.5% of latency for 3 to 6% fewer bytes.
 
+On 4 x 8 slots and 32 cores, a comparison with 0.2.1 exceeded its timeout on a contended host. Its one complete session, of `ab4252a`, took 0.43 s for the tree reduction,
+0.94 for the matrix product, 0.52 for QR, 0.32 for SVD and 0.87 for the composite. So parity with 0.2.1 is not shown.
+
 ### 5,000 short readers of 60 MB
 
 `benchmarks.payloads --scenarios broadcast` took 0.8 to 1.1 s in 0.2.1. At `06cfab2` a cluster's first run took 1.7 to 1.8 s, and later ones 6 to 10 s.
@@ -188,7 +191,7 @@ The model and the single changes' bytes are of a first version, with a fixed lin
 | Only 2 | 3.0 to 3.2 | 2.0 to 2.8 |
 | Both (chosen) | 3.2 to 3.4 | 1.5 to 2.7 |
 
-The holder sends two copies at most. The first change's own gain is small: later runs still often use few workers.
+The holder sends two copies at most. The first change's own gain is small: later runs still often use few workers. The result on 200 workers is not measured.
 
 ### The 30 MB chain
 
