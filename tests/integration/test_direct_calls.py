@@ -13,6 +13,7 @@ from tests.programs.generator import generate_program
 PROGRAMS = read_programs("configuration.txt") | read_programs("installed_state.txt")
 PROGRAMS |= read_programs("local_modules.txt") | read_programs("library_definitions.txt")
 PROGRAMS |= read_programs("resources.txt") | read_programs("package_options.txt")
+PROGRAMS |= read_programs("shared_objects.txt")
 
 
 @pytest.fixture(scope="module")

@@ -109,7 +109,7 @@ def test_node_in_a_formatted_path_is_refused():
     node = square.bind(0)
     with pytest.raises(TypeError, match="no value to format"):
         square.bind(f"tile_{node}.tif")
-    assert f"{node!r}" == str(node) == "<Node square>"
+    assert (f"{node!r}", str(node)) == ("<Node square>", "<Node square, not computed yet>")
 
 
 class Scene:

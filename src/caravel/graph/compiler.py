@@ -20,7 +20,7 @@ from caravel.graph.metadata import (
     list_leaves,
     map_leaves,
 )
-from caravel.graph.nodes import Binding, Node, task
+from caravel.graph.nodes import NODE_TEXT_SUFFIX, Binding, Node, task
 from caravel.graph.options import validate_environment_variables
 from caravel.graph.run_outputs import find_output_sources
 from caravel.graph.traversal import (
@@ -184,6 +184,17 @@ def _list_module_names(graph: OrderedGraph, functions: FunctionTable) -> frozens
     return frozenset(names)
 
 
+def _refuse_node_texts(graph: OrderedGraph, functions: FunctionTable) -> None:
+    suffix = NODE_TEXT_SUFFIX.encode()
+    for data in (b"".join(graph.arguments), *functions.data.values(), *graph.literal_blobs):
+        if (stop := data.find(suffix)) >= 0 and (start := data.rfind(b"<Node ", 0, stop)) >= 0:
+            text = data[start : stop + len(suffix)].decode(errors="replace")
+            raise GraphError(
+                f"an argument or a global contains {text!r:.200}, the result of str(node), and not "
+                "the node's value; pass the node itself to a task that formats the value"
+            )
+
+
 def build_plan(
     graph: OrderedGraph,
     functions: FunctionTable,
@@ -192,6 +203,8 @@ def build_plan(
     add_environment: Callable[[ClientContext], BlobId | None],
     metadata: bytes = b"",
 ) -> Plan:
+    if Node.was_converted_to_str:
+        _refuse_node_texts(graph, functions)
     templates, template_indices = _build_templates(functions, add_environment, blobs)
     literal_blob_ids = [blobs.add_blob(bytes(blob)) for blob in graph.literal_blobs]
     _add_function_literals(graph, functions, literal_blob_ids, blobs)

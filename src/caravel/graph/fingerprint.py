@@ -8,7 +8,6 @@ import copyreg
 import functools
 import graphlib
 import hashlib
-import io
 import marshal
 import pickle
 import types
@@ -19,8 +18,9 @@ from caravel.graph.dask_runtime import Step, run_steps
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.protocol.errors import GraphError
+from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
-from caravel.serialization.arguments.snapshots import ArgumentSnapshot
+from caravel.serialization.arguments.snapshots import ArgumentItem, ArgumentSnapshot
 from caravel.serialization.reducers import OUTPUT_REDUCERS_BY_TYPE_NAME
 from caravel.serialization.values import deserialize_value
 
@@ -90,6 +90,8 @@ class _GraphHasher:
             return bytes(value)
         if type(value) is ArgumentSnapshot:
             return self.hash_value(self._load_argument(value))
+        if type(value) is ArgumentItem:
+            return self.hash_value(self._load_argument(value.snapshot)[value.item_index])
         if isinstance(value, Node) and value.task.function is run_steps:
             return self._hash_steps(*value.arguments)
         digest = hashlib.sha256(type(value).__qualname__.encode() + b"\0")
@@ -112,9 +114,7 @@ class _GraphHasher:
         if type(argument) is not ArgumentSnapshot:
             return argument
         if argument.parts is not None:
-            unpickler = _SnapshotUnpickler(io.BytesIO(argument.data))
-            unpickler.parts = list(map(self._load_argument, argument.parts))
-            return unpickler.load()
+            return load_with_parts(argument.data, list(map(self._load_argument, argument.parts)))
         if argument not in self._snapshot_values:  # A large part of many arguments.
             self._snapshot_values[argument] = deserialize_value(argument.data)
         return self._snapshot_values[argument]
@@ -132,13 +132,6 @@ class _GraphHasher:
 
 class _Digest(bytes):
     """Stands for a value that is already hashed."""
-
-
-class _SnapshotUnpickler(pickle.Unpickler):
-    parts: list[Any]
-
-    def persistent_load(self, index: int) -> Any:
-        return self.parts[index]
 
 
 def _list_components(value: Any) -> object:

@@ -19,11 +19,11 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.plan import ConcurrencyLimit
 from caravel.protocol.structs import convert_to_exact_str
+from caravel.serialization.arguments.linking import link_arguments
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import (
     DEFERRED_TYPES,
     ArgumentSnapshot,
-    reconcile_arguments,
     snapshot_argument,
 )
 from caravel.serialization.context.capture import capture_context
@@ -39,6 +39,7 @@ R = TypeVar("R")
 R_co = TypeVar("R_co", covariant=True)
 
 _DATA_TYPES = (numbers.Number, Collection, enum.Enum, datetime.date, pathlib.PurePath)
+NODE_TEXT_SUFFIX = ", not computed yet>"
 _BRANCH_REMEDY = "its output is not computed yet, so test it inside a task that takes the node"
 
 
@@ -59,6 +60,7 @@ class Node(Dependency, Generic[R_co]):
     """One call of a task. As an argument of another call, it stands for this call's output."""
 
     __slots__ = ("__weakref__", "arguments", "binding", "key", "keyword_names", "source", "task")
+    was_converted_to_str = False  # Whether any node was, in this process.
     source: Any  # The `OutputSource` of a node from `Run.get_output`. Unset in others.
 
     def __init__(
@@ -79,6 +81,11 @@ class Node(Dependency, Generic[R_co]):
     def __repr__(self) -> str:
         key_text = "" if self.key is None else f" key={self.key!r:.{MAX_NAME_LENGTH}}"
         return f"<Node {self.task.name}{key_text}>"
+
+    def __str__(self) -> str:
+        """`print` needs a result, so `submit` finds a path or another value that contains it."""
+        Node.was_converted_to_str = True
+        return f"{repr(self)[:-1]}{NODE_TEXT_SUFFIX}"
 
     def __getitem__(self, key: Any) -> "Node[Any]":
         """Return a node for that item of this call's output. `key` may be a node."""
@@ -172,7 +179,7 @@ class Task(Generic[P, R_co]):
             return Node(self, args, keyword_names, None, self.create_binding(()))
         arguments, root_sets = _capture_arguments(args, {})
         binding = self.create_binding(root_sets)
-        return Node(self, _link_arguments(args, arguments, binding), keyword_names, None, binding)
+        return Node(self, _link_copies(args, arguments, binding), keyword_names, None, binding)
 
     def map(self, /, *iterables: Iterable[Any], **shared_arguments: Any) -> list[Node[R_co]]:
         """Return `[self.bind(*items, **shared_arguments) for items in zip(*iterables)]`.
@@ -195,14 +202,14 @@ class Task(Generic[P, R_co]):
 
         @functools.cache
         def link_shared_arguments(binding: Binding) -> tuple[Any, ...]:
-            return _link_arguments(shared_values, shared_copies.copy(), binding)
+            return _link_copies(shared_values, shared_copies.copy(), binding)
 
         nodes = []
         for items in zip(*iterables, strict=False):
             copies, root_sets = _capture_arguments(items, dict.fromkeys(shared_roots))
             binding = create_binding(root_sets)
             if ArgumentSnapshot in map(type, copies) or list in map(type, copies):
-                arguments = _link_arguments(items + shared_values, copies + shared_copies, binding)
+                arguments = _link_copies(items + shared_values, copies + shared_copies, binding)
             else:
                 arguments = (*copies, *link_shared_arguments(binding))
             nodes.append(Node(self, arguments, keyword_names, None, binding))
@@ -313,12 +320,12 @@ def _capture_arguments(
     return arguments, tuple(root_sets)
 
 
-def _link_arguments(
+def _link_copies(
     values: tuple[Any, ...], arguments: list[Any], binding: Binding
 ) -> tuple[Any, ...]:
     """Account for what the copies of `values` share with each other and with the function."""
     if ArgumentSnapshot in map(type, arguments):
-        reconcile_arguments(values, arguments, binding.capture)
+        link_arguments(values, arguments, binding.capture)
     if len(values) > 1 and len(set(map(id, values))) < len(values):  # One object stays one object.
         copies: dict[int, Any] = {}
         return tuple(map(copies.setdefault, map(id, values), arguments))

@@ -112,6 +112,10 @@ class AliasTable:
             self._independent_ids = _list_pandas_array_ids(pandas_objects)
         for group in groups:
             members = [item for item in group if id(item) not in self._independent_ids]
+            wrapped_arrays = [item for item in group if id(item) in self._independent_ids]
+            if members and len(wrapped_arrays) == 1:  # No write makes pandas copy this one.
+                self._independent_ids.remove(id(wrapped_arrays[0]))
+                members = group
             for subgroup in find_overlapping_groups(members):
                 self._add_group(subgroup)
         self._reductions |= {_get_layout(array): reduction for array, reduction in overrides}

@@ -41,13 +41,14 @@ def call_with_checks(
     initial_states = list(map(serialize_generator_state, generators))
     try:
         result = function(*args, **kwargs)
-    except ValueError as error:
-        if not shared_state.has_read_only_arrays or "read-only" not in str(error):
+    except (TypeError, ValueError) as error:
+        cause = error.__cause__ or error  # pandas reports a failed write as a wrong dtype.
+        if not shared_state.has_read_only_arrays or "read-only" not in f"{error} {cause}":
             raise
         raise SerializationError(
-            f"{error}: an array is read-only if it is a copy of a writable memory map, or shares "
-            "its memory with another argument or a global, since a write would not reach those; "
-            "write to array.copy(), or pass the map's path and open it in the task"
+            f"{cause}: an array or a dataframe is read-only if it is a copy of a writable memory "
+            "map, or shares its memory with another argument or a global, since a write would not "
+            "reach those; write to value.copy(), or pass the map's path and open it in the task"
         ) from error
     for generator, initial_state in zip(generators, initial_states, strict=True):
         if serialize_generator_state(generator) != initial_state:

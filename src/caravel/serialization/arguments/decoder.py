@@ -4,14 +4,18 @@ Arguments are the pickle of `(DIRECT_FORMAT, expressions, keyword_names)`, in wh
 arguments come last, or of `(INDIRECT_FORMAT, location, ())`, which locates such a pickle.
 
     expression: a scalar | [input position, ...] | (reference,) | (location, [reference, ...])
+                | {item index: expression}
     reference:  an input position | the location of a serialized value
     location:   the bytes themselves | (literal position, offset, size)
 
-The last kind of expression is a pickle whose persistent IDs are indices into its references.
+A location with references is a pickle. Each persistent ID is an index into them, or else the value.
+Arguments that share an object are the items of one tuple.
 Arguments that are one object have one expression object, which the pickle's memo preserves.
 """
 
+import functools
 import io
+import operator
 import pickle
 import reprlib
 from collections.abc import Mapping, Sequence
@@ -54,6 +58,10 @@ def load_arguments(
             else:
                 loader = loader or ReferenceLoader(inputs, literals)
                 values[index] = loader.load_argument(expression)
+        elif type(expression) is dict:
+            [(item_index, expression)] = expression.items()
+            loader = loader or ReferenceLoader(inputs, literals)
+            values[index] = loader.load_argument(expression)[item_index]
     if not keyword_names:
         return values, {}
     count = len(values) - len(keyword_names)
@@ -88,19 +96,23 @@ class _InputPlaceholder:
 class _ArgumentUnpickler(pickle.Unpickler):
     referenced_values: list[Any]
 
-    def persistent_load(self, index: int) -> Any:
-        return self.referenced_values[index]
+    def persistent_load(self, key: Any) -> Any:
+        return self.referenced_values[key] if type(key) is int else key
 
 
-def _load_pickle(data: bytes | memoryview, referenced_values: list[Any]) -> Any:
+def load_with_parts(data: bytes | memoryview, referenced_values: list[Any]) -> Any:
     unpickler = _ArgumentUnpickler(io.BytesIO(data))
     unpickler.referenced_values = referenced_values
     return unpickler.load()
 
 
+def get_nested_item(container: Any, *keys: Any) -> Any:
+    return functools.reduce(operator.getitem, keys, container)
+
+
 def load_bundle(data: memoryview, *parts: memoryview) -> Any:
     """Load a pickle whose persistent IDs are indices into the serialized values `parts`."""
-    return _load_pickle(data, [deserialize_value(memoryview(part)) for part in parts])
+    return load_with_parts(data, [deserialize_value(memoryview(part)) for part in parts])
 
 
 class ReferenceLoader:
@@ -111,7 +123,7 @@ class ReferenceLoader:
         # Each entry holds its expression, so that the `id` is not reused.
         self._arguments: dict[int, tuple[object, object]] = {}
 
-    def load_argument(self, expression: tuple[Any, ...]) -> object:
+    def load_argument(self, expression: tuple[Any, ...]) -> Any:
         if id(expression) not in self._arguments:
             self._arguments[id(expression)] = self.load_new_argument(*expression), expression
         return self._arguments[id(expression)][0]
@@ -128,7 +140,7 @@ class ReferenceLoader:
             self._inputs[item] if isinstance(item, int) else self.load_expression(item)
             for item in references
         ]
-        return _load_pickle(self.read_location(location), values)
+        return load_with_parts(self.read_location(location), values)
 
     def read_location(self, location: Location) -> bytes | memoryview:
         if isinstance(location, bytes):

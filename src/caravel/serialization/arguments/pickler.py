@@ -13,6 +13,7 @@ from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.task_state.buffers import is_array
+from caravel.serialization.task_state.state_reducers import Call
 
 _MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
@@ -23,6 +24,9 @@ _VALUE_BASE_CLASSES = frozenset(
     | {("datetime", "date"), ("datetime", "timedelta"), ("builtins", "complex")}
     | {("numpy", "generic"), ("numpy", "ndarray"), ("shapely", "Geometry")}
 )
+
+Override = tuple[Any, tuple[Any, ...] | None]
+"""An object, and the reduction to use for it. With None it is pickled as usual, but as no part."""
 
 
 class SharedValue:
@@ -35,20 +39,30 @@ class SharedValue:
 
 
 class ArgumentPickler(CodePickler):
+    shares_small_collections = False  # Whether `is_shareable` may be true for one.
+
     def __init__(self, references: CodeReferences) -> None:
         self._chunks: list[bytes] = []
         super().__init__(self._chunks.append, references)
         self._parts: list[Any] = []
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
+        self._replacements: dict[int, Call | None] = {}
+        self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
         # Each entry holds its object, so that the `id` is not reused.
         self.checked_collections: dict[int, tuple[list[Any] | None, object]] = {}
 
     def pickle_argument(
-        self, value: object, overrides: Collection[Any] = ()
+        self, value: object, overrides: Collection[Override] = ()
     ) -> tuple[bytes, list[Any]]:
         """Return a pickle, and the parts of which its persistent IDs are the indices."""
+        if overrides or self._replacements:
+            self._replacements = {
+                id(item): Call(reduction[0], *reduction[1]) if reduction else None
+                for item, reduction in overrides
+                if not is_array(item)
+            }
         data, parts = self._pickle_parts(value)
         arrays = parts and [array for part in parts for array in self.list_arrays(part)]
         self.arrays = arrays and list(map(weakref.ref, arrays))
@@ -56,7 +70,8 @@ class ArgumentPickler(CodePickler):
             return data, parts
         from caravel.serialization.array_memory import AliasTable
 
-        self._aliases = AliasTable(arrays, (), overrides, SharedValue)
+        array_overrides: Any = [item for item in overrides if is_array(item[0])]
+        self._aliases = AliasTable(arrays, (), array_overrides, SharedValue)
         try:
             return self._pickle_parts(value) if self._aliases else (data, parts)
         finally:
@@ -68,6 +83,9 @@ class ArgumentPickler(CodePickler):
             return [part]
         return self.checked_collections.get(id(part), (None,))[0] or []
 
+    def is_frame(self, value: object) -> bool:
+        return _is_frame_type(type(value))  # type: ignore[arg-type]
+
     def _has_aliases(self, part: object) -> bool:
         return bool(self._aliases) and any(
             map(self._aliases.find_reduction, self.list_arrays(part))
@@ -78,6 +96,7 @@ class ArgumentPickler(CodePickler):
         return reduction or super().reducer_override(value)
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
+        self.objects = {}
         self.dump(value)
         result = b"".join(self._chunks), self._parts
         # `clear_memo` would keep, and each time wipe, the largest table so far.
@@ -87,18 +106,28 @@ class ArgumentPickler(CodePickler):
         self._parts = []
         return result
 
-    def persistent_id(self, value: Any) -> int | None:
+    def persistent_id(self, value: Any) -> int | Call | None:
         value_type = type(value)
         if value_type in NUMBER_TYPES or (
             value_type is str and len(value) <= MAX_INLINE_LITERAL_SIZE
         ):
             return None
+        if (
+            value_type in _COLLECTION_TYPES
+            and len(value) < _MIN_SHARED_COLLECTION_LENGTH
+            and not (self._replacements or self.shares_small_collections)
+        ):
+            self.objects[id(value)] = value
+            return None
         if value_type is SharedValue:
             value = value.value
-        elif not isinstance(value, Dependency) and (
-            not self.is_shareable(value) or self._has_aliases(value)
-        ):
-            return None
+            self.objects[id(value)] = value
+        elif not isinstance(value, Dependency):
+            if self._replacements and id(value) in self._replacements:
+                return self._replacements[id(value)]
+            self.objects[id(value)] = value
+            if not self.is_shareable(value) or self._has_aliases(value):
+                return None
         index = self._part_indices.setdefault(id(value), len(self._parts))
         if index == len(self._parts):
             self._parts.append(value)
@@ -154,6 +183,11 @@ class _PlainDataPickler(pickle.Pickler):
 @functools.lru_cache
 def _is_value_type(cls: type) -> bool:
     return has_base_class(cls, _VALUE_BASE_CLASSES)
+
+
+@functools.lru_cache
+def _is_frame_type(cls: type) -> bool:
+    return has_base_class(cls, frozenset({("pandas", "NDFrame")}))
 
 
 @functools.lru_cache

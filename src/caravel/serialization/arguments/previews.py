@@ -68,7 +68,7 @@ class _StubUnpickler(pickle.Unpickler):
         return type(name, (_Stub,), {})
 
     def persistent_load(self, key: Any) -> Any:
-        return key if self.references is None else self.references[key]
+        return self.references[key] if self.references and type(key) is int else key
 
 
 def load_without_code(data: bytes | memoryview, references: list[Any] | None = None) -> Any:
@@ -99,6 +99,10 @@ def preview_arguments(arguments: bytes) -> str:
 def _load_expression(expression: Any) -> Any:
     if type(expression) is list and expression:
         return _INPUT
+    if type(expression) is dict:
+        [(index, expression)] = expression.items()
+        values = _load_reference(*expression)
+        return values[index] if type(values) is tuple else values
     return _load_reference(*expression) if type(expression) is tuple else expression
 
 

@@ -1,19 +1,25 @@
 """Serializes a mutable argument at `bind`. See journal/change-detection.md."""
 
-import operator
 import weakref
 from collections.abc import Collection, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
-from caravel.serialization.arguments.pickler import ArgumentPickler
+from caravel.serialization.arguments.decoder import get_nested_item
+from caravel.serialization.arguments.pickler import ArgumentPickler, Override, SharedValue
 from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.arguments.shared_objects import (
+    Objects,
+    collect_containers,
+    find_container_paths,
+    find_shared_objects,
+)
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
-from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
+from caravel.serialization.task_state.capture import RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
@@ -29,12 +35,16 @@ class ArgumentSnapshot:
     __slots__ = (
         "__weakref__",
         "arrays",
+        "containers",
         "data",
         "error",
+        "frames",
         "is_repeated",
         "is_unchanged_input",
         "monitor",
+        "object_groups",
         "parts",
+        "paths",
         "references",
         "root_sets",
         "value",
@@ -45,6 +55,11 @@ class ArgumentSnapshot:
         # Dependencies, snapshots and deferred values. None if `data` is from `serialize_value`.
         self.parts = parts
         self.arrays: Sequence[weakref.ref[Any]] = ()  # The value itself, or those of its parts.
+        self.frames: tuple[weakref.ref[Any], ...] = ()  # The same for pandas objects.
+        # The originals of what `data` and each part hold, while binds may use this snapshot.
+        self.object_groups: Sequence[Objects] = ()
+        self.containers: Objects | None = None
+        self.paths: dict[int, tuple[Any, ...]] | None = None
         self.references: ReferenceCollector | None = None
         self.root_sets: tuple[RootSet, ...] = ()  # The code that it and its parts may refer to.
         self.error: Exception | None = None
@@ -64,12 +79,30 @@ class ArgumentSnapshot:
             )
         return data
 
+    def collect_containers(self, value: object) -> Objects:
+        """`value` is the original, here and in the next method."""
+        containers = collect_containers(value) if self.containers is None else self.containers
+        self.containers = containers if self.is_repeated else None
+        return containers
+
+    def find_container_paths(self, value: object) -> dict[int, tuple[Any, ...]]:
+        paths = self.paths or find_container_paths(value)
+        self.paths = paths if self.is_repeated else None
+        return paths
+
     def verify_content(self) -> None:
         """Raise an error unless `data` is the value that each bind received."""
         if self.error is not None:
             raise self.error
         if self.monitor is not None:
             self.monitor.warn_if_slow()
+
+
+class ArgumentItem(NamedTuple):
+    """One of several arguments that share objects, and are serialized as one tuple."""
+
+    snapshot: ArgumentSnapshot
+    item_index: int
 
 
 class _SnapshotPickler(ArgumentPickler):
@@ -111,42 +144,20 @@ _idle_picklers: list[_SnapshotPickler] = []
 def snapshot_argument(
     value: object,
     instance_indices: dict[int, int] | None = None,
-    overrides: Collection[Any] = (),
+    overrides: Collection[Override] = (),
 ) -> ArgumentSnapshot:
     """`instance_indices` are those of a `FunctionCapture` that shares objects with `value`."""
     try:
         if instance_indices is None:
             return _take_snapshot(value)
         pickler = _SnapshotPickler(ReferenceCollector(instance_indices))
-        return _serialize_argument(value, [pickler], overrides)
+        snapshot = _serialize_argument(value, [pickler], overrides)
+        snapshot.object_groups = ()
+        return snapshot
     except Exception as error:
         snapshot = ArgumentSnapshot(b"", None)
         snapshot.error = error  # Submission raises it, and names the task.
         return snapshot
-
-
-def reconcile_arguments(
-    values: Sequence[Any], arguments: list[Any], capture: FunctionCapture
-) -> None:
-    """Replace those snapshots of `values` that share objects or memory with the rest of a call."""
-    instance_indices, arrays_by_id = capture.instance_indices, {}
-    for index, argument in enumerate(arguments):
-        if type(argument) is ArgumentSnapshot:
-            instances = argument.references.instances if argument.references else {}
-            if instances and not instances.keys().isdisjoint(instance_indices.keys()):
-                argument = arguments[index] = snapshot_argument(values[index], instance_indices)
-            if argument.arrays:
-                arrays = map(operator.call, argument.arrays)
-                arrays_by_id[id(values[index])] = [item for item in arrays if item is not None]
-    if len(arrays_by_id) + bool(capture.arrays_by_owner) > 1:
-        from caravel.serialization.arguments.aliases import reduce_aliased_arrays
-
-        overrides: dict[int, list[Any]] = {}
-        for value_id, *override in reduce_aliased_arrays(arrays_by_id, capture):
-            overrides.setdefault(value_id, []).append(override)
-        for index, value in enumerate(values) if overrides else ():
-            if id(value) in overrides:
-                arguments[index] = snapshot_argument(value, instance_indices, overrides[id(value)])
 
 
 def _take_snapshot(value: object) -> ArgumentSnapshot:
@@ -191,14 +202,36 @@ def _refuse_writable_map(array: Any) -> None:
         )
 
 
+def _link_containers(
+    groups: Sequence[Objects], collections: list[tuple[object, ArgumentSnapshot]]
+) -> dict[int, Override]:
+    """Return overrides with which a container in a large collection loads as one object.
+
+    `groups` has the objects of an argument's own pickle, then those of each of its `collections`.
+    """
+    conflicts = list(find_shared_objects(groups))
+    if not (indices := {index for _, *pair in conflicts for index in pair} - {0}):
+        return {}
+    owner_index = max(sorted(indices), key=lambda index: len(groups[index]))
+    owner, snapshot = collections[owner_index - 1]
+    # The other collections become part of the argument's own pickle.
+    others = (collections[index - 1][0] for index in indices - {owner_index})
+    overrides: dict[int, Override] = {id(item): (item, None) for item in others}
+    paths = snapshot.find_container_paths(owner)
+    for object_id, _, _ in conflicts:
+        if (item := groups[owner_index].get(object_id)) is not None:
+            overrides[object_id] = item, (get_nested_item, (SharedValue(owner), *paths[object_id]))
+    return overrides
+
+
 def _serialize_argument(
-    value: object, picklers: list[_SnapshotPickler], overrides: Collection[Any] = ()
+    value: object, picklers: list[_SnapshotPickler], overrides: Collection[Override] = ()
 ) -> ArgumentSnapshot:
     try:
         pickler = picklers.pop()
     except IndexError:
         pickler = _SnapshotPickler(ReferenceCollector())
-    pickler.argument_id = id(value)
+    pickler.argument_id, pickler.shares_small_collections = id(value), bool(running_task.inputs)
     references = pickler.references
     references.argument_type_name = type(value).__name__
     if not overrides and pickler.is_shareable(value):
@@ -206,9 +239,12 @@ def _serialize_argument(
             _refuse_writable_map(array)
         snapshot = _serialize_whole_value(value, references)
         snapshot.arrays = list(map(weakref.ref, arrays))
+        if pickler.is_frame(value):
+            snapshot.frames = (weakref.ref(value),)
     else:
         snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, overrides))
-        snapshot.arrays = pickler.arrays
+        snapshot.arrays, snapshot.object_groups = pickler.arrays, [pickler.objects]
+        pickler.objects = {}
     root_sets: list[RootSet | None] = []
     if not references.is_empty():
         snapshot.references, pickler.references = references, ReferenceCollector()
@@ -220,6 +256,7 @@ def _serialize_argument(
     checks.clear()
     picklers.append(pickler)
     if parts := snapshot.parts:
+        collections = []
         for index, part in enumerate(parts[:]):  # The copy keeps each `id` in use.
             if isinstance(part, Dependency):
                 root_sets.append(part.output_roots)
@@ -231,6 +268,13 @@ def _serialize_argument(
                 ):
                     return _serialize_argument(value, picklers, overrides)
                 root_sets += parts[index].root_sets
+                snapshot.frames += parts[index].frames
+                if containers := parts[index].collect_containers(part):
+                    collections.append((part, parts[index]))
+                    snapshot.object_groups = [*snapshot.object_groups, containers]
+        links = _link_containers(snapshot.object_groups, collections) if collections else {}
+        if links and not links.keys() <= {id(item) for item, _ in overrides}:
+            return _serialize_argument(value, picklers, [*overrides, *links.values()])
     if root_sets:
         snapshot.root_sets = tuple(filter(None, dict.fromkeys(root_sets)))
     if len(snapshot.data) > MAX_INLINE_LITERAL_SIZE:

@@ -1,8 +1,9 @@
-"""The process-wide options of libraries that travel with a task, by the module that holds them."""
+"""The process-wide options of libraries that a task receives, by the module that holds them."""
 
 import operator
 import os
 import re
+import sysconfig
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
@@ -153,16 +154,44 @@ def _replace_items(target: Options, options: Options) -> None:
     target.update(options)
 
 
+def _get_file_backend(options: Options) -> str | None:
+    """A worker has no display, so Agg stands in for all other backends."""
+    backend = str(dict.get(options, "backend")).lower()
+    return backend if backend in ("cairo", "pdf", "pgf", "ps", "svg") else None
+
+
 def export_plot_options(matplotlib: Any) -> Options:
     options = dict(dict.items(matplotlib.rcParams))
-    for name in ("backend", "backend_fallback", "interactive"):  # A worker has no display.
+    backend = _get_file_backend(options)
+    for name in ("backend", "backend_fallback", "interactive"):
         options.pop(name, None)
-    return _select_changes(matplotlib.rcParamsDefault, options)
+    changes = _select_changes(matplotlib.rcParamsDefault, options)
+    return changes | {"backend": backend} if backend else changes
 
 
 def _write_plot_options(matplotlib: Any, options: Options) -> None:
+    if (backend := _get_file_backend(options)) != _get_file_backend(matplotlib.rcParams):
+        matplotlib.use(backend or "agg")
     options.pop("backend", None)  # `pyplot` keeps the one that it has selected.
     dict.update(matplotlib.rcParams, options)  # The values are already validated.
+
+
+def _export_special_errors(special: Any) -> Options | None:
+    """Only `memory` has another default than "ignore"."""
+    actions: Options = special.geterr()
+    is_default = all(x == ("raise" if key == "memory" else "ignore") for key, x in actions.items())
+    return None if is_default else actions
+
+
+def _export_time_zone_path(zoneinfo: Any) -> object:
+    default = os.environ.get("PYTHONTZPATH", sysconfig.get_config_var("TZPATH") or "")
+    is_default = tuple(filter(os.path.isabs, default.split(os.pathsep))) == zoneinfo.TZPATH
+    return None if is_default else zoneinfo.TZPATH
+
+
+def _write_time_zone_path(zoneinfo: Any, directories: tuple[str, ...]) -> None:
+    zoneinfo.reset_tzpath(directories)
+    zoneinfo.ZoneInfo.clear_cache()
 
 
 def _write_torch_options(torch: Any, options: tuple[Any, bool, bool]) -> None:
@@ -237,6 +266,9 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         _write_logging_options,
     ),
     "tempfile": _access_attribute("tempdir")._replace(export=_export_temporary_directory),
+    "zoneinfo": OptionAccess(
+        operator.attrgetter("_tzpath.TZPATH"), _write_time_zone_path, _export_time_zone_path
+    ),
     "numpy": OptionAccess(
         lambda numpy: {
             "errors": numpy.geterr(),
@@ -248,6 +280,11 @@ OPTION_TABLE: dict[str, OptionAccess] = {
             numpy._core.umath._extobj_contextvar.get(),
             numpy._core.arrayprint.format_options.get(),
         ],
+    ),
+    "scipy.special": OptionAccess(
+        operator.methodcaller("geterr"),
+        lambda special, actions: special.seterr(**actions),
+        _export_special_errors,
     ),
     "pandas": OptionAccess(_read_pandas_options, _write_pandas_options),
     "xarray": OptionAccess(lambda xarray: xarray.core.options.OPTIONS, _write_xarray_options),

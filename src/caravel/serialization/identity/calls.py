@@ -78,6 +78,10 @@ class CallHasher:
                 expressions[index] = self._hash_expression(literal_blob_ids, *item)
                 if (first_index := first_indices.setdefault(id(item), index)) != index:
                     expressions[index] = {first_index}
+            elif type(item) is dict:
+                expressions[index] = {
+                    key: self._hash_expression(literal_blob_ids, *item[key]) for key in item
+                }
         return HashedArguments(expressions, keyword_names, self._argument_names)
 
     def _hash_expression(

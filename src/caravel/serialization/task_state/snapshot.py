@@ -197,10 +197,10 @@ class StateSnapshot(Comparison):
         monitored_ids = {id(None)}
         for values, holder in pending:
             for value in values:
-                if id(value) not in visited_ids and not _is_skipped_type(type(value)):  # type: ignore[arg-type]
+                if id(value) not in visited_ids and not is_skipped_type(type(value)):  # type: ignore[arg-type]
                     visited_ids.add(id(value))
                     referents = self._add_object(value)
-                    if not all(map(_is_skipped_type, set(map(type, referents)))):
+                    if not all(map(is_skipped_type, set(map(type, referents)))):
                         has_hooks = _has_pickling_hooks(type(value))  # type: ignore[arg-type]
                         pending.append((referents, value if has_hooks else holder))
             if self._opaque_objects and id(holder) not in monitored_ids:
@@ -272,7 +272,7 @@ def _get_array_type(length: int) -> Any:
 
 
 @functools.lru_cache(1024)
-def _is_skipped_type(cls: type) -> bool:
+def is_skipped_type(cls: type) -> bool:
     is_skipped = cls in _SKIPPED_TYPES or issubclass(cls, type | Dependency | UntrackedState)
     return is_skipped or has_base_class(cls, _SKIPPED_BASE_CLASSES)
 

@@ -1,0 +1,102 @@
+"""Keeps what the arguments of one call share with each other, and with the function's state.
+
+Each argument is first copied by itself, so that calls can share its snapshot.
+"""
+
+import operator
+import weakref
+from collections.abc import Sequence
+from typing import Any
+
+from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects
+from caravel.serialization.arguments.snapshots import (
+    ArgumentItem,
+    ArgumentSnapshot,
+    snapshot_argument,
+)
+from caravel.serialization.task_state.capture import FunctionCapture
+
+_Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
+"""By the `id` of each mutable argument, that value, its copy and the copy's `object_groups`."""
+
+_joint_snapshots = weakref.WeakValueDictionary[tuple[ArgumentSnapshot, ...], ArgumentSnapshot]()
+
+
+def link_arguments(values: Sequence[Any], arguments: list[Any], capture: FunctionCapture) -> None:
+    """Replace those of `arguments`, the copies of `values`, that share objects or memory."""
+    copies: _Copies = {}
+    has_state = False
+    for index, argument in enumerate(arguments):
+        if type(argument) is ArgumentSnapshot:
+            copies[id(values[index])] = values[index], argument, argument.object_groups
+            if not argument.is_repeated:
+                argument.object_groups = ()  # A node must not keep the originals alive.
+            if argument.arrays or (argument.references and capture.instance_indices):
+                has_state = True
+        elif type(argument) is list:
+            copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
+    if joint_values := len(copies) > 1 and _find_sharing_values(copies):
+        snapshots = tuple(copies.pop(id(value))[1] for value in joint_values)
+        copies[id(joint_values)] = joint_values, _snapshot_jointly(joint_values, snapshots), ()
+    replacements = _link_state(copies, capture) if has_state else {}
+    if joint_values:
+        snapshot = replacements.get(id(joint_values)) or copies[id(joint_values)][1]
+        for index, value in enumerate(joint_values):
+            replacements[id(value)] = ArgumentItem(snapshot, index)
+    if replacements:
+        arguments[:] = map(replacements.get, map(id, values), arguments)
+
+
+def _find_sharing_values(copies: _Copies) -> tuple[Any, ...]:
+    """Return the values that hold a mutable object which another one holds too."""
+    groups: list[Objects] = []
+    keys: list[int] = []
+    for key, (value, argument, own_groups) in copies.items():
+        for group in own_groups or ({key: value}, argument.collect_containers(value)):
+            if group:
+                groups.append(group)
+                keys.append(key)
+    if len(groups) == 2 and groups[0].keys().isdisjoint(groups[1].keys()):  # The usual case.
+        return ()
+    sharing_keys: set[int] = set()
+    for _, first, second in find_shared_objects(groups):
+        if keys[first] != keys[second]:
+            sharing_keys |= {keys[first], keys[second]}
+    return tuple([copies[key][0] for key in copies if key in sharing_keys])
+
+
+def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> ArgumentSnapshot:
+    if not all(type(item) is ArgumentSnapshot and item.is_repeated for item in snapshots):
+        return snapshot_argument(values, {})
+    if (snapshot := _joint_snapshots.get(snapshots)) is None:
+        snapshot = _joint_snapshots[snapshots] = snapshot_argument(values, {})
+        snapshot.is_repeated = True
+    return snapshot
+
+
+def _link_state(copies: _Copies, capture: FunctionCapture) -> dict[int, Any]:
+    """Return new snapshots for the values that hold the function's objects, or others' memory."""
+    instance_indices = capture.instance_indices
+    replacements, arrays, frames = {}, {}, {}
+    for key, (value, argument, _) in copies.items():
+        if type(argument) is ArgumentSnapshot:
+            instances = argument.references.instances if argument.references else {}
+            if instances and not instances.keys().isdisjoint(instance_indices.keys()):
+                argument = replacements[key] = snapshot_argument(value, instance_indices)
+            if argument.arrays:
+                arrays[key] = _dereference(argument.arrays)
+            if argument.frames:
+                frames[key] = _dereference(argument.frames)
+    if len(arrays) + bool(capture.arrays_by_owner) > 1 or (arrays and frames):
+        from caravel.serialization.arguments.aliases import reduce_aliases
+
+        overrides: dict[int, list[Any]] = {}
+        for key, *override in reduce_aliases(arrays, frames, capture):
+            overrides.setdefault(key, []).append(override)
+        for key, items in overrides.items():
+            replacements[key] = snapshot_argument(copies[key][0], instance_indices, items)
+    return replacements
+
+
+def _dereference(references: Sequence[weakref.ref[Any]]) -> list[Any]:
+    return [item for item in map(operator.call, references) if item is not None]
