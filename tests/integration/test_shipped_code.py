@@ -1,4 +1,4 @@
-"""Code, literals and environment variables travel with a run and stay apart from other runs."""
+"""Code, literals and environment variables are sent with a run, apart from other runs."""
 
 import concurrent.futures
 import datetime

@@ -263,7 +263,7 @@ def test_operator_settings_override_the_defaults(monkeypatch):
         return list(map(os.environ.get, names))
 
     with caravel.LocalCluster(workers=1, slots=1, shards=1) as cluster, cluster.connect() as client:
-        monkeypatch.undo()  # Variables that the client sets would travel.
+        monkeypatch.undo()  # Variables that the client sets would be sent.
         assert run_function(client, report_settings) == ["2", "77", None]
 
 

@@ -1,7 +1,7 @@
 import msgspec
 
 from caravel.client.critical_path import find_critical_path
-from caravel.client.trace import assign_lanes
+from caravel.client.trace import assign_slots
 from caravel.protocol.client_messages import RunInfo, RunningTask, RunStatus, TaskInfo
 
 RUN_INFO = RunInfo("0" * 28, None, "user", 0, RunStatus.RUNNING, 0, 0, 0.0, None, None, [])
@@ -42,9 +42,9 @@ def test_run_without_commits_has_an_empty_path():
     assert find_critical_path(RUN_INFO, [build_task(0, [], None, None, None)]).segments == []
 
 
-def test_overlapping_executions_get_separate_lanes():
+def test_overlapping_executions_get_separate_slots():
     tasks = [build_task(0, [], 0, 5, 9), build_task(1, [], 1, 2, 9), build_task(2, [], 3, 4, 9)]
-    assert [execution.lane_index for execution in assign_lanes(tasks)] == [0, 1, 1]
+    assert [execution.slot_index for execution in assign_slots(tasks)] == [0, 1, 1]
 
 
 def test_path_ends_at_the_longest_running_task():

@@ -1,4 +1,4 @@
-"""Validation of the arguments that travel to the store."""
+"""Validation of the arguments that are sent to the store."""
 
 import dataclasses
 import math

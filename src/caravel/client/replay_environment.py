@@ -17,7 +17,7 @@ from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, StoredSetup
 
-# A write through `os.environ` would count as the user's own, and travel with later runs.
+# A write through `os.environ` would count as the user's own, and be sent with later runs.
 _process_variables: dict[bytes, bytes] = vars(os.environ)["_data"]
 
 

@@ -13,28 +13,28 @@ _CRITICAL_PATH_PROCESS_ID = 1
 
 class Execution(NamedTuple):
     worker: str
-    lane_index: int  # Executions in one lane of a worker do not overlap.
+    slot_index: int  # Executions in one slot of a worker do not overlap.
     started_at: float
     finished_at: float
     task: TaskInfo
 
 
-def assign_lanes(tasks: Sequence[TaskInfo]) -> list[Execution]:
-    """Return the committed executions in start order, in as few lanes per worker as possible."""
+def assign_slots(tasks: Sequence[TaskInfo]) -> list[Execution]:
+    """Return the committed executions in start order, in as few slots per worker as possible."""
     intervals = sorted(
         (task.started_at, task.finished_at, task.index, task.worker)
         for task in tasks
         if task.started_at is not None and task.finished_at is not None and task.worker
         if not task.is_reused  # A retry has the original's times.
     )
-    lane_heaps: dict[str, list[tuple[float, int]]] = collections.defaultdict(list)
+    slot_heaps: dict[str, list[tuple[float, int]]] = collections.defaultdict(list)
     executions = []
     for started_at, finished_at, task_index, worker in intervals:
-        lanes = lane_heaps[worker]
-        is_lane_free = lanes and lanes[0][0] <= started_at
-        lane_index = heapq.heappop(lanes)[1] if is_lane_free else len(lanes)
-        heapq.heappush(lanes, (finished_at, lane_index))
-        executions.append(Execution(worker, lane_index, started_at, finished_at, tasks[task_index]))
+        slots = slot_heaps[worker]
+        is_slot_free = slots and slots[0][0] <= started_at
+        slot_index = heapq.heappop(slots)[1] if is_slot_free else len(slots)
+        heapq.heappush(slots, (finished_at, slot_index))
+        executions.append(Execution(worker, slot_index, started_at, finished_at, tasks[task_index]))
     return executions
 
 
@@ -58,12 +58,12 @@ def build_trace(info: RunInfo, tasks: Sequence[TaskInfo], path: CriticalPath) ->
         }
         for segment in path.segments
     ]
-    for worker, lane_index, started_at, finished_at, task in assign_lanes(tasks):
+    for worker, slot_index, started_at, finished_at, task in assign_slots(tasks):
         events.append(
             build_slice(task.name, started_at, finished_at)
             | {
                 "pid": process_ids.setdefault(worker, len(process_ids) + 1),
-                "tid": lane_index,
+                "tid": slot_index,
                 "args": {"task_index": task.index, "attempts": task.attempts, "size": task.size},
             }
         )

@@ -7,7 +7,7 @@ from caravel.client.critical_path import get_execution_time
 from caravel.client.formatting import convert_to_builtins
 from caravel.client.rerun_reasons import summarize_reuse
 from caravel.client.run_analysis import RunAnalysis
-from caravel.client.trace import assign_lanes
+from caravel.client.trace import assign_slots
 from caravel.protocol.client_messages import TaskInfo
 from caravel.protocol.identifiers import get_worker_address
 
@@ -47,12 +47,12 @@ def build_timeline(analysis: RunAnalysis) -> dict[str, Any]:
         "executions": [
             describe_task(task)
             | {
-                "lane": lane_index,
+                "slot": slot_index,
                 "start": round(started_at - info.submitted_at, 6),
                 "end": round(finished_at - info.submitted_at, 6),
                 "is_running": task.commit_index is None,
             }
-            for _, lane_index, started_at, finished_at, task in assign_lanes(tasks)
+            for _, slot_index, started_at, finished_at, task in assign_slots(tasks)
         ],
     }
 

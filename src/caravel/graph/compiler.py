@@ -157,7 +157,7 @@ def list_output_nodes(outputs: Any) -> list[Node[Any]]:
 
 
 class BlobTable:
-    """Small blobs travel in the plan, which saves the round trip of an upload."""
+    """Small blobs are sent in the plan, which saves the round trip of an upload."""
 
     def __init__(self) -> None:
         self.inline_blobs: dict[BlobId, bytes] = {}

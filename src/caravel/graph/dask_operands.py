@@ -32,7 +32,7 @@ _FUNCTION_KINDS = {
     "dask.dataframe.shuffle.collect": OperandKind.SHUFFLE_READ,
 }
 _NETCDF_STORE_NAMES = frozenset({"H5NetCDFStore", "NetCDF4DataStore", "ScipyDataStore"})
-# A function that cannot travel is an error, since it would move a whole layer to the client.
+# A function that cannot be sent is an error, since it would move a whole layer to the client.
 _UNTESTED_TYPES = NUMBER_TYPES | {str, bytes, slice, types.FunctionType, PersistedPartition}
 
 

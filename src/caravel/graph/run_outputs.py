@@ -26,7 +26,7 @@ def get_output(run_id: str, task_index: int) -> NoReturn:
 
 
 def create_output_nodes(sources: Iterable[OutputSource], classes: list[type]) -> list[Node[Any]]:
-    """The outputs may have instances of `classes`, which therefore travel with their readers."""
+    """The outputs may have instances of `classes`, which are therefore sent with their readers."""
     binding = get_output.create_binding(tuple(filter(None, [intern_roots(classes)])))
     nodes: list[Node[Any]] = []
     for source in sources:

@@ -2,7 +2,7 @@
 
 from caravel.protocol.limits import MIB
 
-# The data files of a local package travel up to these limits.
+# The data files of a local package are sent up to these limits.
 MAX_PACKAGE_DATA_SIZE = 16 * MIB
 MAX_PACKAGE_DATA_FILE_COUNT = 2000
 # The definitions with which a process without the script reads results of the script's classes.

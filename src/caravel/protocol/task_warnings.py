@@ -1,4 +1,4 @@
-"""A Dask task's warnings travel as lines of its log, which the store adds to the run's result."""
+"""A Dask task's warnings are lines of its log, which the store adds to the run's result."""
 
 import contextlib
 import json

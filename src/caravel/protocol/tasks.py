@@ -89,7 +89,7 @@ class TaskSpec(Record):
     excluded_worker_ids: tuple[WorkerId, ...] = ()  # They failed or declined it. A placement hint.
     # The leader adds the remaining fields, which are hints too.
     estimate: TaskEstimate = msgspec.field(default_factory=TaskEstimate)
-    join_index: int = -1  # See `Ticket`.
+    join_index: int = -1  # See `TaskHandle`.
     collector: WorkerId | None = None  # See `TaskProfile`.
     successor_probability: float = 0.0  # That its commit makes a task ready.
     sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.

@@ -50,7 +50,7 @@ class Dependency:
 
 
 class CodeReferences(Protocol):
-    """Reduces the user's code for a client, and records what must travel with the pickle."""
+    """Reduces the user's code for a client, and records what must be sent with the pickle."""
 
     def reduce_value(self, value: Any) -> Any: ...
 

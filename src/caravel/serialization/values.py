@@ -48,7 +48,7 @@ def serialize_value(
 ) -> list[bytes | memoryview]:
     """Return byte segments whose concatenation is the stored form. Large buffers are not copied.
 
-    A client passes `references` to collect the code that must travel with the value.
+    A client passes `references` to collect the code that must be sent with the value.
     """
     value_type = type(value)
     if value_type is bytes:

@@ -81,15 +81,15 @@ export function createLineChart() {
 
 // Returns the index of each worker's first row, and the number of rows.
 function assignRows(executions) {
-  const laneCounts = new Map();
-  for (const { worker, lane } of executions) {
-    laneCounts.set(worker, Math.max(laneCounts.get(worker) ?? 0, lane + 1));
+  const slotCounts = new Map();
+  for (const { worker, slot } of executions) {
+    slotCounts.set(worker, Math.max(slotCounts.get(worker) ?? 0, slot + 1));
   }
   const firstRows = new Map();
   let rowCount = 0;
-  for (const [worker, laneCount] of laneCounts) {
+  for (const [worker, slotCount] of slotCounts) {
     firstRows.set(worker, rowCount);
-    rowCount += laneCount;
+    rowCount += slotCount;
   }
   return { firstRows, rowCount };
 }
@@ -116,8 +116,8 @@ export function createTimeline() {
       drawTick(context, [x, 0, 1, plotHeight + 5], formatDuration(tick), [x, plotHeight + 18]);
     }
     bars = executions.map((execution) => {
-      const { worker, lane, start, end } = execution;
-      const y = 1 + (firstRows.get(worker) + lane) * rowHeight;
+      const { worker, slot, start, end } = execution;
+      const y = 1 + (firstRows.get(worker) + slot) * rowHeight;
       const width = Math.max((end - start) * scale - 1, 1.5);
       return { execution, rectangle: [start * scale, y, width, Math.max(rowHeight * 0.78, 1)] };
     });

@@ -103,7 +103,7 @@ class DefaultOptions:
                 for _, data in self.snapshot.serialize_options((), name):
                     pickle.loads(data)  # Caches the compiled patterns of warning filters.
                     self._serialized_options[name] = data
-            except Exception:  # A library has set an option that cannot travel.
+            except Exception:  # A library has set an option that cannot be sent.
                 del self._serialized_options[name]
 
     def has_options(self, name: str, data: bytes | None) -> bool:

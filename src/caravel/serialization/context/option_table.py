@@ -18,8 +18,8 @@ class OptionAccess(NamedTuple):
 
     read: Callable[[Any], Any]
     write: Callable[[Any, Any], object]
-    export: Callable[[Any], Any] | None = None  # Returns what travels, if `read` does not.
-    # This value does not travel, so that a lazy import of the module leaves the context unchanged.
+    export: Callable[[Any], Any] | None = None  # Returns what is sent, if `read` does not.
+    # This value is not sent, so that a lazy import of the module leaves the context unchanged.
     default: object = None
     # A faster value that changes whenever that of `read` does, from the library's private state.
     probe: Callable[[Any], Any] | None = None

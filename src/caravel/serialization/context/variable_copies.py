@@ -11,7 +11,7 @@ EnvironmentConverter = Callable[[Mapping[Any, Any]], Mapping[Any, Any]]
 
 
 class PrivateVariable:
-    """Stands for a value that did not travel. It is no `str`, which C code could read unchecked."""
+    """Stands for a value that was not sent. It is no `str`, which C code could read unchecked."""
 
     def __init__(self, variable_name: str) -> None:
         self.variable_name = variable_name

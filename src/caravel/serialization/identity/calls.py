@@ -112,7 +112,7 @@ class CallHasher:
             return function_id  # It equals no function of this release.
         digest, names = self.hash_function(function_id)
         if not _VARIABLE_ACCESS_NAMES.isdisjoint(names | argument_names):
-            # It may compute the name of a variable that has been set since, and did not travel.
+            # It may compute the name of a variable that has been set since, and was not sent.
             variables = self._decode_environment(environment_id).context.private_variable_names
             digest += ascii([x for x in variables or () if not _TOOL_VARIABLE.match(x)]).encode()
         return hashlib.sha256(digest + self._hash_environment(environment_id)).digest()

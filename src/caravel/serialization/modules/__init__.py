@@ -1,1 +1,1 @@
-"""The local modules that travel with a run, and the client's values of their globals."""
+"""The local modules that are sent with a run, and the client's values of their globals."""

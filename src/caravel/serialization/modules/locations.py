@@ -1,4 +1,4 @@
-"""Tells the user's code, which travels with a run, from installed packages, which do not."""
+"""Tells the user's code, which is sent with a run, from installed packages, which are not."""
 
 import enum
 import functools
@@ -122,7 +122,7 @@ def locate_local_module(name: str) -> Location | None:
     if not paths or not all(map(is_local_path, paths)) or not (file_path or ".py").endswith(".py"):
         return None
     if search_paths and not parent_name and _has_imported_extension(name, len(sys.modules)):
-        return None  # Machine code does not travel, so workers must install the package.
+        return None  # Machine code is not sent, so workers must install the package.
     return file_path, search_paths
 
 

@@ -30,7 +30,7 @@ class ShippedModule(Record):
 
 class PackageData(Record):
     directory: bytes
-    files: dict[bytes, bytes] | None  # By relative path. None if they are too large to travel.
+    files: dict[bytes, bytes] | None  # By relative path. None if they are too large to send.
 
 
 class StoredSetup(Record):

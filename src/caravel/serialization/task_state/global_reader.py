@@ -203,7 +203,7 @@ class GlobalReader(ReferenceCollector):
         return items
 
     def _read_installed_path(self, module_name: str, names: tuple[str, ...]) -> list[object]:
-        """`import scipy.ndimage` binds only `scipy`. A function that the user replaced travels."""
+        """`import scipy.ndimage` binds only `scipy`. A function that the user replaced is sent."""
         full_name = module_name
         for name in names:
             if f"{full_name}.{name}" not in sys.modules:

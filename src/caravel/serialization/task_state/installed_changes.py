@@ -40,7 +40,7 @@ from caravel.serialization.task_state.library_registries import iterate_registri
 from caravel.serialization.task_state.live_state import ABSENT, get_active_state
 
 _DEFINITION_TYPES = type, types.FunctionType, types.BuiltinFunctionType
-# These belong to the process, or travel in its context.
+# These belong to the process, or are sent in its context.
 _EXCLUDED_PREFIXES = (
     *("sys.", "os.environ", "logging.", "warnings.", "tempfile.tempdir", "threading."),
     *("pandas.options.", "matplotlib.rcParams", "matplotlib.pyplot.rcParams", "dask.config."),

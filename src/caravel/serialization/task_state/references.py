@@ -60,7 +60,7 @@ def _serialize_code(code: types.CodeType, file_name: str) -> bytes:
 
 
 class ReferenceCollector:
-    """Pickles the user's code as references. Their state travels with the task's function."""
+    """Pickles the user's code as references. Their state is sent with the task's function."""
 
     def __init__(self, instance_indices: dict[int, int] | None = None) -> None:
         """`instance_indices` has, by `id`, the objects that the task's function holds too."""
