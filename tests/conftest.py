@@ -1,3 +1,6 @@
+import os
+import subprocess
+
 import hypothesis
 import pytest
 
@@ -24,6 +27,15 @@ def cluster():
 def client(cluster):
     with cluster.connect() as connected_client:
         yield connected_client
+
+
+@pytest.fixture
+def mount_namespace_command():
+    """A command prefix. A mount on the host would restart the fork server of every cluster."""
+    command = ["unshare", "--mount", "--propagation", "private"]
+    if os.geteuid() or subprocess.run([*command, "true"], capture_output=True).returncode:
+        pytest.skip("a private mount namespace needs root")
+    return command
 
 
 @pytest.fixture(scope="module", autouse=True)

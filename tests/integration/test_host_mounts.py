@@ -25,14 +25,11 @@ def run_task(cluster, function, *arguments):
 
 
 @pytest.fixture
-def run_script(tmp_path):
-    command = ["unshare", "--mount", "--propagation", "private"]
-    if os.geteuid() or subprocess.run([*command, "true"], capture_output=True).returncode:
-        pytest.skip("a private mount namespace needs root")
-
+def run_script(mount_namespace_command, tmp_path):
     def run_in_namespace(source):
         script = PREAMBLE + textwrap.dedent(source)
-        subprocess.run([*command, sys.executable, "-c", script, tmp_path], check=True, timeout=200)
+        command = [*mount_namespace_command, sys.executable, "-c", script, tmp_path]
+        subprocess.run(command, check=True, timeout=200)
 
     return run_in_namespace
 
