@@ -42,8 +42,9 @@ from caravel.transport.credentials import create_node_credentials, require_node_
 logger = logging.getLogger(__name__)
 
 LOOPBACK_HOST = "127.0.0.1"
-# With 0.4 s tasks, this many slots keep a leader two-thirds busy (journal/store-group-commit.md).
-_SLOTS_PER_SHARD = 2048
+# With 0.4 s tasks, this many slots take 0.6 of a leader's core (journal/whole-peak-0.4.md).
+_SLOTS_PER_SHARD = 700
+# One machine's cores cannot execute enough tasks to load more shards.
 _MAX_DEFAULT_SHARD_COUNT = 4
 # Below Linux's default ephemeral range, so the kernel does not reassign a stopped cluster's ports.
 _STORE_PORTS = range(20_000, 27_000)
