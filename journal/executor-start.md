@@ -71,10 +71,10 @@ two complete pairs) CPU per task fell from 11.1 and 10.2 ms to 10.1 and 8.5.
 
 ## Time in the slot
 
-256 workers on 64 VMs of 4 cores, at 80% load with kills. Nine runs with early starts held a slot 12 to 14 ms beyond
-the function, and a first run on new VMs 21. 0.3.0 has no such counter; its 25 to 43 ms are from 500 and 992
-workers. So **the goal of 10 ms is missed**, and the gain of early starts by themselves was not measured.
-One more run, before eviction was delayed, had counters for each case, and 16.6 ms in all:
+256 workers on 64 VMs of 4 cores, at 80% load with kills. Ten runs with early starts held a slot 12 to 14 ms beyond
+the function, and a first run on new VMs 21. One run on 1,000 workers had 10.3. 0.3.0 has no such counter; its 25 to 43 ms are from 500 and 992
+workers. So **the goal of 10 ms is narrowly missed**, and the gain of early starts by themselves was not measured.
+One more run had counters for each case, and 16.6 ms in all:
 
 | The task's executor | Share | Wait for it, ms | Until the function starts | From its end to the reply |
 |---|---|---|---|---|
@@ -88,7 +88,24 @@ Waits of over 100 ms make up 6.0 of the 16.6 ms. They are probably each VM's fir
 slots wait for it once. Without them, the last two waits are about 12 and 25 ms. The last column includes the
 copy of the output. With one user, on one VM, the whole figure is 2.6 ms (`slot_times/` gives this table there).
 
-BURSTS
+### Bursts
+
+`bursts.py`: each new client starts some tasks at once on four workers, which share four cores of a VM. Cells are the mean
+time until a function starts, in ms, and the machine's CPU ms per task. Three alternating runs.
+
+| | 4 tasks | 8 | 24 |
+|---|---|---|---|
+| **Now** | 19-21; 28-33 | 26-32; 17-24 | 48-69; 12-17 |
+| Evict idle executors 0.1 s after a start (`delayed-eviction.patch`) | 19-20; 29-35 | 28-30; 20-23 | 46-50; 13-15 |
+| That, and the template's spawner serves until the client's has loaded (`serve-while-loading.patch`) | 14-15; 23-28 | 22-23; 23-25 | 44-49; 18-21 |
+| No client's spawner, and eviction once a second; one run | 16; 26 | 25; 22 | 43; 16 |
+
+An exit is a quarter of an executor's cost, so delaying evictions looked sure, and a first single run showed 7 to 24%.
+It was merged on that figure. Three runs showed no gain beyond the noise, and it was removed again.
+
+Serving while the client's spawner loads is a real trade. It takes 6 ms off a small burst, and costs a third more CPU time
+in a larger one. At the peak that would be under 1 ms per task, or 0.2% of slot time, while CPU time is what
+limits a dense machine. So it is not used.
 
 ## Rejected
 
@@ -144,4 +161,14 @@ import now waits for the first run. The CPU-bound mix is at 0.9 to 1.4 times the
 
 ## Idle memory
 
-IDLE
+`idle_memory.py`: 60 clients, each with three of ten packages, use a cluster of five slots. Processes and
+their proportional set size, one run each:
+
+| | New | After the last run | 100 s later | 200 s later |
+|---|---|---|---|---|
+| 0.3.0 | 12; 0.13 GB | 364; 6.1 GB | 303; 6.0 GB | 303; 6.0 GB |
+| Now | 12; 0.14 GB | 302; 8.4 GB | 97; 5.4 GB | 21; 0.6 GB |
+
+Idle spawners now exit, and templates that are two minutes idle share 384 MiB. The peak is higher, probably because each
+spawner copies its heap into huge pages. It counts against the templates' budget, an eighth of the memory of the machine or
+its cgroup. Twice the script ended at 0.13 GB, which was no gain: an unrelated mount had restarted the fork server.

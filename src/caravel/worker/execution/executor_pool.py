@@ -369,7 +369,7 @@ class ExecutorPool(Generic[ExecutionT]):
         ):
             executor.loading_run_id = order.load_request.run_id
             executor.send(order.load_request)
-        self._supply.schedule_eviction()
+        self._supply.evict_executors()
 
     def _handle_spawn(self, executor: ExecutorConnection) -> None:
         executor.on_reply = self._handle_reply

@@ -28,8 +28,6 @@ _SPAWN_RETRY_DELAYS_S = (0.0, 0.1, 0.5, 1.0, 1.0, 2.0, 4.0)
 _SPAWN_TIMEOUT_PER_ATTEMPT_S = 30.0
 # Each holds five descriptors, so they take at most an eighth of the worker's.
 _OPEN_FILES_PER_IDLE_EXECUTOR = 40
-# An exit takes a quarter of an executor's CPU time, which a burst of starts would wait for.
-_EVICTION_DELAY_S = 0.1
 
 _get_idle_time = operator.attrgetter("idle_since")
 
@@ -60,8 +58,6 @@ class ExecutorSupply:
         # Stacks: the executor that ran last has the warmest caches and mappings.
         self._idle_executors: dict[ExecutorKey, list[ExecutorConnection]] = {}
         self._coroutines = CoroutineGroups()
-        self._eviction_timer: asyncio.TimerHandle | None = None
-        self._recent_start_count = 0  # Since `_eviction_timer` was set.
 
     def close(self) -> None:
         self._coroutines.cancel_all()
@@ -133,20 +129,8 @@ class ExecutorSupply:
             ):
                 self.remove_executor(executor)
 
-    def schedule_eviction(self) -> None:
-        """Call this after each start. Idle executors can exceed their bound by one per slot."""
-        self._recent_start_count += 1
-        if self._recent_start_count > self._slot_count:
-            self.evict_executors()
-        elif self._eviction_timer is None:
-            loop = asyncio.get_running_loop()
-            self._eviction_timer = loop.call_later(_EVICTION_DELAY_S, self.evict_executors)
-
     def evict_executors(self) -> None:
         """Bound the idle executors. One client may always keep an executor per slot."""
-        if self._eviction_timer is not None:
-            self._eviction_timer.cancel()
-        self._eviction_timer, self._recent_start_count = None, 0
         if (excess_count := len(self.executors) - self._slot_count) <= 0:
             return
         upcoming_tasks = self._upcoming_tasks.group_tasks(self._slot_count)
