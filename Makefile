@@ -7,7 +7,7 @@ demo: .venv/installed-examples
 	$(BIN)/python examples/satellite_maps.py $(if $(SCENE),"$(SCENE)")
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal
 
 test-dask: .venv/installed-dev
 	$(BIN)/python -m tests.dask_suite
