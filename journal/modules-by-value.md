@@ -80,9 +80,5 @@ and the scan for draws. But a top level had also done work that now needs code:
 ## Remaining differences
 
 A third set of programs found two refusals or wrong answers that are now fixed: `joblib.load` after an import in the task's
-body lacked the user's classes, and `f"{node}.tif"` gave every task one path. These still differ from the direct call in silence:
-
-- `matplotlib.use`, `scipy.special.seterr` and `zoneinfo.reset_tzpath` are the contract's exception. At a module's top level, 0.3.0 repeated them.
-- `str(node)` and `"%s" % node` give the node's description, because `print(node)` must work.
-- A dataframe is copied apart from the array that it wraps. Making that array read-only was tried, and had no effect on
-  arguments, where a dataframe is a separate part whose arrays the pickler does not see.
+body lacked the user's classes, and `f"{node}.tif"` gave every task one path. [shared-arguments](shared-arguments.md) fixed
+most of the others, and lists what is left.

@@ -20,7 +20,7 @@ from caravel.graph.nodes import Node, Task
 from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
-from caravel.serialization.arguments.snapshots import ArgumentItem, ArgumentSnapshot
+from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
 from caravel.serialization.reducers import OUTPUT_REDUCERS_BY_TYPE_NAME
 from caravel.serialization.values import deserialize_value
 
@@ -90,8 +90,9 @@ class _GraphHasher:
             return bytes(value)
         if type(value) is ArgumentSnapshot:
             return self.hash_value(self._load_argument(value))
-        if type(value) is ArgumentItem:
-            return self.hash_value(self._load_argument(value.snapshot)[value.item_index])
+        if type(value) is LinkedArgument:
+            copy = self._load_argument(value.snapshot)
+            return self.hash_value(copy[value.key] if type(value.key) is int else copy)
         if isinstance(value, Node) and value.task.function is run_steps:
             return self._hash_steps(*value.arguments)
         digest = hashlib.sha256(type(value).__qualname__.encode() + b"\0")

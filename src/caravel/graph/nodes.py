@@ -199,6 +199,8 @@ class Task(Generic[P, R_co]):
             if type(argument) is ArgumentSnapshot:
                 argument.is_repeated = True
         create_binding = functools.cache(self.create_binding)
+        # An iterator may change a global after the first item.
+        is_current = all(isinstance(item, Collection) for item in iterables)
 
         @functools.cache
         def link_shared_arguments(binding: Binding) -> tuple[Any, ...]:
@@ -209,7 +211,9 @@ class Task(Generic[P, R_co]):
             copies, root_sets = _capture_arguments(items, dict.fromkeys(shared_roots))
             binding = create_binding(root_sets)
             if ArgumentSnapshot in map(type, copies) or list in map(type, copies):
-                arguments = _link_copies(items + shared_values, copies + shared_copies, binding)
+                arguments = _link_copies(
+                    items + shared_values, copies + shared_copies, binding, is_current
+                )
             else:
                 arguments = (*copies, *link_shared_arguments(binding))
             nodes.append(Node(self, arguments, keyword_names, None, binding))
@@ -321,11 +325,11 @@ def _capture_arguments(
 
 
 def _link_copies(
-    values: tuple[Any, ...], arguments: list[Any], binding: Binding
+    values: tuple[Any, ...], arguments: list[Any], binding: Binding, is_current: bool = True
 ) -> tuple[Any, ...]:
     """Account for what the copies of `values` share with each other and with the function."""
     if ArgumentSnapshot in map(type, arguments):
-        link_arguments(values, arguments, binding.capture)
+        link_arguments(values, arguments, binding.capture, is_current)
     if len(values) > 1 and len(set(map(id, values))) < len(values):  # One object stays one object.
         copies: dict[int, Any] = {}
         return tuple(map(copies.setdefault, map(id, values), arguments))

@@ -4,12 +4,13 @@ Arguments are the pickle of `(DIRECT_FORMAT, expressions, keyword_names)`, in wh
 arguments come last, or of `(INDIRECT_FORMAT, location, ())`, which locates such a pickle.
 
     expression: a scalar | [input position, ...] | (reference,) | (location, [reference, ...])
-                | {item index: expression}
+                | {item index: expression} | {path: expression}
     reference:  an input position | the location of a serialized value
     location:   the bytes themselves | (literal position, offset, size)
 
 A location with references is a pickle. Each persistent ID is an index into them, or else the value.
-Arguments that share an object are the items of one tuple.
+Arguments that share an object are the items of one tuple. An argument with a path is that object of
+the function's globals, and its expression is a copy for readers other than the task.
 Arguments that are one object have one expression object, which the pickle's memo preserves.
 """
 
@@ -22,6 +23,8 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
+from caravel.serialization.task_state.global_paths import resolve_path
+from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.values import deserialize_value
 
 DIRECT_FORMAT = 1
@@ -59,9 +62,14 @@ def load_arguments(
                 loader = loader or ReferenceLoader(inputs, literals)
                 values[index] = loader.load_argument(expression)
         elif type(expression) is dict:
-            [(item_index, expression)] = expression.items()
+            [(key, expression)] = expression.items()
             loader = loader or ReferenceLoader(inputs, literals)
-            values[index] = loader.load_argument(expression)[item_index]
+            if type(key) is int:
+                values[index] = loader.load_argument(expression)[key]
+            elif (value := resolve_path(key)) is not ABSENT:
+                values[index] = value
+            else:
+                values[index] = loader.load_argument(expression)
     if not keyword_names:
         return values, {}
     count = len(values) - len(keyword_names)

@@ -18,7 +18,7 @@ from caravel.serialization.arguments.decoder import (
 from caravel.serialization.arguments.literals import BlobRange, LiteralTable
 from caravel.serialization.arguments.pickler import ArgumentPickler
 from caravel.serialization.arguments.running_task import running_task
-from caravel.serialization.arguments.snapshots import ArgumentItem, ArgumentSnapshot
+from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.pickler import PICKLE_PROTOCOL, Dependency
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -71,10 +71,10 @@ class ArgumentEncoder:
                 expressions.append(
                     [input_positions.setdefault(item, len(input_positions)) for item in value]
                 )
-            elif value_type is ArgumentItem:
+            elif value_type is LinkedArgument:
                 expression = self._build_expression(value.snapshot, input_positions, blob_positions)
                 expression = expressions_by_id.setdefault(id(value.snapshot), expression)
-                expressions.append({value.item_index: expression})
+                expressions.append({value.key: expression})
             else:
                 expression = self._build_expression(value, input_positions, blob_positions)
                 expressions.append(expressions_by_id.setdefault(id(value), expression))

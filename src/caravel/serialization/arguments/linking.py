@@ -10,8 +10,8 @@ from typing import Any
 
 from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects
 from caravel.serialization.arguments.snapshots import (
-    ArgumentItem,
     ArgumentSnapshot,
+    LinkedArgument,
     snapshot_argument,
 )
 from caravel.serialization.task_state.capture import FunctionCapture
@@ -22,10 +22,15 @@ _Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
 _joint_snapshots = weakref.WeakValueDictionary[tuple[ArgumentSnapshot, ...], ArgumentSnapshot]()
 
 
-def link_arguments(values: Sequence[Any], arguments: list[Any], capture: FunctionCapture) -> None:
-    """Replace those of `arguments`, the copies of `values`, that share objects or memory."""
+def link_arguments(
+    values: Sequence[Any], arguments: list[Any], capture: FunctionCapture, is_current: bool
+) -> None:
+    """Replace those of `arguments`, the copies of `values`, that share objects or memory.
+
+    `is_current` is false if the globals may have changed since `capture`.
+    """
     copies: _Copies = {}
-    has_state = False
+    has_state = has_global = False
     for index, argument in enumerate(arguments):
         if type(argument) is ArgumentSnapshot:
             copies[id(values[index])] = values[index], argument, argument.object_groups
@@ -33,16 +38,25 @@ def link_arguments(values: Sequence[Any], arguments: list[Any], capture: Functio
                 argument.object_groups = ()  # A node must not keep the originals alive.
             if argument.arrays or (argument.references and capture.instance_indices):
                 has_state = True
+            for object_ids in capture.global_paths.id_sets:
+                if id(values[index]) in object_ids:
+                    has_global = is_current
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
-    if joint_values := len(copies) > 1 and _find_sharing_values(copies):
+    joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
+    links = _link_globals(copies, joint_values, capture) if has_global else None
+    if links and joint_values and id(joint_values[0]) in links:
+        joint_values = ()
+    if joint_values:
         snapshots = tuple(copies.pop(id(value))[1] for value in joint_values)
         copies[id(joint_values)] = joint_values, _snapshot_jointly(joint_values, snapshots), ()
     replacements = _link_state(copies, capture) if has_state else {}
     if joint_values:
         snapshot = replacements.get(id(joint_values)) or copies[id(joint_values)][1]
         for index, value in enumerate(joint_values):
-            replacements[id(value)] = ArgumentItem(snapshot, index)
+            replacements[id(value)] = LinkedArgument(snapshot, index)
+    if links:
+        replacements |= links
     if replacements:
         arguments[:] = map(replacements.get, map(id, values), arguments)
 
@@ -63,6 +77,26 @@ def _find_sharing_values(copies: _Copies) -> tuple[Any, ...]:
         if keys[first] != keys[second]:
             sharing_keys |= {keys[first], keys[second]}
     return tuple([copies[key][0] for key in copies if key in sharing_keys])
+
+
+def _link_globals(
+    copies: _Copies, joint_values: tuple[Any, ...], capture: FunctionCapture
+) -> dict[int, LinkedArgument]:
+    """Return links for the values that are objects of the function's globals."""
+    links = {}
+    for key, (value, argument, _) in copies.items():
+        # Each task holds all of the globals, so a generator among them would count as shared.
+        if (
+            type(argument) is ArgumentSnapshot
+            and any(key in object_ids for object_ids in capture.global_paths.id_sets)
+            and not (argument.references and argument.references.generators)
+            and (path := capture.global_paths.find_path(value))
+        ):
+            links[key] = LinkedArgument(argument, path)
+    if not all(id(value) in links for value in joint_values):
+        for value in joint_values:
+            links.pop(id(value), None)
+    return links
 
 
 def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> ArgumentSnapshot:

@@ -100,9 +100,9 @@ def _load_expression(expression: Any) -> Any:
     if type(expression) is list and expression:
         return _INPUT
     if type(expression) is dict:
-        [(index, expression)] = expression.items()
+        [(key, expression)] = expression.items()
         values = _load_reference(*expression)
-        return values[index] if type(values) is tuple else values
+        return values[key] if type(key) is int and type(values) is tuple else values
     return _load_reference(*expression) if type(expression) is tuple else expression
 
 

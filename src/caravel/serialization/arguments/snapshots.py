@@ -21,6 +21,7 @@ from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.task_state.capture import RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
+from caravel.serialization.task_state.global_paths import ObjectPath
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.values import compute_segments_digest, serialize_value
@@ -98,11 +99,12 @@ class ArgumentSnapshot:
             self.monitor.warn_if_slow()
 
 
-class ArgumentItem(NamedTuple):
-    """One of several arguments that share objects, and are serialized as one tuple."""
+class LinkedArgument(NamedTuple):
+    """An argument that shares objects with the rest of its call."""
 
     snapshot: ArgumentSnapshot
-    item_index: int
+    # Its index in the tuple that `snapshot` has, or else its path in the function's globals.
+    key: int | ObjectPath
 
 
 class _SnapshotPickler(ArgumentPickler):

@@ -16,6 +16,7 @@ from caravel.serialization.modules.task_imports import import_task_modules
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.collector import StateCollector
+from caravel.serialization.task_state.global_paths import GlobalPaths
 from caravel.serialization.task_state.large_collections import CollectionCopy, StatePickler
 from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import ResourceSearch
@@ -54,6 +55,7 @@ class FunctionCapture:
         self.output_roots: RootSet | None = None  # The code that its result may refer to.
         self.instance_indices: dict[int, int] = {}
         self.arrays_by_owner: dict[int, list[Any]] = {}
+        self.global_paths = GlobalPaths({}, [])
         self.collector = StateCollector((), None)
         self.monitor: ChangeMonitor | None = None
         self._error: Exception | None = None
@@ -106,6 +108,8 @@ class FunctionCapture:
         stored.unimported_names = sorted(collector.unimported_names)
         self.data = encode_function(stored)
         self.arrays_by_owner = group_by_owner(pickler.arrays)
+        id_sets = [snapshot.mutable_ids, *(item.mutable_ids for item in self._copies)]
+        self.global_paths = GlobalPaths(collector.global_values, id_sets)
         self.output_roots = intern_roots(collector.output_roots)
         self.instance_indices = {key: index for index, key in enumerate(collector.instances)}
 

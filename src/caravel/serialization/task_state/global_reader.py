@@ -99,6 +99,7 @@ class GlobalReader(ReferenceCollector):
         """With `search`, the objects that cannot be pickled are replaced."""
         super().__init__()
         self.values: list[object] = []  # With `lookups` and `namespaces`, all that was read.
+        self.global_values: dict[tuple[str, str], object] = {}  # By module and name.
         self.namespaces: list[dict[str, Any]] = []
         self.fingerprints: list[Callable[[], object]] = []  # They read all other state.
         self.output_roots: dict[Root, None] = {}  # The code that the function may return.
@@ -298,6 +299,8 @@ class GlobalReader(ReferenceCollector):
             value = Call(importlib.import_module, imported_name)
         else:
             self._add_value(module_name, name, value)
+            if module_name and get_module_kind(module_name) in USER_KINDS:
+                self.global_values[module_name, name] = value
             value = self._search.replacements.get(id(value), value) if self._search else value
         assignment = self._assignments[id(namespace), name] = Assignment(reference, name, value)
         return [assignment]

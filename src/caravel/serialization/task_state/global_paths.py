@@ -1,0 +1,64 @@
+"""Paths from a function's globals to their objects, for an argument that is such an object."""
+
+import collections
+import functools
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from caravel.serialization.task_state.live_state import ABSENT, active, resolve_namespace
+from caravel.serialization.task_state.references import is_plain_class
+
+ObjectPath = tuple[Any, ...]
+"""A module's name, a global's name, then keys, indices and the names of attributes."""
+
+_KEY_TYPES = (str, int)
+
+
+class GlobalPaths:
+    """Searches breadth first, and only as far as its callers need."""
+
+    def __init__(self, values: Mapping[tuple[str, str], object], id_sets: list[set[int]]) -> None:
+        """`id_sets` have the `id` of each mutable object that the function can reach."""
+        self.id_sets = id_sets
+        self._paths: dict[int, ObjectPath] = {id(value): path for path, value in values.items()}
+        self._pending = collections.deque(values.values())
+
+    def find_path(self, value: object) -> ObjectPath | None:
+        while id(value) not in self._paths and self._pending:
+            path = self._paths[id(container := self._pending.popleft())]
+            for key, item in _iterate_items(container):
+                is_reached = type(item) is tuple or any(id(item) in ids for ids in self.id_sets)
+                if is_reached and id(item) not in self._paths:
+                    self._paths[id(item)] = *path, key
+                    self._pending.append(item)
+        return self._paths.get(id(value))
+
+
+def _get_items(value: Any) -> Any:
+    """Return the container that a step of a path indexes."""
+    cls: type = type(value)
+    if cls in (dict, list, tuple):
+        return value
+    return object.__getattribute__(value, "__dict__") if _has_only_attributes(cls) else ()
+
+
+@functools.lru_cache
+def _has_only_attributes(cls: type) -> bool:
+    """With a hook, an attribute might load as another value than the argument."""
+    return is_plain_class(cls) and not issubclass(cls, dict)
+
+
+def _iterate_items(value: object) -> Iterator[tuple[Any, object]]:
+    if type(items := _get_items(value)) is dict:
+        return (item for item in list(items.items()) if type(item[0]) in _KEY_TYPES)
+    return enumerate(items if type(items) in (list, tuple) else ())
+
+
+def resolve_path(path: ObjectPath) -> object:
+    """Return the object of the running task's function, or outside a task `ABSENT`."""
+    if active.state is None:
+        return ABSENT
+    value = resolve_namespace(path[0])
+    for key in path[1:]:
+        value = _get_items(value)[key]
+    return value
