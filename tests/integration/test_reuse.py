@@ -370,3 +370,33 @@ def test_new_variable_with_a_computed_name_prevents_reuse(cluster, tmp_path):
     assert run_caravel("replay", run_id, "0", *arguments[3:]).stdout == "'unset'\n"
     options = {"cwd": tmp_path, "env": os.environ | {"EDIT_LOOP_MODE": "fast"}, "exit_code": 1}
     assert "EDIT_LOOP_MODE" in run_caravel(*arguments, "--reuse", run_id, **options).stderr
+
+
+SETUP_SOURCES = {
+    "main": """
+import fractions, sys, caravel
+@caravel.setup
+def import_plugins():
+    import plugins
+with caravel.connect() as client:
+    node = caravel.task(lambda: (fractions.LIMIT, fractions.Fraction.get_gain())).bind()
+    run = client.submit(node, reuse=sys.argv[1] or None)
+    print(run.id, *run.result(120), run.get_info().reused_count)
+""",
+    "plugins": "import fractions, limits\nsetattr(fractions.Fraction, 'get_gain', lambda: 10)",
+    "limits": "import fractions\ndef hook(): return 20\nvars(fractions).update(LIMIT=hook())",
+}
+
+
+def test_edit_of_a_module_that_a_setup_function_imports_prevents_reuse(cluster, tmp_path):
+    def run_program(old_text, new_text, reused_id):
+        for name, source in SETUP_SOURCES.items():
+            (tmp_path / f"{name}.py").write_text(source.replace(old_text, new_text))
+        variables = os.environ | {"CARAVEL_CLUSTER": str(cluster.cluster_file)}
+        command = [sys.executable, "-B", "main.py", reused_id]
+        return subprocess.check_output(command, cwd=tmp_path, env=variables, text=True).split()
+
+    first_id, *_ = run_program("", "", "")
+    assert run_program("", "", first_id)[1:] == ["20", "10", "1"]
+    assert run_program(": 10", ": 11", first_id)[1:] == ["20", "11", "0"]
+    assert run_program("return 20", "return 21", first_id)[1:] == ["21", "10", "0"]

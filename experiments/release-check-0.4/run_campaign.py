@@ -1,0 +1,115 @@
+"""Usage: run_campaign.py [--damaged-uploads] [--failpoints] CAMPAIGN_OPTIONS
+
+Adds contract_load.py, failpoints at random times and damaged uploads to the campaign of 0.3.0,
+whose options it takes.
+"""
+
+import contextlib
+import functools
+import os
+import random
+import runpy
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from failpoints import LEADER_FAILPOINTS
+
+from tests.faults.harness import __main__ as harness
+from tests.faults.harness import campaign, faults, patches
+from tests.faults.test_worker_faults import FAILPOINTS as WORKER_FAILPOINTS
+
+DIRECTORY = Path(__file__).absolute().parent
+EARLIER_DIRECTORY = DIRECTORY.with_name("release-check-0.3")
+TRIGGER_TIMEOUT_S = 3
+
+
+def stop_at_failpoint(failpoints, cluster, generator):
+    failpoint = generator.choice(failpoints)
+    signal_number = generator.choice([signal.SIGKILL, signal.SIGSTOP])
+    patches.enable_failpoint(cluster.directory, failpoint, signal_number)
+    path, deadline = cluster.directory / failpoint.__name__, time.monotonic() + TRIGGER_TIMEOUT_S
+    while path.is_symlink() and time.monotonic() < deadline:
+        time.sleep(0.02)
+    path.unlink(missing_ok=True)
+    if pid := patches.find_triggered_pid(cluster.directory, failpoint):
+        print("failpoint:", failpoint.__name__, signal_number.name, flush=True)
+        Path(f"{path}.{pid}").unlink()
+        names = [name for name in cluster.specs if cluster.get_process(name).pid == pid]
+        time.sleep(0.3)
+        generator.wait_during_fault()
+        cluster.signal_nodes(names, signal.SIGCONT)
+        cluster.start_nodes(names)
+
+
+def stop_worker_at_failpoint(cluster, generator):
+    stop_at_failpoint(WORKER_FAILPOINTS, cluster, generator)
+
+
+def stop_leader_at_failpoint(cluster, generator):
+    stop_at_failpoint(LEADER_FAILPOINTS, cluster, generator)
+
+
+def add_contract_load(run_campaign, cluster, settings, load_settings):
+    user_files = [cluster.data_directory / f"{user}.toml" for user in ("dan", "eve", "fay")]
+    for path in user_files:
+        cluster.run_command("user", "issue", path.stem, "--output", path)
+    arguments = [cluster.directory, settings.duration_s, settings.seed, 0, *user_files]
+    command = [sys.executable, DIRECTORY / "contract_load.py", *arguments]
+    with subprocess.Popen(list(map(str, command))) as process:
+        result = run_campaign(cluster, settings, load_settings)
+    exit_codes.append(process.returncode)
+    return result
+
+
+def damage_uploads(resources):
+    """Put a proxy before the bucket, which damages up to a quarter of the uploads."""
+    from tests import s3_proxy, s3_server  # They need the extra `s3`.
+
+    start_server, stop_request = s3_server.S3Server.start, threading.Event()
+
+    def start_with_proxy(server):
+        start_server(server)
+        proxy = resources.enter_context(s3_proxy.open_proxy(server.config))
+        proxy.handle_error = lambda *arguments: None  # A killed node ends its request early.
+        server.config = proxy.config
+        resources.callback(lambda: print("damaged uploads:", len(proxy.damaged_statuses)))
+        resources.callback(stop_request.set)
+
+        def request_damage():
+            while not stop_request.wait(0.01):
+                proxy.pending_damage_count = int(random.random() < 0.25)
+
+        threading.Thread(target=request_damage, daemon=True).start()
+
+    s3_proxy.DamagingProxy.request_queue_size = 1024
+    s3_server.S3Server.start = start_with_proxy
+    sys.argv.append("--object-storage")
+
+
+def pop_flag(flag):
+    return flag in sys.argv and not sys.argv.remove(flag)
+
+
+if __name__ == "__main__":
+    exit_codes = []
+    campaign.run_campaign = functools.partial(add_contract_load, campaign.run_campaign)
+    sys.path.append(str(EARLIER_DIRECTORY))
+    if pop_flag("--failpoints"):
+        os.environ["PYTHONPATH"] += f"{os.pathsep}{DIRECTORY}"
+        harness.FREQUENT_MAINTENANCE += (*WORKER_FAILPOINTS, *LEADER_FAILPOINTS)
+        sys.argv.append("--frequent-maintenance")
+        faults.WORKER_FAULT_WEIGHTS[stop_worker_at_failpoint] = 60
+        faults.STORE_FAULT_WEIGHTS[stop_leader_at_failpoint] = 40
+    with contextlib.ExitStack() as stack:
+        if pop_flag("--damaged-uploads"):
+            damage_uploads(stack)
+        try:
+            runpy.run_path(str(EARLIER_DIRECTORY / "campaign.py"), run_name="__main__")
+        except SystemExit as campaign_exit:
+            exit_codes.append(campaign_exit.code)
+    print(f"{exit_codes=}")
+    sys.exit(any(exit_codes))
