@@ -97,7 +97,9 @@ class ActiveRun:
             spec.excluded_worker_ids = self.list_excluded_workers(task_index)
         if output is not None:  # Until it starts, a restore can be cancelled.
             spec.must_claim_start = not record.assignments[task_index].is_started
+            spec.is_recovery = True
         if faults:
+            spec.is_recovery |= faults.loss_count > 0
             spec.must_claim_start |= faults.loss_count >= limits.START_CLAIM_LOSS_COUNT
             loss_count = limits.START_CLAIM_LOSS_COUNT + faults.started_loss_count
             spec.is_isolated = loss_count >= limits.ISOLATION_LOSS_COUNT

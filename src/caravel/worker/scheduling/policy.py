@@ -57,9 +57,9 @@ def count_slots(cpu_count: int, memory_size: int, slot_count: int, memory_limit:
 
 
 def is_expedited(spec: TaskSpec) -> bool:
-    """A restore is already late, and a merge frees memory, so they go first in their run."""
-    if len(spec.inputs) < 2 or spec.expected_digest is not None:
-        return spec.expected_digest is not None
+    """Lost work is already late, and a merge frees memory, so they go first in their run."""
+    if len(spec.inputs) < 2 or spec.is_recovery:
+        return spec.is_recovery
     sizes = [output.size for output in spec.inputs if output.reader_count == 1]
     return len(sizes) > 1 and sum(sizes) > spec.estimate.output_size
 
