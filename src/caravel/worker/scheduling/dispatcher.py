@@ -124,7 +124,7 @@ class Dispatcher:
 
     def _is_slot_reserved(self, task: LocalTask, fetching_tasks: list[LocalTask]) -> bool:
         state = self._state
-        if not (fetching_tasks or state.finished_tasks):
+        if not (fetching_tasks or state.finished_tasks) or task in state.queue.recovery_tasks:
             return False
         now = self._host.get_time()
         end_times = list_reservation_ends(state, task, fetching_tasks, now)

@@ -11,6 +11,10 @@ from caravel.worker.scheduling.tasks import LocalRun, LocalTask
 
 T = TypeVar("T")
 
+# Lost work is rare and already late, so it precedes runs whose key is lower by up to this much.
+RECOVERY_LEAD = 4.0
+MAX_LEADING_TASK_COUNT = 8  # The rest of a lost queue would have waited anyway.
+
 get_task_order = attrgetter("order")
 _get_urgency_order = attrgetter("urgency_key", "sequence_number")
 
@@ -36,11 +40,14 @@ class TaskQueue:
     def __init__(self) -> None:
         self.task_count = 0
         self.first_runs: list[LocalRun] = []  # Of each user, in order of urgency.
+        self.recovery_tasks: dict[LocalTask, None] = {}  # Those that may precede other runs.
         self._runs_by_user: dict[str, list[LocalRun]] = {}
 
     def add_task(self, task: LocalTask) -> None:
         run = task.run
         self.task_count += 1
+        if task.spec.is_recovery and len(self.recovery_tasks) < MAX_LEADING_TASK_COUNT:
+            self.recovery_tasks[task] = None
         run.queued_slot_count += task.slot_count
         insert_sorted(run.queued_tasks, task, get_task_order)
         if len(run.queued_tasks) == 1:
@@ -49,6 +56,8 @@ class TaskQueue:
     def remove_task(self, task: LocalTask) -> None:
         run = task.run
         self.task_count -= 1
+        if self.recovery_tasks:
+            self.recovery_tasks.pop(task, None)
         run.queued_slot_count -= task.slot_count
         if len(run.queued_tasks) == 1:
             self.detach_run(run)
@@ -81,7 +90,17 @@ class TaskQueue:
             del self._runs_by_user[run.user]
 
     def get_first_task(self) -> LocalTask | None:
+        if self.recovery_tasks and (tasks := self.list_leading_tasks()):
+            return tasks[0]
         return self.first_runs[0].queued_tasks[0] if self.first_runs else None
+
+    def list_leading_tasks(self) -> list[LocalTask]:
+        tasks = [task for task in self.recovery_tasks if not task.run.is_suspended]
+        return [
+            task
+            for task in tasks
+            if task.run.urgency_key - RECOVERY_LEAD <= self.first_runs[0].urgency_key
+        ]
 
     def iterate_runs(self) -> Iterator[LocalRun]:
         """Merge the users' runs, in time proportional to the number that the caller reads."""
@@ -100,5 +119,10 @@ class TaskQueue:
                 heapq.heappush(next_runs, (_get_urgency_order(next_run), position + 1, next_run))
 
     def iterate_tasks(self) -> Iterator[LocalTask]:
+        leading_tasks = self.list_leading_tasks() if self.recovery_tasks else ()
+        yield from leading_tasks
         for run in self.iterate_runs():
-            yield from run.queued_tasks
+            if leading_tasks:
+                yield from (task for task in run.queued_tasks if task not in leading_tasks)
+            else:
+                yield from run.queued_tasks
