@@ -3,6 +3,7 @@
 from collections import Counter
 
 from caravel.protocol.identifiers import WorkerId
+from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.placement import URGENCY_MARGIN
 from caravel.protocol.tasks import OutputReference
@@ -11,7 +12,7 @@ from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.policy import compute_link_weight
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
-from caravel.worker.scheduling.tasks import FETCHING, RUNNABLE, RUNNING, LocalRun, LocalTask
+from caravel.worker.scheduling.tasks import FETCHING, QUEUED, RUNNABLE, RUNNING, LocalRun, LocalTask
 
 # A fetch is overdue after this time plus this multiple of its expected duration.
 MIN_FETCH_EXPIRY_S = 0.5
@@ -52,6 +53,17 @@ class InputRequests:
             task.inputs_due_at, task.transfer_s = state.link_idle_at, transfer_s * bool(outputs)
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
             state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
+
+    def fetch_lost_inputs(self, shard_index: int, holder_ids: list[WorkerId]) -> None:
+        """Try each output of the released holders now, so that its restore overlaps the wait."""
+        lost_ids = set(holder_ids)
+        for run in self._state.runs_by_shard[shard_index].values():
+            tried_indices: set[int] = set()
+            for task in run.queued_tasks:
+                indices = {item.task_index for item in task.spec.inputs if item.holder in lost_ids}
+                if task.state is QUEUED and not indices <= tried_indices:
+                    self.fetch_inputs(task)
+                tried_indices |= indices
 
     def collect_siblings(self, task: LocalTask) -> None:
         """Fetch the other inputs of the joins that wait only for the running `task`."""

@@ -7,6 +7,7 @@ from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import (
     CommandResult,
     HandOver,
+    HoldersSuspected,
     JoinInputsCommitted,
     Offer,
     OutputsConsumed,
@@ -93,6 +94,8 @@ class Scheduler:
                 self._loads.send_load(shard_index)
         elif type(message) is Offer:
             self.placer.place_offer(message)
+        elif type(message) is HoldersSuspected:
+            self.dispatcher.inputs.fetch_lost_inputs(shard_index, message.worker_ids)
         elif type(message) is WideJoinOpened:
             self.dispatcher.inputs.handle_wide_join(message)
         elif type(message) is OutputsMoved and (run := self.state.runs.get(message.run_id)):
