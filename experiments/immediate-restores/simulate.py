@@ -15,12 +15,13 @@ from benchmarks.harness.statistics import summarize_samples
 from benchmarks.workloads.arrivals import generate_arrivals
 from benchmarks.workloads.shapes import list_sinks
 from caravel.store.commands import AddRun
-from tests.simulation import test_fair_sharing
+from tests.simulation import environment, test_fair_sharing
 from tests.simulation.system_scenario import patch_global_state
 from tests.simulation.workload import Behavior, Task, Workload
 
 START_S = 5
 PAUSE_S = 5
+environment.MAX_STEP_COUNT *= 4  # The limit is for the small scenarios of the tests.
 
 
 def submit_workflow(system, workflow, user):
