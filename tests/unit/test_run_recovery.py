@@ -93,6 +93,29 @@ def test_run_completes_only_after_a_restore_that_has_started(is_adopted):
 
 
 @pytest.mark.parametrize("is_adopted", [False, True])
+@pytest.mark.parametrize("event", ["release", "claim", "failure"])
+def test_interrupted_restore_is_repeated_although_no_task_needs_it(event, is_adopted):
+    run = RunDriver([[], [0]])
+    run.commit_task("w1", 0)
+    run.report_output("w2", 0)
+    run.claim_task("w2", 0, is_starting=True)
+    if event == "release":
+        run.table.release_worker("w2", True)
+    elif event == "claim":
+        run.claim_task("w3", 0)
+    else:
+        run.fail_attempt("w2", 0, "crash")
+    run.restore_snapshot()
+    if is_adopted:
+        run.apply_command(AdoptOutputs, "w1", [(0, 0)])
+    run.commit_task("w1", 1)
+    assert not run.record.status.is_final
+    run.claim_task("w3", 0, is_starting=True)
+    run.commit_task("w3", 0)
+    assert run.record.status == "completed"
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
 def test_unneeded_restores_are_cancelled_with_their_lineage(is_adopted):
     run = RunDriver([[], [0], [1], [2], [3]])
     for task_index in range(3):

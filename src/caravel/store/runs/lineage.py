@@ -86,5 +86,7 @@ def mark_chained_restores(run: ActiveRun, task_indices: list[int]) -> None:
     """A restore whose owner has just computed its only input starts without a further claim."""
     for index in task_indices:
         faults = run.record.fault_counts.get(index)
-        if run.record.outputs[index] and run.graph.count_inputs(index) == 1:
-            run.record.assignments[index].is_started = not (faults and faults.loss_count)
+        is_chained = run.record.outputs[index] and run.graph.count_inputs(index) == 1
+        if is_chained and not (faults and faults.loss_count):
+            assignment = run.record.assignments[index]
+            assignment.is_started = assignment.was_started = True

@@ -44,6 +44,7 @@ class TaskOwnership:
         previous = self.unassign_task(task_index)
         assignment = self.assign_task(task_index, owner)
         assignment.waiters, assignment.is_replaceable = previous.waiters, previous.is_replaceable
+        assignment.was_started = previous.was_started
 
     def set_owner(
         self, task_index: int, owner: WorkerId | None, delay_s: float | None = None
@@ -90,6 +91,7 @@ class TaskOwnership:
                 assignment.claim_request_id = command.request_id
                 assignment.is_isolated = command.is_isolated
                 assignment.is_started = command.is_starting
+                assignment.was_started |= command.is_starting
                 won_indices.append(task_index)
             elif (
                 assignment.claim_request_id == command.request_id

@@ -47,6 +47,8 @@ class Assignment(Record):
     suspected_execution: tuple[WorkerId, int] | None = None
     # Set while a restore is blocked: it is unowned and not on offer until these are restored.
     awaited_inputs: dict[int, None] | None = None
+    # Under any owner. Its side effects may then be half done, so a restore cannot be cancelled.
+    was_started: bool = False
 
 
 class Commit(Record):

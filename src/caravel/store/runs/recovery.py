@@ -38,8 +38,6 @@ def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId, has_exit
         absent_ids = {*faults.absent_worker_ids, worker_id} - run.context.live_worker_ids
         faults.absent_worker_ids = tuple(sorted(absent_ids))
     assignment.is_started = assignment.is_isolated = False
-    if run.record.outputs[task_index] is not None:
-        run.unneeded_restore_indices.append(task_index)
     if assignment.suspected_execution is None:
         assignment.suspected_execution = worker_id, run.record.epochs[task_index]
     delay_s = faults.takeover_delay_s

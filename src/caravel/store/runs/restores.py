@@ -156,7 +156,7 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> list[int]:
             faults.lost_holder = None
         if (assignment := record.assignments.get(task_index)) is None:
             continue
-        if version == 1 or (version >= 3 and not assignment.is_started):
+        if version == 1 or (version >= 3 and not assignment.was_started):
             ready_indices += _end_restore(run, output, worker_id if version >= 3 else None)
             continue
         # The restore may have started, so the run waits for its end, but no reader does.
@@ -172,7 +172,7 @@ def cancel_unneeded_restores(run: ActiveRun) -> None:
     while task_indices and record.finished_at is None and run.context.rules.version >= 3:
         task_index = task_indices.pop()
         assignment, output = record.assignments.get(task_index), record.outputs[task_index]
-        is_cancellable = assignment is not None and not assignment.is_started
+        is_cancellable = assignment is not None and not assignment.was_started
         if output and is_cancellable and not record.pending_reader_counts[task_index]:
             _end_restore(run, output, None)
     task_indices.clear()
