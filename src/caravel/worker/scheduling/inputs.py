@@ -3,7 +3,6 @@
 from collections import Counter
 
 from caravel.protocol.identifiers import WorkerId
-from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
 from caravel.protocol.placement import URGENCY_MARGIN
 from caravel.protocol.tasks import OutputReference
