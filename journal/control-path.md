@@ -125,6 +125,20 @@ takes 62 to 66 µs per task instead of 92 to 98. The price of larger batches is 
 A chain's hop paid for the tokens and the timer of a batch of one. As an ordinary execution, 1,000 hops took 2.43, 2.93, 2.13 and
 1.99 s against 2.42, 3.10, 2.54 and 2.01 s, while the host was slow. 0.2.1 took 1.59, 1.64, 1.99 and 1.48 s.
 
+**The rate is still a quarter below 0.2.1's.** With all of the above, the same command gave:
+
+| | Thousand tasks/s | Executor, µs | Worker | Leader | Followers |
+|---|---|---|---|---|---|
+| 0.2.1 | 44.3, 42.5, 39.8, 48.4 | 28-32 | 34-43 | 33-42 | 40-47 |
+| **182238b** | 34.6, 33.1, 31.0, 34.1 | 62-67 | 47-53 | 44-51 | 46-51 |
+| Fewer calls per task in the worker and in a run's usage (`fewer-calls.patch`) | 31.2, 31.8, 33.3, 36.0 | 58-67 | 44-52 | 43-51 | 44-50 |
+| That, with batches of 256 that are revoked after 50 ms | 32.4, 31.4, 35.5, 37.4 | 56-68 | 41-48 | 44-51 | 42-51 |
+
+Neither variant wins in more than two of four runs, so neither was kept. On 32 cores of a contended host, 182238b gave 51,000 to 63,000
+against 57,000 to 89,000. Over half of the difference is in the executor, whose profile is flat. Closing it means skipping resets between the
+tasks of a batch, and a check at its end would come too late for a task that has seen another's changes. No setting of zlib
+compressed a finished run more than 15% faster.
+
 These were estimated from profiles at under 5% each, and not built: probes of library options without Python frames, a
 cheaper hash for seeds, and restoring an executor's state after its reply instead of before its next task.
 
