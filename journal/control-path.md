@@ -130,7 +130,7 @@ A chain's hop paid for the tokens and the timer of a batch of one. As an ordinar
 | | Thousand tasks/s | Executor, µs | Worker | Leader | Followers |
 |---|---|---|---|---|---|
 | 0.2.1 | 44.3, 42.5, 39.8, 48.4 | 28-32 | 34-43 | 33-42 | 40-47 |
-| **182238b** | 34.6, 33.1, 31.0, 34.1 | 62-67 | 47-53 | 44-51 | 46-51 |
+| **eddb562** | 34.6, 33.1, 31.0, 34.1 | 62-67 | 47-53 | 44-51 | 46-51 |
 | Fewer calls per task in the worker and in a run's usage (`fewer-calls.patch`) | 31.2, 31.8, 33.3, 36.0 | 58-67 | 44-52 | 43-51 | 44-50 |
 | That, with batches of 256 that are revoked after 50 ms | 32.4, 31.4, 35.5, 37.4 | 56-68 | 41-48 | 44-51 | 42-51 |
 
