@@ -1,6 +1,8 @@
 """What holds once faults have stopped: runs end soon, and no budget counts a freed output."""
 
+from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.store.runs.recovery import list_released_outputs
+from caravel.worker.scheduling.restores import UNMOVED_OUTPUT_DELAY_S
 from tests.simulation.data_plane import DISK_RATE
 from tests.simulation.workload import RETRY_COUNT, Behavior
 
@@ -17,6 +19,16 @@ def _is_lasting_fault(entry):
     return task.behavior is Behavior.KILLS_WORKER or task.declining_nodes
 
 
+def _compute_mismatch_deadline(run):
+    """After a mismatch a silent holder may still return, and readers try it at intervals."""
+    times = [
+        faults.first_failed_restore_at + RESTORE_MISMATCH_TIMEOUT_S + UNMOVED_OUTPUT_DELAY_S
+        for faults in run.record.fault_counts.values()
+        if faults.failed_restore_count
+    ]
+    return max(times, default=0)
+
+
 class RecoveryBounds:
     """`settling_s` covers the timeouts that the last faults have started."""
 
@@ -25,7 +37,7 @@ class RecoveryBounds:
         self._leak_times = {}
 
     def wait_for_runs(self, is_finished):
-        start_time = self._clock.now
+        start_time, settling_s = self._clock.now, self._settling_s
         remaining_tasks = {}  # By run ID and index in the workload.
         while not all(map(is_finished, self._system.workloads)):
             if leaders := self._system.shard.get_leaders():
@@ -34,9 +46,10 @@ class RecoveryBounds:
                 ).application.state.table.runs
                 for run in runs.values():
                     remaining_tasks |= self._find_remaining_tasks(run)
+                    settling_s = max(settling_s, _compute_mismatch_deadline(run) - start_time)
                 if self._clock.now > start_time + self._settling_s:
                     self._check_budgets(runs)
-            bound_s = self._settling_s + MAX_WORK_FACTOR * self._compute_work_s(remaining_tasks)
+            bound_s = settling_s + MAX_WORK_FACTOR * self._compute_work_s(remaining_tasks)
             if any(map(_is_lasting_fault, remaining_tasks.values())):
                 bound_s = LASTING_FAULT_TIMEOUT_S
             assert self._clock.now - start_time < bound_s, f"recovery: a run takes over {bound_s=}"
