@@ -1,6 +1,7 @@
 """Templates import installed packages once, and only where that changes no result."""
 
 import asyncio
+import contextlib
 import os
 import socket
 import sys
@@ -17,7 +18,12 @@ from caravel.executor.fork_server import ForkServer
 from caravel.executor.templates.handles import TemplateHandle
 from caravel.executor.templates.registry import TemplateRegistry
 from caravel.protocol import limits
-from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest, TemplateReady
+from caravel.protocol.template_messages import (
+    ExecutorSettings,
+    SpawnerRequest,
+    TemplateReady,
+    encode_line,
+)
 from caravel.serialization.values import deserialize_value
 from caravel.worker.execution.executor_launcher import ExecutorLauncher
 from caravel.worker.execution.spawner_requests import SpawnerRequests
@@ -230,3 +236,23 @@ def test_function_is_loaded_before_its_task_has_a_slot(fork_server, tmp_path):
             assert harness.runner.get_metrics()["worker_executors_started_total"] == 1
 
     uvloop.run(run_task())
+
+
+def test_exit_of_the_root_template_during_a_request_logs_nothing(tmp_path, monkeypatch, capfd):
+    pid_path = tmp_path / "pid"
+    source = f"import os, time; os.symlink(str(os.getpid()), {str(pid_path)!r}); time.sleep(600)"
+    (tmp_path / "slow.py").write_text(source)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    with contextlib.ExitStack() as stack:
+        server = ForkServer()
+        stack.callback(server.stop)
+        connection = stack.enter_context(socket.socket(socket.AF_UNIX))
+        connection.connect(server.path)
+        connection.sendall(encode_line(SpawnerRequest(ExecutorSettings(limits.MIB), ("slow",))))
+        wait_until(pid_path.is_symlink)
+        stack.callback(psutil.Process(int(os.readlink(pid_path))).kill)
+        registry = psutil.Process(server.pid)
+        registry.children()[0].kill()
+        wait_until(lambda: registry.status() == psutil.STATUS_ZOMBIE)
+        assert connection.recv(1) == b""
+    assert capfd.readouterr().err == ""

@@ -23,7 +23,7 @@ _BACKLOG = 4096
 def run_registry(
     listener: socket.socket, root_path: str, root_pid: int, root_connection: socket.socket
 ) -> None:
-    """Return when the root template exits. Exit when standard input closes."""
+    """Exit when the root template exits, or when standard input closes."""
     directory = os.path.dirname(root_path)
 
     def exit_process() -> None:
@@ -44,6 +44,7 @@ def run_registry(
         while root.is_running():
             registry.evict_templates()
             await asyncio.sleep(_EVICTION_INTERVAL_S)
+        os._exit(0)  # A return would cancel pending requests, which Python 3.11 logs as errors.
 
     asyncio.run(serve_requests())
 
