@@ -50,7 +50,7 @@ def start_cluster(
     workers: Annotated[int, typer.Option(help="Worker processes.")] = 4,
     slots: SlotsOption = None,
     shards: Annotated[
-        int | None, typer.Option(help="Store shards. Default: 1, plus 1 per 2,048 slots, up to 4.")
+        int | None, typer.Option(help="Store shards. Default: 1, plus 1 per 700 slots, up to 4.")
     ] = None,
     replicas: Annotated[int | None, typer.Option(help="Replicas per shard. Default: 3.")] = None,
     directory: DirectoryOption = None,

@@ -55,7 +55,7 @@ class LocalCluster:
     """Starts store replicas and workers on loopback, and returns when they are ready.
 
     `slots` and `memory_limit` (bytes) are per worker, and default to equal shares of the cores and
-    of half the memory. A new cluster has 3 `replicas`, and 1 shard plus 1 per 2,048 slots, up to 4.
+    of half the memory. A new cluster has 3 `replicas`, and 1 shard plus 1 per 700 slots, up to 4.
     An existing `directory` is reopened with its own shards, replicas and object storage.
     Without a `directory`, the cluster's data is deleted when it closes.
     A dead node stays dead until `restart_node`.
