@@ -256,3 +256,21 @@ def test_exit_of_the_root_template_during_a_request_logs_nothing(tmp_path, monke
         wait_until(lambda: registry.status() == psutil.STATUS_ZOMBIE)
         assert connection.recv(1) == b""
     assert capfd.readouterr().err == ""
+
+
+def test_worker_starts_although_the_fork_server_drops_its_request(fork_server, tmp_path):
+    receive_reply = ExecutorLauncher._receive_reply
+    errors = [ConnectionResetError()]
+
+    async def drop_first_reply(launcher, connection):
+        if errors:
+            raise errors.pop()
+        return await receive_reply(launcher, connection)
+
+    async def start_runner():
+        async with open_harness(fork_server, tmp_path, 1, 64 * limits.MIB) as harness:
+            assert not errors
+            return await harness.produce_output(harness.build_spec(lambda: 7))
+
+    with mock.patch.object(ExecutorLauncher, "_receive_reply", drop_first_reply):
+        assert deserialize_value(uvloop.run(start_runner()).inline_data) == 7

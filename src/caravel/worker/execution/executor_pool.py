@@ -87,7 +87,7 @@ class ExecutorPool(Generic[ExecutionT]):
 
     async def start(self) -> None:
         """Wait for the fork server."""
-        await self._supply.launcher.find_spawner(SpawnerRequest(self._requests.build_settings(1)))
+        await self._supply.wait_for_template(SpawnerRequest(self._requests.build_settings(1)))
 
     def get_metrics(self) -> dict[str, float]:
         return {

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import operator
 import resource
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol import limits
@@ -30,6 +32,8 @@ _SPAWN_TIMEOUT_PER_ATTEMPT_S = 30.0
 _OPEN_FILES_PER_IDLE_EXECUTOR = 40
 
 _get_idle_time = operator.attrgetter("idle_since")
+
+ResultT = TypeVar("ResultT")
 
 
 class ExecutorSupply:
@@ -86,15 +90,22 @@ class ExecutorSupply:
 
     async def acquire_new_executor(self, order: ExecutorOrder) -> ExecutorConnection:
         """Return an executor that has run no task. Raises `OSError` after several attempts."""
+        return await self._retry_request(functools.partial(self._spawn_executor, order))
+
+    async def wait_for_template(self, request: SpawnerRequest) -> None:
+        """Raises `OSError` after several attempts. A mount, for one, restarts the fork server."""
+        await self._retry_request(lambda _: self.launcher.find_spawner(request))
+
+    async def _retry_request(self, send_request: Callable[[int], Awaitable[ResultT]]) -> ResultT:
         for attempt_count, delay_s in enumerate(_SPAWN_RETRY_DELAYS_S, 1):
             try:
-                return await self._spawn_executor(order, attempt_count)
+                return await send_request(attempt_count)
             except OSError as error:
                 if delay_s:
                     logger.warning("cannot start an executor: %r", error)
                 await asyncio.sleep(delay_s)
                 self.launcher.forget_spawners()
-        return await self._spawn_executor(order, len(_SPAWN_RETRY_DELAYS_S))
+        return await send_request(len(_SPAWN_RETRY_DELAYS_S))
 
     def prepare_template(self, request: SpawnerRequest) -> None:
         """Have the template built before a task waits for it."""
