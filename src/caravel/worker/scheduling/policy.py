@@ -27,6 +27,8 @@ READERS_PER_SLOT = 0.25
 SPILL_BYTES_PER_S = 1e8
 # A task that reads from the arena joins no batch, so it wakes an executor and its worker.
 MIN_UNBATCHED_SLOT_TIME_S = 0.001
+# Even in a batch, a task takes this time of the worker's event loop and of its executor.
+MIN_SLOT_TIME_S = 0.0001
 
 
 class CostModel(NamedTuple):
@@ -69,7 +71,7 @@ def _estimate_slot_time_s(profile: TaskProfile) -> float:
         item.size > MAX_HEAP_OBJECT_SIZE for item in profile.inputs
     ):
         return MIN_UNBATCHED_SLOT_TIME_S
-    return profile.duration_s
+    return max(profile.duration_s, MIN_SLOT_TIME_S)
 
 
 class Candidate:
