@@ -88,6 +88,14 @@ def test_short_readers_of_a_large_input_use_few_copies(duration_s, task_count):
     assert 2 <= sum(map(bool, counts)) <= 16
 
 
+@pytest.mark.parametrize(("task_count", "max_share"), [(100, 1), (5000, 0.25)])
+def test_only_a_wide_fan_out_of_no_ops_leaves_its_owner(task_count, max_share):
+    loads = [build_load(str(index), slot_count=2) for index in range(16)]
+    counts = count_assignments(TaskProfile(1e-6, 0, []), loads, task_count)
+    assert max_share / 4 < counts[0] / task_count <= max_share
+    assert all(counts) == (max_share < 1)
+
+
 def test_only_a_more_urgent_backlog_delays_a_task():
     loads = [build_load("a", 1.0), build_load("b", 9.0, urgency_key=100.0)]
     assert count_assignments(TaskProfile(0.4, 0, []), loads) == [0, 1]
