@@ -22,8 +22,8 @@ half of B's idle slot time. It also had the better p99 on the heavier seed at 25
 messages and 290 fewer lines of source, so this is the second time that late binding has won at a small size and lost at 1,000 workers.
 The deciding comparison is one run each, and it favored A in two ways, listed below.
 
-B is `experiments/claims-inside-commits/claims.patch`, with its tests and its page of the manual. Its last versions passed the unit, integration and fault tests, and
-6,500 simulator seeds. The patch replaces three failpoints and one seeded bug that name A's messages.
+B is `experiments/claims-inside-commits/claims.patch`, with its tests and its page of the manual. Its last versions passed the unit, fault and simulation tests, and 6,500 further simulator seeds
+after one fix (below). Of the integration tests, about 90 did not run, because their cluster failed to start on a loaded machine; one was repeated and passed. The patch replaces three failpoints and one seeded bug that name A's messages.
 
 ## Separate machines
 
@@ -138,6 +138,28 @@ Scenarios in the same simulation, on four seeds:
 - Repeating demands every 22 ms instead of every 77 ms, with 12 shards, gains 0.01 in the mean, at 3.5 times the messages between leaders.
 - One of 2,500 simulator seeds found replicas that diverged, in either design: a reader that became an output's holder was unknown to a replica
   that had loaded a snapshot.
+
+With full payloads (6 workers on 8 cores, about 30 runs per seed) the designs tied. On three seeds A had 2.00 / 4.20, 1.53 / 2.25 and 1.17 / 1.77,
+and B 2.08 / 3.53, 1.50 / 2.39 and 1.16 / 1.95.
+
+## What A took from B
+
+**A task counts as at least 0.1 ms.** Once a no-op's duration was known, A kept up to 4,000 of 5,000 on one of 16 workers; now it keeps 1,500 to 1,900.
+On 8 workers and 8 cores, alternating, that fan-out took 0.27, 0.36 and 0.40 s before and 0.27, 0.23 and 0.23 s after. No-op throughput
+did not measurably change: 29,600 to 43,600 tasks/s before, and 32,000 to 45,100 after.
+
+**A's messages were not cut,** because nearly every cut lengthened runs. Of its 4.3 packets per task in a simulation of 12 shards, 0.44 correct a load, 0.39 ask for
+peers and 0.27 answer those. Means of 4 simulated seeds, 192 workers, 3,100 tasks/s, log rounds of 25 ms; the simulation charges nothing for a packet.
+
+| Variant | Packets per task | Mean slowdown |
+|---|---|---|
+| Unchanged | 4.08 | 1.410 |
+| No correction if the worker is full by both figures | 4.03 | 1.413 |
+| And report new spare slots to 4 shards only | 3.74 | 1.428 |
+| Or only from 90% of the slots | 3.88 | 1.426 |
+| Or report lost spare slots only from 90% | 3.96 | 1.417 |
+| Ask for peers only if a task would gain 0.1 s; 0.2 s | 3.98; 3.79 | 1.425; 1.443 |
+| Repeat that request after 0.3 s at the earliest | 4.00 | 1.419 |
 
 ## Known defects of B
 
