@@ -53,11 +53,13 @@ UPLOAD_S = 0.02
 CHUNK_S = 0.008
 SLOT_COUNT = 8
 HAS_EXACT_LOADS = False  # Leaders read current loads, which bounds the gain of better reports.
+HAS_EXACT_KEYS = False  # Workers read the current keys of their queued runs every 0.1 s.
 
 # Name: workers, shards, tasks/s per worker, seconds, payload scale, Mbit/s.
 CASES = {
     "mix": (128, 6, 15, 20, 0.056, 520),
     "wide-mix": (256, 3, 15, 40, 0.056, 520),
+    "peak": (128, 12, 16, 20, 0.056, 520),
     "light-mix": (128, 8, 8, 20, 0.056, 520),
     "overload": (128, 4, 22, 20, 0.056, 520),
     "backlog": (96, 4, 0, 16, 0.056, 520),
@@ -397,6 +399,13 @@ def use_exact_loads(states):
     WorkerGroup.sample_sessions = sample_and_measure
 
 
+def refresh_keys(workers, shards):
+    for state in (worker.scheduler.state for worker in workers):
+        for run in list(state.queue.iterate_runs()):
+            if hints := shards[run.shard_index].gateway.hints.get_run_hints(run.run_id):
+                state.update_run(hints.get_summary())
+
+
 def simulate_case(case, variant, seed):
     gc.disable()
     apply_variant(variant)
@@ -425,6 +434,8 @@ def simulate_case(case, variant, seed):
     workers = [
         Worker(f"worker:{index}/a", options, shards, tasks, copies) for index in range(worker_count)
     ]
+    if HAS_EXACT_KEYS:
+        clock.repeat(0.1, partial(refresh_keys, workers, shards))
     if HAS_EXACT_LOADS:
         use_exact_loads({worker.worker_id: worker.scheduler.state for worker in workers})
     start_time = clock.now + 1
