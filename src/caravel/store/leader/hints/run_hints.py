@@ -145,12 +145,13 @@ class RunHints:
         )
         cluster_time_s = (self._finished_work_s + self.backlog.compute_total_work_s()) / slot_count
         self._max_cluster_time_s = max(self._max_cluster_time_s, cluster_time_s)
+        header, task_count = record.header, max(self.run.remaining_task_count, 1)
         urgency_key = compute_urgency_key(
             fair_work_s,
             time.time() - record.submitted_at + max(path_s, fair_work_s / slot_count),
             max(self._finished_path_s + path_s, self._max_cluster_time_s),
+            max(len(record.assignments), 1) / task_count,
         )
-        header, task_count = record.header, max(self.run.remaining_task_count, 1)
         return RunSummary(
             header.run_id,
             header.user,
