@@ -16,6 +16,7 @@ MOVE_COST_FACTOR = 1.5
 # A task that moves usually needs a new executor, so it is delayed more than the average task. On
 # machines that are short of CPU, that cost stops the moves that would use yet more.
 START_DELAY_FACTOR = 3
+USUAL_START_DELAY_S = 0.02  # A machine with idle cores stays below it.
 # A transfer also delays other transfers, and costs CPU time at both ends. Against that, one task's
 # wait matters less the more tasks per slot of the pool its run has left.
 MIN_LINK_WEIGHT = 2.0
@@ -48,7 +49,8 @@ def build_cost_model(
     return CostModel(
         link_rate,
         compute_link_weight(tasks_per_slot),
-        MOVE_COST_FACTOR * commit_latency_s + START_DELAY_FACTOR * start_delay_s,
+        MOVE_COST_FACTOR * commit_latency_s
+        + START_DELAY_FACTOR * max(start_delay_s - USUAL_START_DELAY_S, 0),
         READERS_PER_SLOT * max(tasks_per_slot, 1),
     )
 
