@@ -29,6 +29,8 @@ RECENT_COMMAND_AGE_S = 0.5
 MAX_LATENESS_S = 1.2
 STARVED_LATENESS_S = 0.25
 OUTPUT_AUDIT_INTERVAL_S = 2.0
+# The urgency key of a run falls fast near its end, and only a reply tells its last queued tasks.
+KEY_LIFETIME_S = 0.3
 
 
 @dataclass(slots=True)
@@ -119,8 +121,14 @@ class HeartbeatExchange:
 
     def _append_due_heartbeat(self, shard_index: int, now: float) -> None:
         """A heartbeat that follows a command shares its packet, and so does the reply."""
-        if (shard := self._shards.get(shard_index)) and now >= shard.due_at:
+        if (shard := self._shards.get(shard_index)) and (
+            now >= shard.due_at
+            or (now >= shard.last_sent_at + KEY_LIFETIME_S and self._has_queued_run(shard_index))
+        ):
             self.send_heartbeat(shard_index, includes_load=False)
+
+    def _has_queued_run(self, shard_index: int) -> bool:
+        return any(run.shard_index == shard_index for run in self._state.queue.first_runs)
 
     def send_heartbeat(self, shard_index: int, includes_load: bool = True) -> None:
         state, shard = self._state, self._shards[shard_index]
