@@ -30,6 +30,8 @@ def list_reservation_ends(
         if other.run.clearly_precedes(task.run):
             key_excess = task.run.urgency_key - other.run.urgency_key - FULL_GAP_KEY_DIFFERENCE
             gap_s = max_gap_s * math.exp(min(key_excess, 0))
+            # The inputs of a reduction leave more slots than the next stage can use.
+            gap_s *= min(max(other.spec.successor_probability, other.spec.successor_share), 1)
             end_times.append(other.finished_at + max(gap_s, _get_commit_wait_s(state, other, task)))
     return [end_time for end_time in end_times if end_time > now]
 
