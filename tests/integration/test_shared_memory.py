@@ -91,6 +91,16 @@ def test_dataframes_that_share_memory_stay_independent(compute_outputs):
     assert compute_outputs(node) == write_first_frame(create_frames())
 
 
+def test_array_in_two_arguments_is_one_array(compute_outputs):
+    def clear_and_sum(scene, image):
+        scene.image[0] = 0
+        return image.sum()
+
+    image = np.ones((100, 100))
+    node = caravel.task(clear_and_sum).bind(types.SimpleNamespace(image=image), image)
+    assert compute_outputs(node) == 9900
+
+
 @pytest.mark.parametrize(
     "holder", ["arguments", "parts", "list", "objects", "masked", "closure", "sparse"]
 )
@@ -101,7 +111,7 @@ def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder
     def bind_call(use_array):
         function, *arguments = {
             "arguments": (lambda first, _: use_array(first), image, image[0]),
-            "parts": (lambda item, _: use_array(item.row), types.SimpleNamespace(row=image), image),
+            "parts": (lambda item, _: use_array(item.row), types.SimpleNamespace(row=row), image),
             "list": (lambda rows, _: use_array(rows[0]), [*image, *image], image),
             "objects": (lambda items: use_array(items[0]), [objects, objects[1:]]),
             "masked": (lambda items: use_array(items[0]), [np.ma.MaskedArray(image), image[0]]),
