@@ -80,6 +80,10 @@ class FunctionCache:
             self._run_ids[function_id] = run_id
         return function.prepare_call()
 
+    def is_pure(self, key: FunctionKey) -> bool:
+        """Return whether the function that was just prepared is pure for plain arguments."""
+        return self._functions[key[0]].is_pure()
+
     def preload_function(
         self, key: FunctionKey, code: FunctionCode, run_id: RunId, may_run_setups: bool
     ) -> None:

@@ -7,7 +7,8 @@ import os
 import socket
 import sys
 import time
-from typing import NoReturn
+from collections.abc import Callable, Sequence
+from typing import Any, NoReturn
 
 from caravel.executor.argument_cache import ArgumentCache, CachingLoader
 from caravel.executor.batches import advance_batch
@@ -29,6 +30,7 @@ from caravel.protocol.executor_messages import (
     ExecuteTask,
     ExecutorChanged,
     FileRange,
+    FunctionKey,
     FunctionStarted,
     Leaks,
     LoadFunction,
@@ -38,7 +40,11 @@ from caravel.protocol.executor_messages import (
 )
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE
-from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
+from caravel.serialization.arguments.decoder import (
+    describe_arguments,
+    has_plain_arguments,
+    load_arguments,
+)
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.classes import release_defined_classes
@@ -46,6 +52,9 @@ from caravel.serialization.generators import call_task_function
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.values import deserialize_value, serialize_output
+
+# For longer tasks, a purity proof would cost more than the resets that it saves.
+_MAX_SHORT_DURATION_S = 0.001
 
 
 class Executor:
@@ -73,6 +82,11 @@ class Executor:
         self._lazy_imports = LazyImportRecorder()
         self._reported_state = Leaks.NONE, 0
         self._last_output_size = 0  # If it was large. It predicts the next task's allocations.
+        self._last_duration_s = 0.0
+        self._function_key: FunctionKey | None = None  # Of the last task.
+        # Set if that task was a pure call, which left the process as it was prepared.
+        self._pure_function: Callable[..., Any] | None = None
+        self._may_have_leaks = True
 
     def serve_forever(self) -> NoReturn:
         while True:
@@ -101,13 +115,16 @@ class Executor:
         self._send_last_reply(reply)
 
     def preload_function(self, request: LoadFunction, may_run_setups: bool) -> None:
+        self._pure_function, self._may_have_leaks = None, True
         if not (request.requires_isolation and self._secret_exposure.describe_exposure()):
             key, code, run_id = request.function_key, request.code, request.run_id
             self.functions.preload_function(key, code, run_id, may_run_setups)
 
     def _send_last_reply(self, reply: TaskSucceeded | TaskFailed) -> None:
         try:
-            state = self.leak_detector.find_leaks(), self.heap.grown_size
+            leaks = self.leak_detector.find_leaks() if self._may_have_leaks else Leaks.NONE
+            self._may_have_leaks = leaks is not Leaks.NONE
+            state = leaks, self.heap.grown_size
         except OSError:
             state, reply.should_retire = self._reported_state, True
         if state == self._reported_state and not self._lazy_imports.module_names:
@@ -127,6 +144,17 @@ class Executor:
             # The worker expects this process to have cached the function and read the inputs.
             return TaskFailed(build_failure("declined", error, ""), should_retire=True)
         reply = contextvars.Context().run(self.execute_task, task)
+        if self._pure_function is None:
+            self._clean_up_task(task, reply)
+        if not self.heap.check_heap():
+            reply.should_retire = True
+        sys.stdout, sys.stderr = self._standard_streams
+        if not self._flush_streams():
+            reply.should_retire = True  # The task closed a stream that later tasks need.
+        return reply
+
+    def _clean_up_task(self, task: ExecuteTask, reply: TaskSucceeded | TaskFailed) -> None:
+        self._may_have_leaks = True
         if not self._process_state.restore_state():
             reply.should_retire = True
         if type(reply) is TaskFailed:
@@ -137,12 +165,6 @@ class Executor:
         # The reply lets the worker recycle the inputs' memory, so they are released first.
         if not self._reader.release_inputs():
             reply.should_retire = True
-        if not self.heap.check_heap():
-            reply.should_retire = True
-        sys.stdout, sys.stderr = self._standard_streams
-        if not self._flush_streams():
-            reply.should_retire = True  # The task closed a stream that later tasks need.
-        return reply
 
     def _flush_streams(self) -> bool:
         try:
@@ -156,41 +178,30 @@ class Executor:
         """Only this frame refers to the task's values, so they end with it."""
         error_prefix = "cannot load the function: "
         try:
-            if task.code is not None and task.code.evicted_key is not None:
-                self.functions.evict_function(task.code.evicted_key)
-            function = self.functions.prepare_function(
-                task.function_key, task.code, task.run_id, task.literals
+            function, self._pure_function = self._pure_function, None
+            is_pure = (
+                function is not None
+                and task.function_key == self._function_key
+                and task.code is None
+                and has_plain_arguments(task.arguments, task.inputs)
             )
-            if task.code is not None:
-                self._lazy_imports.start_recording()
+            if function is None or not is_pure:
+                function, is_pure = self._prepare_function(task)
             error_prefix = "cannot load the arguments: "
-            payload_size, self._last_output_size = self._last_output_size, 0
-            for source in task.inputs:
-                if type(source) is FileRange:
-                    payload_size += source.size
-            for literal in task.literals:
-                if type(literal) is FileRange:
-                    payload_size += literal.size
-            if payload_size:
-                self.heap.prepare_heap(payload_size)
-            with ClassScope():
-                # Each `node[key]` passes on its own item, such as one of `rng.spawn(count)`.
-                values = self._load_inputs(task, function is not operator.getitem)
-                if task.literals:
-                    literals = LiteralViews(self._reader, task.literals)
-                    loader = CachingLoader(self._arguments, task, values, literals)
-                    args, kwargs = load_arguments(task.arguments, values, literals, loader)
-                else:
-                    args, kwargs = load_arguments(task.arguments, values, ())
-            task_seeder.seed_generators(task.random_seed)
+            if is_pure:
+                values = list(map(deserialize_value, task.inputs))  # type: ignore[arg-type]
+                args, kwargs = load_arguments(task.arguments, values, ())
+            else:
+                values, args, kwargs = self._load_arguments(task, function)
+                task_seeder.seed_generators(task.random_seed)
+                running_task.run_id, running_task.input_digests = task.run_id, task.input_digests
+                running_task.inputs, running_task.input_positions = values, None
             error_prefix = ""
             if task.should_report_start:
                 self._channel.send_reply(FunctionStarted())
-            running_task.run_id, running_task.input_digests = task.run_id, task.input_digests
-            running_task.inputs, running_task.input_positions = values, None
             started_at, start = time.time(), time.monotonic()
             result = call_task_function(function, args, kwargs)
-            duration_s = time.monotonic() - start
+            duration_s = self._last_duration_s = time.monotonic() - start
             error_prefix = "cannot serialize the return value: "
             try:
                 segments = serialize_output(result, task.expected_digest)
@@ -202,6 +213,8 @@ class Executor:
             size = sum(map(len, segments))
             if size <= MAX_HEAP_OBJECT_SIZE:
                 data = b"".join(segments)
+                if is_pure:
+                    self._pure_function = function
                 return TaskSucceeded(
                     compute_digest(data), size, data, started_at, duration_s, False, is_graph
                 )
@@ -226,6 +239,43 @@ class Executor:
             running_task.inputs, running_task.input_positions = (), None
             shared_state.generators.clear()
             release_defined_classes()
+
+    def _prepare_function(self, task: ExecuteTask) -> tuple[Callable[..., Any], bool]:
+        """Return the function, and whether this call of it is pure."""
+        if task.code is not None and task.code.evicted_key is not None:
+            self.functions.evict_function(task.code.evicted_key)
+        key = self._function_key = task.function_key
+        function = self.functions.prepare_function(key, task.code, task.run_id, task.literals)
+        if task.code is not None:
+            self._lazy_imports.start_recording()
+            return function, False
+        # A large output needs the preparation of the heap.
+        is_light = self._last_duration_s < _MAX_SHORT_DURATION_S and not self._last_output_size
+        if not (is_light and self.functions.is_pure(key)):
+            return function, False
+        return function, has_plain_arguments(task.arguments, task.inputs)
+
+    def _load_arguments(
+        self, task: ExecuteTask, function: object
+    ) -> tuple[list[object], Sequence[Any], dict[str, Any]]:
+        """Return the inputs, the positional arguments and the keyword arguments."""
+        payload_size, self._last_output_size = self._last_output_size, 0
+        for source in task.inputs:
+            if type(source) is FileRange:
+                payload_size += source.size
+        for literal in task.literals:
+            if type(literal) is FileRange:
+                payload_size += literal.size
+        if payload_size:
+            self.heap.prepare_heap(payload_size)
+        with ClassScope():
+            # Each `node[key]` passes on its own item, such as one of `rng.spawn(count)`.
+            values = self._load_inputs(task, function is not operator.getitem)
+            if not task.literals:
+                return values, *load_arguments(task.arguments, values, ())
+            literals = LiteralViews(self._reader, task.literals)
+            loader = CachingLoader(self._arguments, task, values, literals)
+            return values, *load_arguments(task.arguments, values, literals, loader)
 
     def _load_inputs(self, task: ExecuteTask, marks_generators: bool) -> list[object]:
         values: list[object] = []

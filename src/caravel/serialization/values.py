@@ -11,6 +11,7 @@
 
 import io
 import pickle
+import re
 import struct
 from typing import Any
 
@@ -32,6 +33,8 @@ _BUFFERS_FORMAT = b"\x03"
 _BYTES_FORMAT = b"\x04"
 _ALIGNED_BYTES_FORMAT = b"\x05"
 _BUFFERS_HEADER = struct.Struct("<cIQ")
+# STACK_GLOBAL and EXT1 to EXT4: how a pickle of protocol 4 or later names a class or a function.
+_GLOBAL_OPCODE = re.compile(rb"[\x93\x82-\x84]")
 
 
 class _CanonicalUnpickler(pickle.Unpickler):
@@ -126,6 +129,14 @@ def load_pickle(data: bytes | memoryview, buffers: list[Any], is_shared: bool = 
     if is_shared:
         mark_shared_generators(unpickler.memo.copy().values())
     return value
+
+
+def is_plain_value(data: bytes) -> bool:
+    """True only if `data` has nothing but scalars and built-in containers."""
+    value_format = data[:1]
+    if value_format == _PICKLE_FORMAT:
+        return _GLOBAL_OPCODE.search(data) is None
+    return value_format in (_BYTES_FORMAT, _SCALAR_FORMAT)
 
 
 def is_aligned_bytes(data: memoryview) -> bool:

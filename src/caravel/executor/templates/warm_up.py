@@ -36,6 +36,9 @@ class _SampleFunctions:
     def prepare_function(self, *_: object) -> Callable[[object], object]:
         return lambda value: value
 
+    def is_pure(self, key: object) -> bool:
+        return False
+
 
 def warm_up_spawner() -> None:
     """Run the code of an executor's start and of its tasks. The process must have one thread."""

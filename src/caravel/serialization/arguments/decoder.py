@@ -25,7 +25,7 @@ from typing import Any
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.serialization.task_state.global_paths import resolve_path
 from caravel.serialization.task_state.live_state import ABSENT
-from caravel.serialization.values import deserialize_value
+from caravel.serialization.values import deserialize_value, is_plain_value
 
 DIRECT_FORMAT = 1
 INDIRECT_FORMAT = 2
@@ -74,6 +74,27 @@ def load_arguments(
         return values, {}
     count = len(values) - len(keyword_names)
     return values[:count], dict(zip(keyword_names, values[count:], strict=True))
+
+
+def has_plain_arguments(arguments: bytes, inputs: Sequence[object]) -> bool:
+    """True only if they load without running code, as private, plain values."""
+    for source in inputs:
+        if type(source) is not bytes or not is_plain_value(source):
+            return False
+    argument_format, expressions, _ = pickle.loads(arguments)
+    if argument_format != DIRECT_FORMAT:
+        return False
+    for expression in expressions:
+        if type(expression) is tuple:
+            reference = expression[0]
+            is_plain = type(reference) is int or (
+                type(reference) is bytes and is_plain_value(reference)
+            )
+            if not is_plain or len(expression) > 1:
+                return False
+        elif type(expression) is dict:
+            return False
+    return True
 
 
 def describe_arguments(arguments: bytes, input_count: int, literals: Literals) -> str:

@@ -17,6 +17,7 @@ from caravel.serialization.generators import (
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import cached_function_hook
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
+from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.task_state.state_reducers import list_cache_entries
@@ -47,6 +48,8 @@ class PrivateFunction:
         self._miss_counts: list[tuple[Any, int]] = []
         self._persistent_generators: list[object] = []
         self._search_key: object = None  # What `_persistent_generators` was found for.
+        self._is_reused = False  # Whether the last `prepare_call` needed no load.
+        self._purity_proof: PurityProof | None = None
 
     def import_modules(self) -> None:
         """Call this first: a submodule's import would replace the parent's global of its name."""
@@ -65,7 +68,8 @@ class PrivateFunction:
     def prepare_call(self) -> Callable[..., Any]:
         """Apply the function's state to this process, and return the function."""
         self._state.activate()
-        if self._snapshot is None or not self._snapshot.is_current():
+        self._is_reused = self._snapshot is not None and self._snapshot.is_current()
+        if not self._is_reused:
             self._load_function()
         if self._stored is not None:
             generator_tracker.run_generators = self._generators
@@ -73,6 +77,13 @@ class PrivateFunction:
             self._mark_persistent_generators()
         function: Callable[..., Any] = self._function
         return function
+
+    def is_pure(self) -> bool:
+        """Call this after `prepare_call`. False if that loaded the function, which may run code."""
+        if not self._is_reused:
+            return False
+        self._purity_proof = self._purity_proof or PurityProof(self._function)
+        return self._purity_proof.is_valid()
 
     def _mark_persistent_generators(self) -> None:
         """Each executor has a copy of a setup function's values and of a cache's new results."""
@@ -91,7 +102,7 @@ class PrivateFunction:
         add_shared_generators(self._persistent_generators)
 
     def _load_function(self) -> None:
-        self._snapshot = self._function = self._search_key = None
+        self._snapshot = self._function = self._search_key = self._purity_proof = None
         state = self._state = LiveState()
         state.activate()
         positions, caches = itertools.count(), self._shared_caches
