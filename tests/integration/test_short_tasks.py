@@ -1,6 +1,7 @@
 """Tasks of a function that has been short, and so runs in batches."""
 
 import os
+import random
 import time
 
 import pytest
@@ -49,3 +50,32 @@ def test_tasks_that_turn_out_long_run_in_parallel(client, tmp_path):
     for directory in ("", "", str(tmp_path)):
         run = client.submit([wait_for_siblings.bind(directory, index) for index in indices])
         assert run.result(timeout=120) == indices
+
+
+def test_pure_function_gets_resets_and_seeds_for_an_argument_with_methods(client):
+    class Probe:
+        def __add__(self, other):
+            return os.umask(0o777), random.random()
+
+    add_one = caravel.task(lambda value: value + 1)
+    nodes = [add_one.bind(Probe() if index % 5 == 4 else index) for index in range(500)]
+    random.seed(0)
+    results = client.submit(nodes).result()
+    umask = os.umask(0o022)
+    try:
+        random.seed(0)
+        expected_results = caravel.run_sequential(nodes)
+    finally:
+        os.umask(umask)
+    assert results[::5] == list(range(1, 500, 5))
+    assert {mask for mask, _ in results[4::5]} == {umask}
+    assert [draw for _, draw in results[4::5]] == [draw for _, draw in expected_results[4::5]]
+
+
+def test_pure_function_gets_its_own_globals_after_another_function(client):
+    def build_task(scale):
+        return caravel.task(lambda value: value * scale)
+
+    tasks = [build_task(2), build_task(3)]
+    nodes = [tasks[index // 7 % 2].bind(index) for index in range(500)]
+    assert client.submit(nodes).result() == [x * (2 + x // 7 % 2) for x in range(500)]
