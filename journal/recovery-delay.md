@@ -85,7 +85,7 @@ task, and delayed the active runs by 0.46 / 0.96 s; p99 slowdown was 1.97, again
 - **Restores at the loss** was the close call. It saves about 15 ms per level, 0.5 s after silence, and the time for which the reader is
   queued, and it often had the better worst run in the real trials, which contain no wrong suspicion. But it recomputes the
   whole lineage after a mere connection reset, and the run must wait for that. That cost has no bound, and it adds load when
-  congestion is the cause. Restricting it to short tasks is untried.
+  congestion is the cause. It was [adopted later](immediate-restores.md), for short tasks, once restores could be cancelled.
 - **A second copy** shortens a chain's recovery by 0.5 s, but moves 24 to 66% more bytes at all times. At 1,000 workers each
   is killed 200 times less often than here.
 - **No wait at all in a takeover** would save another 0.5 s. A holder that is cut off only from the store would then be ignored, and a

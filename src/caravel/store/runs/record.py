@@ -77,7 +77,7 @@ class FaultCounts(Record):
     has_cpu_mismatch: bool = False  # A restore on another CPU type gave other bytes.
     tried_reader_ids: list[WorkerId] = []  # They became the holder because they may have a copy.
     lost_holder: WorkerId | None = None  # While one of those readers takes its place.
-    exit_epochs: list[int] = []  # Of the executions whose owner's exit waived `takeover_delay_s`.
+    exit_epochs: list[int] = []  # Of the executions whose owner's exit skipped `takeover_delay_s`.
     last_error: str | None = None
     first_attempt_at: float | None = None  # The start of its first failed attempt.
 
