@@ -6,24 +6,43 @@ import sys
 import types
 import weakref
 from collections.abc import Hashable, Iterable
+from copy import copy as copy_object
 from typing import Any
 
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
+from caravel.serialization.columns import NUMBER_TYPES
 from caravel.serialization.context.capture import register_shipped_code
+from caravel.serialization.modules.locations import get_registered_name
 from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.modules.stored_environment import GlobalName
 from caravel.serialization.modules.task_imports import import_task_modules
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.global_paths import GlobalPaths
 from caravel.serialization.task_state.large_collections import CollectionCopy, StatePickler
+from caravel.serialization.task_state.live_state import ABSENT
+from caravel.serialization.task_state.pickle_template import (
+    MAX_TEMPLATE_SIZE,
+    PickleTemplate,
+    build_placeholders,
+    encode_number,
+)
 from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import ResourceSearch
 from caravel.serialization.task_state.resources import describe_resource
 from caravel.serialization.task_state.snapshot import StateSnapshot
-from caravel.serialization.task_state.stored_function import StoredFunction, encode_function
+from caravel.serialization.task_state.stored_function import (
+    StoredFunction,
+    decode_function,
+    encode_function,
+)
 from caravel.serialization.values import BUFFER_ALIGNMENT
+
+_PICKLING_HOOK_NAMES = frozenset(
+    {"__getstate__", "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"}
+)
 
 
 class RootSet:
@@ -46,7 +65,11 @@ class FunctionCapture:
     """A function, and the state that it and the code in `root_sets` can reach."""
 
     def __init__(
-        self, function: object, root_sets: tuple[RootSet, ...], imports_modules: bool = True
+        self,
+        function: object,
+        root_sets: tuple[RootSet, ...],
+        imports_modules: bool = True,
+        placeholders: dict[GlobalName, int] | None = None,
     ) -> None:
         self.function = function
         self.root_sets = root_sets
@@ -62,6 +85,9 @@ class FunctionCapture:
         self._shares_collections = True
         self._copies: list[CollectionCopy] = []
         self._is_shallow = False
+        self._placeholders = placeholders or {}
+        self._template: PickleTemplate | None = None
+        self._encoded_numbers: dict[GlobalName, bytes] = {}  # Those that a template has filled in.
         if imports_modules:
             import_task_modules(function)
         try:
@@ -75,6 +101,56 @@ class FunctionCapture:
 
     def is_current(self) -> bool:
         return self.monitor is not None and self.monitor.is_current()
+
+    def derive_capture(self) -> "FunctionCapture | None":
+        """Return a current capture, if only numbers in globals have changed. It has equal bytes."""
+        if self.monitor is None or not self._allows_template():
+            return None
+        if (successor := self.monitor.snapshot.build_successor()) is None:
+            return None
+        old_numbers, numbers = self._encoded_numbers.copy(), self._encoded_numbers.copy()
+        for namespace, name in successor[1]:
+            key = get_registered_name(namespace) or "", name
+            values = self.collector.global_values.get(key, ABSENT), namespace.get(name, ABSENT)
+            if not NUMBER_TYPES.issuperset(map(type, values)):
+                return None
+            first_number, number = map(encode_number, values)
+            # A template can only be verified against a value that differs from the present one.
+            if key in numbers or number != first_number:
+                old_numbers.setdefault(key, first_number)
+                numbers[key] = number
+        capture, stored = copy_object(self), decode_function(self.data)
+        assert stored is not None
+        if numbers.keys() != self._encoded_numbers.keys():
+            capture._template = self._build_template(list(numbers))
+            if (
+                not capture._template
+                or capture._template.build_pickle(old_numbers) != stored.pickle
+            ):
+                return None
+        if capture._template is not None:
+            stored.pickle = capture._template.build_pickle(numbers)
+        capture.data, capture._encoded_numbers = encode_function(stored), numbers
+        capture.monitor = ChangeMonitor(successor[0])
+        vars(capture).pop("blob_id", None)
+        return capture if len(capture.data) <= MAX_TEMPLATE_SIZE else None
+
+    def _allows_template(self) -> bool:
+        """False if anything but a global's own assignment may depend on its number."""
+        classes = [root for root in self.collector.roots if isinstance(root, type)]
+        return (
+            0 < len(self.data) <= MAX_TEMPLATE_SIZE
+            and not setups.values  # They are pickled as references.
+            and "numba" not in sys.modules  # Each change of its globals must be refused.
+            and all(map(_PICKLING_HOOK_NAMES.isdisjoint, map(vars, classes)))
+        )
+
+    def _build_template(self, names: list[GlobalName]) -> PickleTemplate | None:
+        placeholders = build_placeholders(names)
+        stored = decode_function(
+            FunctionCapture(self.function, self.root_sets, False, placeholders).data
+        )
+        return None if stored is None else PickleTemplate(stored.pickle, placeholders)
 
     def verify_content(self) -> None:
         """Raise an error unless `data` is the state at each bind. Submission names the task."""
@@ -116,6 +192,7 @@ class FunctionCapture:
     def _pickle_state(self, search: ResourceSearch | None, aliases: Any = None) -> StatePickler:
         roots = [root for root_set in self.root_sets for root in root_set.roots]
         self.collector = StateCollector(roots, search, self._is_shallow)
+        self.collector.placeholders = self._placeholders
         pickler = StatePickler(self.collector, self._shares_collections)
         pickler.aliases = aliases
         try:
@@ -180,5 +257,6 @@ def capture_function(function: Any, root_sets: tuple[RootSet, ...]) -> FunctionC
     key = (id(function.__func__), id(function.__self__)) if is_method else id(function), root_sets
     capture = _captures.get(key)
     if capture is None or not capture.is_current():
-        capture = _captures[key] = FunctionCapture(function, root_sets)
+        capture = capture and capture.derive_capture()
+        capture = _captures[key] = capture or FunctionCapture(function, root_sets)
     return capture

@@ -4,19 +4,19 @@ import logging
 import time
 
 from caravel.protocol.code_limits import COMPARISON_WARNING_TIME_S
-from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.snapshot import Comparison
 
 
 class ChangeMonitor:
     """No comparison is skipped, since a change may be undone before the next one."""
 
-    def __init__(self, snapshot: StateSnapshot) -> None:
-        self._snapshot = snapshot
+    def __init__(self, snapshot: Comparison) -> None:
+        self.snapshot = snapshot
         self._total_time_s = 0.0
 
     def is_current(self) -> bool:
         start_time = time.perf_counter()
-        is_current = self._snapshot.is_current()
+        is_current = self.snapshot.is_current()
         self._total_time_s += time.perf_counter() - start_time
         return is_current
 

@@ -100,6 +100,7 @@ class GlobalReader(ReferenceCollector):
         super().__init__()
         self.values: list[object] = []  # With `lookups` and `namespaces`, all that was read.
         self.global_values: dict[tuple[str, str], object] = {}  # By module and name.
+        self.placeholders: dict[tuple[str, str], int] = {}  # Pickled instead of those values.
         self.namespaces: list[dict[str, Any]] = []
         self.fingerprints: list[Callable[[], object]] = []  # They read all other state.
         self.output_roots: dict[Root, None] = {}  # The code that the function may return.
@@ -301,6 +302,7 @@ class GlobalReader(ReferenceCollector):
             self._add_value(module_name, name, value)
             if module_name and get_module_kind(module_name) in USER_KINDS:
                 self.global_values[module_name, name] = value
+                value = self.placeholders.get((module_name, name), value)
             value = self._search.replacements.get(id(value), value) if self._search else value
         assignment = self._assignments[id(namespace), name] = Assignment(reference, name, value)
         return [assignment]

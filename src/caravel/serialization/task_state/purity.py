@@ -73,7 +73,7 @@ class PurityProof:
             return is_exception or value in _PURE_CLASSES
         return type(cls) is type and cls in _SCALAR_TYPES
 
-    def _add_function(self, function: types.FunctionType) -> bool:
+    def _add_function(self, function: Any) -> bool:
         attributes, keyword_defaults = vars(function), function.__kwdefaults__ or {}
         for holder in (function, attributes, keyword_defaults):
             self._comparison.add_references(holder)
@@ -86,7 +86,7 @@ class PurityProof:
             and self._add_code(function.__code__, function)
         )
 
-    def _add_code(self, code: types.CodeType, function: types.FunctionType) -> bool:
+    def _add_code(self, code: types.CodeType, function: Any) -> bool:
         self._remaining_code_size -= len(code.co_code)
         if self._remaining_code_size < 0:
             return False

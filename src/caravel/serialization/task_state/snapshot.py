@@ -3,6 +3,7 @@
 import builtins
 import collections
 import contextvars
+import copy
 import ctypes
 import functools
 import gc
@@ -97,6 +98,18 @@ class Comparison:
             )
             and (not self._getters or list(map(operator.call, self._getters)) == self._fingerprints)
         )
+
+    def build_successor(self) -> "tuple[Comparison, list[Lookup]] | None":
+        """If only lookups have changed, return a comparison with their present values, and them."""
+        successor = copy.copy(self)
+        successor.record_references()
+        old, new = self._references, successor._references
+        start = len(gc.get_referents(*self._objects))
+        indices = list(itertools.compress(itertools.count(-start), map(operator.is_not, old, new)))
+        are_lookups = len(old) == len(new) and all(0 <= item < len(self._names) for item in indices)
+        if not (indices and are_lookups and successor.is_current()):
+            return None
+        return successor, [(self._namespaces[index], self._names[index]) for index in indices]
 
     def record_references(self) -> None:
         self._references = self._list_references()  # Keeps `_addresses` in use.
