@@ -139,10 +139,20 @@ Both goals are missed by far. 32 cores, scale 0.001, 20 s of arrivals with kills
 | 400, 5,650; 900 users | 2,534 | 0.51 | 9.8, 3.7 | 14 of 165 runs unfinished after 25 s |
 | 1,000, 15,300; one user | 7,131 | 0.03 | 3.8, 1.9 | 7.1 / 18 (1.9) |
 
+At 9b0e66b, on another such machine, with 900 users:
+
+| Workers, offered tasks/s | Sustained | Starts per task | CPU ms per task: all, workers | Slowdown p50 / p99 (ideal p99) |
+|---|---|---|---|---|
+| 128, 2,020 | 2,289 | 0.34 | 9.3, 2.9 | 1.4 / 3.5 (4.8) |
+| 192, 2,790 | 2,754 | 0.42 | 9.1, 3.0 | 1.7 / 4.6 (2.6) |
+| 250, 3,700 | 2,646 | 0.44 | 9.1, 3.3 | 2.3 / 6.3 (2.3) |
+
+So a machine sustains about 3,000 tasks/s, as it did with 0.3.0 on the earlier mix. Cheaper starts have not shown here.
+
 The goals were 3.5 ms with 900 users and 1.2 with one. At 0.46 starts per task, even 6 ms per start is 2.8 ms,
 and a task without a start costs 3.8. A worker's profile is flat: in its Python code, executors' replies, the
 store's messages, starts and fetches each take 5 to 16% of the samples. Of the executors started early, 13% and
-27% never got a task in the first two rows, against 2 to 3% on 256 workers that were not overloaded.
+27% never got a task in the first table's first two rows, against 2 to 3% on 256 workers that were not overloaded.
 
 ## Real code
 
