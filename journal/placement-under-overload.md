@@ -8,8 +8,8 @@ popular inputs, iterated neighbor exchange and a repeated fan-out. Three fairnes
 equal duration, one user's runs on several shards, and a burst on a cluster that is short of CPU.
 
 [docs/architecture.md](../docs/architecture.md#placement) has the resulting policy, and [claims-inside-commits.md](claims-inside-commits.md) the other
-design and the comparison. **The three fairness cases are repaired. The goals for the peak are missed:** p50 1.15, 3% of slot time idle while
-tasks wait, 3 leader messages per task, and no byte fetched for a task that moves. The constants did not become fewer.
+design and the comparison. **The first two fairness cases pass, and a shortage of CPU no longer feeds itself through moves. The goals for the peak are missed:** p50 1.15, 3% of slot time idle while
+tasks wait, 3 leader messages per task, and no byte fetched for a task that moves. The numeric constants did not become fewer: 54 for 51 in `worker/scheduling`, and 66 for 61 in `store/leader`.
 
 ## Method
 
@@ -122,6 +122,24 @@ The scenarios on one machine of 32 cores, once each, at 68157ea. That is before 
 
 A client's first run starts its executors, which 0.2.1 shared between users. About half of a repeated fan-out's time is the fetch of its small root, which 0.2.1 sent
 with the tasks. Most of the rest is serial: 38 ms to place 5,000 tasks and about 90 ms at the leader, on a loaded machine.
+
+The final rules (417f6c2) on 48 workers and 8 cores, alternating with 0.2.1, twice each:
+
+| | 0.2.1 | Now |
+|---|---|---|
+| Small runs beside a backlog: worst; seconds until all runs end | 1.25, 1.30; 14.8, 15.3 | 1.18, 1.39; 15.5, 16.4 |
+| Neighbor exchange: first run; later runs | 1.14, 1.23; 1.09 to 1.20 | 1.22, 1.26; 1.08 to 1.27 |
+| Fan-out: first run; later runs | 1.29, 1.34; 1.11 to 1.18 | **1.67, 2.01**; 1.11 to 1.18 |
+| Popular inputs: third run | 7.9, 5.7 (4.0 in an earlier series) | 4.5, 6.3 |
+
+**Overload still adds cost.** 20 workers on 8 cores, 16 users, scale 0.01, 25 s, seed 31, no faults, once each:
+
+| | p50 / p99 | Ideal | Idle while tasks wait | kB per task | Leader messages per task | CPU ms per task |
+|---|---|---|---|---|---|---|
+| 85% load | 1.18 / 1.81 | 1.01 / 1.70 | 2.8% | 128 | 6.1 | 12.8 |
+| 1.5 times that for 20 s | 1.66 / 2.92 | 1.44 / 2.86 | 1.9% | 173 | 6.9 | 12.6 |
+
+The second row has further runs, so part of its 35% more bytes may be theirs. Its moves per task rose by a quarter.
 
 ## Wrong guesses
 
