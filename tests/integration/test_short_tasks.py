@@ -79,3 +79,16 @@ def test_pure_function_gets_its_own_globals_after_another_function(client):
     tasks = [build_task(2), build_task(3)]
     nodes = [tasks[index // 7 % 2].bind(index) for index in range(500)]
     assert client.submit(nodes).result() == [x * (2 + x // 7 % 2) for x in range(500)]
+
+
+def test_pure_function_does_not_see_an_earlier_write_to_its_state(client):
+    gains = {"red": [2]}
+
+    @caravel.task
+    def scale_value(value):
+        if value % 10 == 9:
+            gains["red"][0] += 1
+        return value * gains["red"][0]
+
+    results = client.submit(scale_value.map(range(500))).result()
+    assert results == [value * (3 if value % 10 == 9 else 2) for value in range(500)]

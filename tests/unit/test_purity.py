@@ -60,14 +60,13 @@ def test_pure_function_is_proved(source):
         "run = lambda x: type(x)",
         "run = lambda x: x.__class__",
         "run = lambda x: '{0.__globals__}'.format(x)",
-        "run = lambda x: SEEN.append(x)",
-        "run = lambda x: settings.NAMES.append(x)",
+        "SEEN.append(draw)\nrun = lambda: SEEN[0]()",
+        "TABLE = {draw: 1}\nrun = lambda: [key() for key in TABLE]",
+        "TABLE = {index: draw for index in range(100)}\nrun = lambda: TABLE[0]()",
+        "DATA = bytearray(1)\nrun = lambda: DATA.append(1)",
         "run = lambda x: (x or math).sqrt",
         "run = lambda: math",
         "run = lambda: undefined",
-        "run = lambda x=[]: x.append(1)",
-        "run = lambda *, x=([],): x[0].append(1)",
-        "run = (lambda seen: lambda x: seen.append(x))([])",
         "def run(): return run.count()\nrun.count = draw",
         "def run(): global COUNT; COUNT = 1",
         "def run(): global LIMITS; del LIMITS",
@@ -99,6 +98,27 @@ def test_proof_ends_with_a_change_to_what_it_has_read(change_state, monkeypatch)
     proof = PurityProof(function)
     assert proof.is_valid()
     change_state(function, monkeypatch)
+    assert not proof.is_valid()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "run = lambda: SEEN.append(1)",
+        "run = lambda: settings.NAMES.append(1)",
+        "run = lambda x=[]: x.append(1)",
+        "run = lambda *, x=([0],): x[0].insert(0, x[0].pop() + 1)",
+        "run = (lambda seen: lambda: seen.add(1))(set())",
+        "TABLE = {'a': {'b': 1}}\ndef run(): TABLE['a']['b'] += 1",
+        "TABLE = dict.fromkeys(range(100), 0)\ndef run(): TABLE[50] = 1",
+    ],
+)
+def test_proof_ends_with_a_write_to_a_container(source):
+    function = define_function(source)
+    proof = PurityProof(function)
+    assert proof.is_valid()
+    assert proof.has_mutable_state
+    function()
     assert not proof.is_valid()
 
 

@@ -21,6 +21,7 @@ from caravel.serialization.modules.stored_environment import (
 )
 from caravel.serialization.task_state.buffers import private_mappings
 from caravel.serialization.task_state.private_function import PrivateFunction
+from caravel.serialization.task_state.purity import PurityProof
 
 
 class _BufferFile:
@@ -80,9 +81,9 @@ class FunctionCache:
             self._run_ids[function_id] = run_id
         return function.prepare_call()
 
-    def is_pure(self, key: FunctionKey) -> bool:
-        """Return whether the function that was just prepared is pure for plain arguments."""
-        return self._functions[key[0]].is_pure()
+    def prove_purity(self, key: FunctionKey) -> PurityProof | None:
+        """Return a valid proof for the function that was just prepared, if there is one."""
+        return self._functions[key[0]].prove_purity()
 
     def preload_function(
         self, key: FunctionKey, code: FunctionCode, run_id: RunId, may_run_setups: bool

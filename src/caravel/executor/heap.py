@@ -24,6 +24,7 @@ _DEFAULT_TOP_PAD_SIZE = 128 * KIB
 _MAX_TOP_PAD_SIZE = 2 * GIB - HUGE_PAGE_SIZE  # `mallopt` takes an int.
 # Memory cannot grow much in this much CPU time, so light tasks share one measurement.
 _CHECK_INTERVAL_S = 0.002
+_CLOCK_INTERVAL_S = 0.0005
 # Faulting 60 MB in again takes about 1% of this interval.
 TRIM_INTERVAL_S = 3.0
 # Per second of the last task, so faulting the pages in again costs a few percent of it. Other
@@ -96,7 +97,7 @@ class HeapMonitor:
         self._huge_range_size = 0
         self._statm_descriptor = -1
         self._size_limit: int | None = None
-        self._next_check_cpu_s = 0.0
+        self._next_check_cpu_s = self._next_check_time = 0.0
         self._initial_size = self._trimmed_size = 0
         self._next_trim_time = self._task_start_time = 0.0
 
@@ -128,6 +129,10 @@ class HeapMonitor:
             self._huge_range_size = self._retained_size
             _mallopt(_M_TOP_PAD, self._retained_size)
             _malloc_trim(ctypes.c_size_t(self._retained_size))
+        # Reading the CPU clock is a system call, which also invites a preemption.
+        if (now := time.monotonic()) < self._next_check_time:
+            return True
+        self._next_check_time = now + _CLOCK_INTERVAL_S
         cpu_s = time.process_time()
         if cpu_s < self._next_check_cpu_s:
             return True

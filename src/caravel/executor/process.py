@@ -51,6 +51,7 @@ from caravel.serialization.classes import release_defined_classes
 from caravel.serialization.generators import call_task_function
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
+from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.values import deserialize_value, serialize_output
 
 # For longer tasks, a purity proof would cost more than the resets that it saves.
@@ -86,6 +87,7 @@ class Executor:
         self._function_key: FunctionKey | None = None  # Of the last task.
         # Set if that task was a pure call, which left the process as it was prepared.
         self._pure_function: Callable[..., Any] | None = None
+        self._repeated_proof: PurityProof | None = None  # Set if such a call may end its proof.
         self._may_have_leaks = True
 
     def serve_forever(self) -> NoReturn:
@@ -183,6 +185,7 @@ class Executor:
                 function is not None
                 and task.function_key == self._function_key
                 and task.code is None
+                and (self._repeated_proof is None or self._repeated_proof.is_valid())
                 and has_plain_arguments(task.arguments, task.inputs)
             )
             if function is None or not is_pure:
@@ -251,8 +254,9 @@ class Executor:
             return function, False
         # A large output needs the preparation of the heap.
         is_light = self._last_duration_s < _MAX_SHORT_DURATION_S and not self._last_output_size
-        if not (is_light and self.functions.is_pure(key)):
+        if not (is_light and (proof := self.functions.prove_purity(key))):
             return function, False
+        self._repeated_proof = proof if proof.has_mutable_state else None
         return function, has_plain_arguments(task.arguments, task.inputs)
 
     def _load_arguments(

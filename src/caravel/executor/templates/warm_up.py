@@ -36,8 +36,8 @@ class _SampleFunctions:
     def prepare_function(self, *_: object) -> Callable[[object], object]:
         return lambda value: value
 
-    def is_pure(self, key: object) -> bool:
-        return False
+    def prove_purity(self, key: object) -> None:
+        return None
 
 
 def warm_up_spawner() -> None:

@@ -78,12 +78,12 @@ class PrivateFunction:
         function: Callable[..., Any] = self._function
         return function
 
-    def is_pure(self) -> bool:
-        """Call this after `prepare_call`. False if that loaded the function, which may run code."""
+    def prove_purity(self) -> PurityProof | None:
+        """Call this after `prepare_call`. None if that loaded the function, which may run code."""
         if not self._is_reused:
-            return False
+            return None
         self._purity_proof = self._purity_proof or PurityProof(self._function)
-        return self._purity_proof.is_valid()
+        return self._purity_proof if self._purity_proof.is_valid() else None
 
     def _mark_persistent_generators(self) -> None:
         """Each executor has a copy of a setup function's values and of a cache's new results."""

@@ -1,13 +1,15 @@
-"""Proves that a function, given plain arguments, changes no state and draws no random number.
+"""Proves that a function, given plain arguments, changes no process state and draws no number.
 
 A plain value is a scalar, or a built-in container of plain values. The proof is by induction: if
 the code can name only the objects below, it can only obtain more of them. Whatever is not listed
-counts as impure. See journal/short-task-cost.md.
+counts as impure. The function may write to a list, dict or set of its own state, and that ends the
+proof. See journal/short-task-cost.md.
 """
 
 import builtins
 import dis
 import types
+from collections.abc import Iterable
 from typing import Any
 
 from caravel.serialization.task_state.live_state import ABSENT
@@ -22,7 +24,8 @@ _PURE_BUILTIN_NAMES = frozenset(
 )
 # Each native function of these modules computes its result from its arguments alone.
 _PURE_MODULE_NAMES = frozenset(
-    {"_bisect", "_hashlib", "_heapq", "binascii", "cmath", "math", "xxhash._xxhash", "zlib"}
+    {"_bisect", "_hashlib", "_heapq", "_operator", "binascii", "cmath", "math", "zlib"}
+    | {"xxhash._xxhash"}
 )
 # The fields of a format string can read any attribute.
 _PURE_ATTRIBUTE_NAMES = frozenset(
@@ -33,6 +36,7 @@ _ATTRIBUTE_LOADS = frozenset({"LOAD_ATTR", "LOAD_METHOD"})
 _CELL_WRITES = frozenset({"STORE_DEREF", "DELETE_DEREF"})
 _CLASS_OPERATIONS = frozenset({"LOAD_BUILD_CLASS", "MATCH_CLASS"})
 _MAX_INSPECTED_OBJECT_COUNT = 256
+_MAX_INSPECTED_LENGTH = 1024  # Comparing a longer container twice costs more than the resets.
 _MAX_INSPECTED_CODE_SIZE = 4096  # Of all functions, in bytes. Disassembling it takes about 2 ms.
 
 
@@ -40,6 +44,7 @@ class PurityProof:
     """It has its own comparison, since a `StateSnapshot` does not enter installed packages."""
 
     def __init__(self, function: object) -> None:
+        self.has_mutable_state = False  # If so, each call may end the proof.
         self._comparison = Comparison()
         self._objects = [function]
         self._remaining_code_size = _MAX_INSPECTED_CODE_SIZE
@@ -57,10 +62,16 @@ class PurityProof:
         return self._is_pure and self._comparison.is_current()
 
     def _add_object(self, value: Any) -> bool:
-        """Return whether `value` is immutable and pure, if the objects that this adds are."""
+        """Return whether `value` is pure, if the objects that this adds are."""
         cls = type(value)
         if cls is tuple or cls is frozenset:
-            self._objects += value
+            self._add_items(value)
+            return True
+        if cls is list or cls is dict or cls is set:
+            self.has_mutable_state = True
+            if len(value) > _MAX_INSPECTED_LENGTH:
+                return False
+            self._add_items(self._comparison.add_references(value))
             return True
         if cls is types.FunctionType:
             return self._add_function(value)
@@ -72,6 +83,9 @@ class PurityProof:
             is_exception = value.__module__ == "builtins" and issubclass(value, Exception)
             return is_exception or value in _PURE_CLASSES
         return type(cls) is type and cls in _SCALAR_TYPES
+
+    def _add_items(self, items: Iterable[object]) -> None:
+        self._objects += [item for item in items if type(item) not in _SCALAR_TYPES]
 
     def _add_function(self, function: Any) -> bool:
         attributes, keyword_defaults = vars(function), function.__kwdefaults__ or {}
