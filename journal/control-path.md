@@ -141,6 +141,7 @@ compressed a finished run more than 15% faster.
 
 These were estimated from profiles at under 5% each, and not built: probes of library options without Python frames, a
 cheaper hash for seeds, and restoring an executor's state after its reply instead of before its next task.
+[A later entry](short-task-cost.md) skips the resets where it can prove them needless.
 
 ## Building and submitting
 
