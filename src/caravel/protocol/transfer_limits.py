@@ -18,6 +18,8 @@ MAX_FAILED_RELAY_COUNT = 4  # The holder itself serves a reader after that.
 # the holder.
 MIN_FAN_OUT_RELAY_COUNT = 8
 MAX_FAN_OUT_OBJECT_SIZE = 512 * KIB
+# Up to this size per recipient, the leader sends them with the tasks instead.
+MAX_INPUT_COPY_SIZE = 16 * KIB
 
 # A window is what one source may have in flight to one reader.
 MIN_WINDOW_SIZE = 512 * KIB

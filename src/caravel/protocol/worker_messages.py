@@ -90,6 +90,12 @@ class Delegation(Record):
     backlog: Backlog  # What the tasks add to that worker's load.
 
 
+class InputCopy(Record):
+    task_index: int
+    digest: bytes
+    data: bytes
+
+
 class Delegate(Message):
     """The sender's placement decisions. The leader logs a claim on behalf of each recipient.
 
@@ -99,6 +105,7 @@ class Delegate(Message):
     run_id: RunId
     delegations: list[Delegation]
     is_pinned: bool = False  # See `Offer`.
+    input_copies: list[InputCopy] = []  # Small outputs of the sender that every recipient reads.
 
 
 class RequestOffer(Message):
@@ -169,6 +176,13 @@ class CodeBlobs(Message):
     """Functions and environments of the specs that follow. It saves the worker a blob read."""
 
     blobs: dict[BlobId, bytes]
+
+
+class InputCopies(Message):
+    """Inputs of the specs that follow. It saves the worker a connection and a fetch."""
+
+    run_id: RunId
+    copies: list[InputCopy]
 
 
 class OutputsMoved(Message):
@@ -262,6 +276,7 @@ class Offer(Message):
 StoreToWorker = (
     CommandResult
     | CodeBlobs
+    | InputCopies
     | PeerLoads
     | OutputsMoved
     | OutputsConsumed

@@ -23,6 +23,7 @@ from caravel.protocol.worker_messages import (
     DrainRequest,
     HandOver,
     HoldersSuspected,
+    InputCopies,
     Membership,
     ReadRunningTasks,
     RunningTasks,
@@ -103,6 +104,12 @@ class WorkerNode:
         if type(message) is CodeBlobs:
             for blob_id, data in message.blobs.items():
                 self._runner.blobs.add_code(blob_id, data)
+            return
+        if type(message) is InputCopies:
+            run = self._scheduler.state.track_run(message.run_id)
+            for copy in message.copies:
+                if self._runner.data_plane.store.import_copy(message.run_id, copy):
+                    run.fetched_indices.add(copy.task_index)
             return
         if type(message) is Membership:
             self._network.update_shards(message.shards, shard_index)

@@ -15,6 +15,8 @@ from caravel.protocol.worker_messages import (
     CommandResult,
     Delegate,
     Delegation,
+    InputCopies,
+    InputCopy,
     RequestOffer,
 )
 from caravel.store.leader.sessions import WorkerRegistry, WorkerSession
@@ -28,6 +30,7 @@ class _Claim:
     tasks: list[tuple[int, int]]
     is_pinned: bool
     relay: WorkerId | None
+    input_copies: list[InputCopy]
     is_last: bool = False  # Of its delegation.
 
 
@@ -76,6 +79,7 @@ class DelegationRelay:
                         tasks,
                         message.is_pinned,
                         relay if relay_count >= MIN_FAN_OUT_RELAY_COUNT else None,
+                        [] if start else message.input_copies,
                     )
                 )
                 sender.delegated_counts[message.run_id] += len(tasks)
@@ -89,6 +93,8 @@ class DelegationRelay:
             result.is_pinned = claim.is_pinned
             for spec in result.specs:
                 spec.relay = claim.relay
+            if claim.input_copies and result.specs:
+                claim.recipient.connection.send(InputCopies(result.run_id, claim.input_copies))
             self._finish_claim(result.run_id, claim)
             claims = self.pending_runs[result.run_id]
             claims.logged_task_count -= len(claim.tasks)

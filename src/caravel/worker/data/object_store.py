@@ -2,8 +2,11 @@
 
 from collections.abc import Iterable
 
+import xxhash
+
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.tasks import OutputReference
+from caravel.protocol.worker_messages import InputCopy
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.clock import Clock
 from caravel.worker.data.counters import DataCounters
@@ -138,6 +141,31 @@ class ObjectStore:
             if not stored.is_primary:
                 self.memory.requeue_object(stored)
         return contents
+
+    def export_outputs(
+        self, run_id: RunId, task_indices: list[int], max_size: int
+    ) -> list[InputCopy]:
+        """Return the primary objects that are on the heap, up to `max_size` bytes in all."""
+        if (run := self._runs.get(run_id)) is None:
+            return []
+        copies = []
+        for key in filter(None, map(run.primaries.get, task_indices)):
+            stored = run.by_key.get(key)
+            if stored and type(stored.content) is bytes and stored.size <= max_size:
+                max_size -= stored.size
+                copies.append(InputCopy(key[1], key[2], stored.content))
+        return copies
+
+    def import_copy(self, run_id: RunId, copy: InputCopy) -> bool:
+        """Store a shared input as a prefetch would. Return False if it must be fetched."""
+        key = run_id, copy.task_index, copy.digest
+        if self.get_object(key) is not None:
+            return True
+        return (
+            xxhash.xxh3_128_digest(copy.data) == copy.digest
+            and self.add_bytes(key, copy.data, is_primary=False)
+            and self.mark_fetched(key, reader_count=2, is_awaited=False)
+        )
 
     def unpin_objects(self, objects: Iterable[StoredObject]) -> None:
         for stored in objects:

@@ -76,6 +76,7 @@ class TaskRunner:
             settings, self._store.arena.descriptor, self, self._get_loadable_code
         )
         self.clear_suspicion = self.data_plane.fetcher.sources.clear_loss
+        self.export_outputs = self._store.export_outputs
         self.list_running_logs = self._pool.list_running_logs
         self._packages = InstalledPackages()
         self._coroutines = CoroutineGroups()

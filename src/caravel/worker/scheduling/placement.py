@@ -17,6 +17,7 @@ from caravel.protocol.placement import (
 )
 from caravel.protocol.slot_times import add_tasks
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
+from caravel.protocol.transfer_limits import MAX_INPUT_COPY_SIZE, MIN_FAN_OUT_RELAY_COUNT
 from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
 from caravel.worker.scheduling.assignment import (
     MIN_SUBTREE_TASKS_PER_SLOT,
@@ -332,7 +333,15 @@ class Placer:
                     run.peer_indices.setdefault(worker_id, set()).update(candidate.input_indices)
         if delegations:
             self.delegation_count += 1
-            self._host.send_to_store(run.shard_index, Delegate(run.run_id, delegations, is_pinned))
+            message = Delegate(run.run_id, delegations, is_pinned)
+            # The handshakes of so many readers take longer than the leader's copies.
+            if len(delegations) >= MIN_FAN_OUT_RELAY_COUNT**2:
+                peers = [item for item in candidates if item.handles and not item.is_owner]
+                indices = set.intersection(*[peer.input_indices for peer in peers])
+                message.input_copies = self._runner.export_outputs(
+                    run.run_id, sorted(indices), MAX_INPUT_COPY_SIZE
+                )
+            self._host.send_to_store(run.shard_index, message)
 
 
 def _measure_overdue_s(tasks: Iterable[LocalTask], now: float) -> float:

@@ -5,6 +5,7 @@ from typing import Protocol
 
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
+from caravel.protocol.worker_messages import InputCopy
 
 
 class RunnerListener(Protocol):
@@ -58,6 +59,11 @@ class Runner(Protocol):
         self, run_id: RunId, references: list[OutputReference]
     ) -> list[OutputReference]:
         """Return those of `references` that are local, and keep them until they are consumed."""
+
+    def export_outputs(
+        self, run_id: RunId, task_indices: list[int], max_size: int, /
+    ) -> list[InputCopy]:
+        """Return those of the outputs that this worker holds, up to `max_size` bytes in all."""
 
     def clear_suspicion(self, holder: WorkerId) -> None:
         """`holder` has just sent its shard a command, so the next fetch tries it again."""
