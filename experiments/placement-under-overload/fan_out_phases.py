@@ -1,18 +1,19 @@
 """Print the phases of repeated fan-outs and joins: fan_out_phases.py WORKER_COUNT [REPEAT_COUNT]
 
-Times are the minimum, median, 99th percentile and maximum in ms, since the parents' end.
+Times are the percentiles 0, 1, 50, 99 and 100 in ms, since the parents' end.
 """
 
 import sys
-from collections import Counter
+import time
 
 import caravel
-from benchmarks.latency import measure_fan_out_s, measure_join_s, start_executors
+from benchmarks.latency import measure_fan_out_s, measure_join_s
+from benchmarks.workloads.functions import sleep_until
 
 
 def format_times(times, origin):
     times = sorted(1e3 * (item - origin) for item in times)
-    shares = 0, 0.5, 0.99, 1
+    shares = 0, 0.01, 0.5, 0.99, 1
     return "/".join(f"{times[int(share * (len(times) - 1))]:.0f}" for share in shares)
 
 
@@ -26,9 +27,8 @@ def main():
         caravel.LocalCluster(workers=worker_count, slots=8) as cluster,
         cluster.connect() as client,
     ):
-        print(f"start_executors {start_executors(client, 8 * worker_count):.1f} s")
-        counts = Counter(task.worker for task in list_last_tasks(client))
-        print("workers by task count", dict(Counter(counts.values())))
+        end_time, task = time.time() + 3 + worker_count / 100, caravel.task(sleep_until)
+        client.submit([task.bind(end_time, index) for index in range(8 * worker_count)]).result()
         used_ids = set()
         for _ in range(repeat_count):
             measure_fan_out_s(client, 5 * worker_count)
@@ -36,8 +36,6 @@ def main():
             origin, worker_ids = root.finished_at, {task.worker for task in leaves}
             print(
                 f"ready {1e3 * (leaves[0].ready_at - origin):.0f}",
-                "start-fetch",
-                format_times([task.started_at - (task.fetch_s or 0) for task in leaves], origin),
                 "fetch",
                 format_times([task.fetch_s or 0 for task in leaves], 0),
                 "start",

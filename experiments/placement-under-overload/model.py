@@ -316,6 +316,9 @@ class Worker:
             return
         dispatcher.handle_task_success(spec, output)
 
+    def export_outputs(self, run_id, task_indices, max_size):
+        return []
+
     def retain_outputs(self, run_id, outputs):
         return []
 
