@@ -230,6 +230,9 @@ class Worker:
             return self._events.handle_slot_released(spec)
         return self._events.handle_task_success(spec, output)
 
+    def export_outputs(self, run_id, task_indices, max_size):
+        return []
+
     def get_link_rate(self):
         return self._link_rate
 

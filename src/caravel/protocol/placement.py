@@ -101,6 +101,9 @@ class Load(Message):
     age_s: float = 0.0  # Since the leader received the report.
     move_request: MoveRequest | None = None
 
+    def is_idle(self) -> bool:
+        return not self.slot_times_s[-1] and not self.backlogs
+
     def has_spare_slots(self, count: int) -> bool:
         """Return whether `count` slots are reserved, or free once the queued tasks have started."""
         slot_count = count - 1

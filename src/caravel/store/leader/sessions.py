@@ -60,7 +60,7 @@ class WorkerSession:
             )
 
     def is_idle(self) -> bool:
-        return not self.load.slot_times_s[-1] and not self.load.backlogs
+        return self.load.is_idle()
 
     def set_load(self, load: Load) -> None:
         self.load, self.load_at = load, time.monotonic()

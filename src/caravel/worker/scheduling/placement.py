@@ -35,7 +35,7 @@ from caravel.worker.scheduling.policy import (
     is_expedited,
 )
 from caravel.worker.scheduling.runner import Runner
-from caravel.worker.scheduling.state import WorkerState
+from caravel.worker.scheduling.state import INITIAL_COMMIT_LATENCY_S, WorkerState
 from caravel.worker.scheduling.tasks import (
     ABSENT,
     FETCHING,
@@ -52,6 +52,7 @@ EXTRA_MOVABLE_TASK_COUNT = 32
 # A move wastes the bytes that were fetched for a task, so its wait must be this multiple of their
 # link time.
 FETCHED_TASK_WAIT_FACTOR = 20
+IDLE_POOL_SHARE = 0.75  # A pool counts as idle if a larger share of a sample has no task.
 
 
 class Placer:
@@ -93,7 +94,8 @@ class Placer:
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
         owner = self._build_owner(run, run.urgency_key)
-        cost_model = self._build_cost_model(run)
+        idle_count = sum(map(Load.is_idle, offer.loads))
+        cost_model = self._build_cost_model(run, idle_count > IDLE_POOL_SHARE * len(offer.loads))
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
         if owner and is_pinned:
             movable_handles = []
@@ -270,10 +272,12 @@ class Placer:
             for task_index in self._place_specs(run, specs, [peer], None):
                 self.remove_task(run.tasks[task_index])
 
-    def _build_cost_model(self, run: LocalRun) -> CostModel:
+    def _build_cost_model(self, run: LocalRun, is_pool_idle: bool = False) -> CostModel:
         state, link_rate = self._state, self._runner.get_link_rate()
-        latency_s = state.commit_latencies_s[run.shard_index]
-        return build_cost_model(link_rate, latency_s, run.tasks_per_slot, state.start_delay_s)
+        latency_s, start_delay_s = state.commit_latencies_s[run.shard_index], state.start_delay_s
+        if is_pool_idle:  # Both were measured under a load that has ended.
+            latency_s, start_delay_s = min(latency_s, INITIAL_COMMIT_LATENCY_S), 0.0
+        return build_cost_model(link_rate, latency_s, run.tasks_per_slot, start_delay_s)
 
     def _build_owner(self, run: LocalRun, urgency_key: float) -> Candidate | None:
         if self._state.is_draining:
