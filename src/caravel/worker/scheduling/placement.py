@@ -35,7 +35,7 @@ from caravel.worker.scheduling.policy import (
     is_expedited,
 )
 from caravel.worker.scheduling.runner import Runner
-from caravel.worker.scheduling.state import INITIAL_COMMIT_LATENCY_S, WorkerState
+from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import (
     ABSENT,
     FETCHING,
@@ -53,6 +53,7 @@ EXTRA_MOVABLE_TASK_COUNT = 32
 # link time.
 FETCHED_TASK_WAIT_FACTOR = 20
 IDLE_POOL_SHARE = 0.75  # A pool counts as idle if a larger share of a sample has no task.
+MAX_IDLE_COMMIT_LATENCY_S = 0.02
 
 
 class Placer:
@@ -276,7 +277,7 @@ class Placer:
         state, link_rate = self._state, self._runner.get_link_rate()
         latency_s, start_delay_s = state.commit_latencies_s[run.shard_index], state.start_delay_s
         if is_pool_idle:  # Both were measured under a load that has ended.
-            latency_s, start_delay_s = min(latency_s, INITIAL_COMMIT_LATENCY_S), 0.0
+            latency_s, start_delay_s = min(latency_s, MAX_IDLE_COMMIT_LATENCY_S), 0.0
         return build_cost_model(link_rate, latency_s, run.tasks_per_slot, start_delay_s)
 
     def _build_owner(self, run: LocalRun, urgency_key: float) -> Candidate | None:
