@@ -5,7 +5,6 @@ from unittest.mock import Mock
 import pytest
 import xxhash
 
-from caravel.graph.compiler import compile_keyed_graph
 from caravel.protocol.placement import (
     Backlog,
     InputSummary,
@@ -24,11 +23,7 @@ from caravel.protocol.worker_messages import (
     Register,
 )
 from caravel.store.leader.delegations import DelegationRelay
-from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.sessions import WorkerRegistry
-from caravel.store.runs.context import ApplyContext
-from caravel.store.runs.record import RunHeader
-from caravel.store.runs.table import RunTable
 from caravel.worker.data.counters import DataCounters
 from caravel.worker.data.object_store import ObjectStore
 from caravel.worker.scheduling.placement import Placer
@@ -108,22 +103,3 @@ def test_leader_sends_copies_only_to_a_recipient_whose_claim_won():
         relay.handle_result(CommandResult(claim.request_id, specs, [], run_id=RUN_ID))
     winner.connection.send.assert_called_once_with(InputCopies(RUN_ID, [ROOT_COPY]))
     loser.connection.send.assert_not_called()
-
-
-def test_shards_list_workers_in_one_order_for_a_wide_offer():
-    plan = compile_keyed_graph(
-        {str(i): (abs, i) for i in range(40)}, list(map(str, range(40)))
-    ).plan
-
-    def list_sampled_ids():
-        table, registry = RunTable(ApplyContext(lambda *_: True)), create_registry(30)
-        table.add_run(RunHeader(RUN_ID, None, "user", 0), plan)
-        hints, handles = ShardHints(table, registry), table.list_unowned_handles(RUN_ID)
-        offer = hints.build_offer(
-            hints.get_run_hints(RUN_ID), handles, registry.sessions["host:0/a"]
-        )
-        return [load.worker_id for load in offer.loads]
-
-    worker_ids = list_sampled_ids()
-    assert len(worker_ids) == 29
-    assert list_sampled_ids() == worker_ids

@@ -3,8 +3,6 @@
 import functools
 import operator
 
-from xxhash import xxh3_64_intdigest
-
 from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.placement import Load, TaskEstimate, TaskHandle, TaskProfile
@@ -181,15 +179,8 @@ class ShardHints:
                 limits.LOAD_SAMPLE_SIZE + task_count, *need
             )
         # Of equal candidates the first is chosen, and one that has run the function has executors.
-        blob_id = template.function_blob_id
-        new_peers = [peer for peer in peers if blob_id not in peer.known_blob_ids]
-        if task_count >= len(session.group.sessions):
-            # The sample is the whole group, so this order makes all shards choose the same workers.
-            new_peers.sort(
-                key=lambda peer: xxh3_64_intdigest(blob_id + peer.load.worker_id.encode())
-            )
-        peers = [peer for peer in peers if blob_id in peer.known_blob_ids]
-        return session.list_peer_loads(peers + new_peers)
+        peers.sort(key=lambda peer: template.function_blob_id not in peer.known_blob_ids)
+        return session.list_peer_loads(peers)
 
     def _list_holders(
         self, session: WorkerSession, worker_ids: list[WorkerId]
