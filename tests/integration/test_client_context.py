@@ -69,7 +69,7 @@ def test_programs_compute_what_their_direct_calls_compute(tmp_path, monkeypatch)
     assert {name: pair for name, pair in results.items() if pair[0] != pair[1]} == {}
 
 
-def test_unused_variable_does_not_travel(run_script):
+def test_unused_variable_is_not_sent(run_script):
     lines = run_script("""
         import subprocess
         from os import environ

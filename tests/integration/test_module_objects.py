@@ -166,7 +166,7 @@ def test_tasks_see_a_change_to_a_per_process_name(cluster, tmp_path, statement, 
     run_script(cluster, tmp_path, source, modules)
 
 
-def test_changed_object_travels_with_its_generator_but_a_draw_is_refused(cluster, tmp_path):
+def test_changed_object_is_sent_with_its_generator_but_a_draw_is_refused(cluster, tmp_path):
     source = """
         import settings
         settings.train_model()

@@ -39,7 +39,7 @@ def test_output_nodes_follow_paths_without_a_download(client, tmp_path, mocker):
         client.submit(total)
 
 
-def test_class_of_an_output_travels_with_its_reader(client):
+def test_class_of_an_output_is_sent_with_its_reader(client):
     @dataclasses.dataclass
     class Tile:
         value: int

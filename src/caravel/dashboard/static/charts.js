@@ -2,7 +2,7 @@
 import { createElement, createSwatch, formatCount, formatDuration } from "./elements.js";
 
 const AXIS_HEIGHT = 22;
-const MAX_LANE_HEIGHT = 18;
+const MAX_ROW_HEIGHT = 18;
 const MAX_PLOT_HEIGHT = 320;
 const MIN_TICK_SPACING = 80;
 const MAX_POINTER_DISTANCE = 16; // A bar can be much smaller than a fingertip.
@@ -105,7 +105,7 @@ export function createTimeline() {
   function draw() {
     const { executions } = data;
     const { firstRows, rowCount } = assignRows(executions);
-    const rowHeight = Math.min(MAX_LANE_HEIGHT, MAX_PLOT_HEIGHT / rowCount);
+    const rowHeight = Math.min(MAX_ROW_HEIGHT, MAX_PLOT_HEIGHT / rowCount);
     const plotHeight = rowCount * rowHeight;
     canvas.hidden = rowCount === 0;
     const context = clearCanvas(canvas, plotHeight + AXIS_HEIGHT);
