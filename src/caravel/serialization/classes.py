@@ -159,11 +159,19 @@ def is_native_class(cls: type) -> bool:
     )
 
 
+def get_package_name(cls: type) -> str:
+    return str(cls.__module__).partition(".")[0]
+
+
+def is_frozen_dataclass(cls: type) -> bool:
+    """Return whether the instances of `cls` are immutable and compare by their fields."""
+    options = getattr(cls, "__dataclass_params__", None)
+    return options is not None and bool(options.frozen and options.eq)
+
+
 def has_base_class(cls: type, class_names: frozenset[tuple[str, str]]) -> bool:
     """Like `issubclass` for (package, class) names, so that no package has to be imported."""
-    return any(
-        (base.__module__.partition(".")[0], base.__name__) in class_names for base in cls.__mro__
-    )
+    return any((get_package_name(base), base.__name__) in class_names for base in cls.__mro__)
 
 
 def resolve_class(token: str) -> type:

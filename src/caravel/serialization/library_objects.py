@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.classes import get_package_name
 from caravel.serialization.pickler import PICKLE_PROTOCOL
 
 # The 8-byte fields of SciPy's `ckdtreenode` are split_dim, children, split, start_idx, end_idx,
@@ -126,7 +127,7 @@ _REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def find_stable_reducer(cls: type) -> Callable[[Any], Any] | None:
     """A subclass from another package may pickle differently, so it gets none."""
-    package_name = str(cls.__module__).partition(".")[0]
+    package_name = get_package_name(cls)
     array_class = getattr(sys.modules.get("numpy"), "ndarray", None)
     if array_class in cls.__mro__ and package_name != "numpy":
         has_own_pickling = any(
@@ -135,6 +136,6 @@ def find_stable_reducer(cls: type) -> Callable[[Any], Any] | None:
         return None if has_own_pickling else _reduce_array_subclass
     for base in cls.__mro__:
         reducer = _REDUCERS.get((base.__module__, base.__name__))
-        if reducer is not None and base.__module__.partition(".")[0] == package_name:
+        if reducer is not None and get_package_name(base) == package_name:
             return reducer
     return None

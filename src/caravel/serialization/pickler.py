@@ -21,11 +21,7 @@ from caravel.serialization.classes import (
     resolve_global_class,
 )
 from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
-from caravel.serialization.modules.locations import (
-    SCRIPT_NAMES,
-    ModuleKind,
-    get_module_kind,
-)
+from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import (
     OUTPUT_REDUCERS_BY_TYPE_NAME,

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.errors import GraphError
+from caravel.serialization.classes import get_package_name
 
 _is_accessible = os.access  # Before `WorkingDirectory` wraps it: an unused store is no error.
 _GLOBAL_LOCK_NAMES = (
@@ -19,7 +20,7 @@ _GLOBAL_LOCK_NAMES = (
 
 
 def _is_from_package(value: object, *package_names: str) -> bool:
-    return type(value).__module__.partition(".")[0] in package_names
+    return get_package_name(type(value)) in package_names
 
 
 def _reduce_local_store(store: Any) -> Any:

@@ -10,7 +10,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
-from caravel.serialization.classes import has_base_class
+from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.state_reducers import Call
@@ -174,8 +174,7 @@ class _PlainDataPickler(pickle.Pickler):
             return tuple, ()
         if issubclass(cls, tuple):
             return tuple, (list(value),)
-        options = getattr(cls, "__dataclass_params__", None)
-        if options is not None and options.frozen and options.eq:
+        if is_frozen_dataclass(cls):
             return tuple, ([getattr(value, field.name) for field in dataclasses.fields(cls)],)
         raise TypeError(f"{cls} has an identity")
 

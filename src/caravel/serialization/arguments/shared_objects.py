@@ -8,7 +8,7 @@ import types
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from caravel.serialization.classes import has_base_class
+from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.snapshot import is_skipped_type
 
@@ -44,10 +44,8 @@ def _is_mutable(value: object) -> bool:
 
 @functools.lru_cache(1024)
 def _is_mutable_type(cls: type) -> bool:
-    options = getattr(cls, "__dataclass_params__", None)
-    is_frozen = options is not None and options.frozen and options.eq
     return not (
-        is_frozen
+        is_frozen_dataclass(cls)
         or is_skipped_type(cls)
         or issubclass(cls, _IMMUTABLE_BASE_CLASSES)
         or has_base_class(cls, _IMMUTABLE_LIBRARY_CLASSES)

@@ -8,7 +8,6 @@ import functools
 import re
 import sys
 from collections.abc import Callable, Iterator
-from types import FrameType
 from typing import NamedTuple
 
 from caravel.protocol.errors import SerializationError
@@ -16,7 +15,7 @@ from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.context.distributions import list_required_packages
 from caravel.serialization.context.imported_modules import IMPORT_STATEMENT
 from caravel.serialization.context.listed_calls import is_listed_call
-from caravel.serialization.context.user_code import is_user_file
+from caravel.serialization.context.user_code import is_user_file, iterate_frames
 from caravel.serialization.context.user_sources import (
     UserSource,
     iterate_user_sources,
@@ -128,12 +127,10 @@ def _iterate_client_calls(
 def _collect_running_lines() -> dict[tuple[str, int], int]:
     """Return the current line of each running scope, by its file and first line (0: top level)."""
     lines = {}
-    frame: FrameType | None = sys._getframe()
-    while frame is not None:
+    for frame in iterate_frames(sys._getframe(1)):
         if is_user_file((code := frame.f_code).co_filename):
             first_line_number = 0 if code.co_name == "<module>" else code.co_firstlineno
             lines[code.co_filename, first_line_number] = frame.f_lineno
-        frame = frame.f_back
     return lines
 
 

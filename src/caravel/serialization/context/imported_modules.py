@@ -7,10 +7,14 @@ task needs and which would take seconds to import.
 import re
 import sys
 from collections.abc import Iterable, Iterator
-from types import FrameType, FunctionType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
-from caravel.serialization.context.user_code import is_requested_by_user, is_user_file
+from caravel.serialization.context.user_code import (
+    is_requested_by_user,
+    is_user_file,
+    iterate_frames,
+)
 from caravel.serialization.context.user_sources import read_source
 from caravel.serialization.modules.locations import get_namespace
 
@@ -44,11 +48,9 @@ class ImportedModules:
 
     def list_installed_modules(self) -> tuple[str, ...]:
         """Follow imports through local modules, from the script, callers and shipped code."""
-        frame: FrameType | None = sys._getframe()
-        while frame is not None:
+        for frame in iterate_frames(sys._getframe(1)):
             if is_user_file(frame.f_code.co_filename):
                 self._root_names.add(frame.f_globals.get("__name__") or "")
-            frame = frame.f_back
         pending_names = list(self._root_names)
         visited_names = {""}
         installed_names = set()

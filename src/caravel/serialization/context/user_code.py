@@ -1,8 +1,10 @@
 """Tells the user's own code from that of libraries, the standard library and Caravel."""
 
 import functools
+import itertools
 import os
 import sys
+from collections.abc import Iterator
 from types import FrameType
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
@@ -25,10 +27,20 @@ def is_user_file(path: str) -> bool:
     return path.startswith("<") or is_local_path(path)
 
 
+def iterate_frames(frame: FrameType | None) -> Iterator[FrameType]:
+    """Yield `frame` and its callers. `traceback.walk_stack` would also compute line numbers."""
+    while frame is not None:
+        yield frame
+        frame = frame.f_back
+
+
+def get_frame_package(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
 def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
     """Whether the nearest caller outside this package and `transparent_packages` is user code."""
-    frame: FrameType | None = sys._getframe(1)
-    while frame is not None:
+    for frame in iterate_frames(sys._getframe(1)):
         module_name = frame.f_globals.get("__name__") or ""
         if module_name in _TASK_CALLER_NAMES or is_user_file(frame.f_code.co_filename):
             return True
@@ -37,16 +49,15 @@ def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
             and module_name.rpartition(".")[0] != __package__
         ):
             return False
-        frame = frame.f_back
     return False
 
 
-def is_requested_by_user(frame: FrameType | None = None) -> bool:
+def is_requested_by_user() -> bool:
     """Whether user code started the current call, not Caravel or the import of a library."""
-    frame = frame or sys._getframe(1)
-    while frame is not None and frame.f_globals.get("__package__") == __package__:
-        frame = frame.f_back
-    while frame is not None:
+    for frame in itertools.dropwhile(
+        lambda frame: frame.f_globals.get("__package__") == __package__,
+        iterate_frames(sys._getframe(1)),
+    ):
         path = frame.f_code.co_filename
         if is_user_file(path):
             # A library's top level may run generated code, whose file name is `<string>`.
@@ -54,16 +65,13 @@ def is_requested_by_user(frame: FrameType | None = None) -> bool:
                 return True
         elif frame.f_code.co_name == "<module>" or path.startswith(_CARAVEL_DIRECTORY):
             return False
-        frame = frame.f_back
     return False
 
 
 def is_importing_library() -> bool:
     """Whether the innermost top-level code that this thread runs is a library's."""
-    frame: FrameType | None = sys._getframe(1)
-    while frame is not None:
+    for frame in iterate_frames(sys._getframe(1)):
         if frame.f_code.co_name == "<module>":
             path = frame.f_code.co_filename
             return frame.f_globals.get("__name__") != "__main__" and not is_user_file(path)
-        frame = frame.f_back
     return False

@@ -4,6 +4,7 @@ import ast
 import contextlib
 import functools
 import sys
+import tokenize
 import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -24,7 +25,11 @@ class UserSource(NamedTuple):
 
 
 def iterate_user_sources() -> Iterator[UserSource]:
-    for name in (*sorted(SCRIPT_NAMES), *list_local_modules()):
+    return iterate_sources([*sorted(SCRIPT_NAMES), *list_local_modules()])
+
+
+def iterate_sources(module_names: list[str]) -> Iterator[UserSource]:
+    for name in module_names:
         namespace = get_namespace(sys.modules.get(name))
         for index, cell in enumerate(namespace.get("_ih", ())):  # IPython's input history.
             yield UserSource(name, f"In[{index}]", cell)
@@ -37,7 +42,7 @@ def iterate_user_sources() -> Iterator[UserSource]:
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
 def read_source(path: str, spec_id: int) -> str:
     """`spec_id` is part of the cache key, since a reload replaces the module's spec."""
-    with contextlib.suppress(OSError), open(path, encoding="utf-8-sig", errors="replace") as file:
+    with contextlib.suppress(OSError, SyntaxError, ValueError), tokenize.open(path) as file:
         return file.read()
     return ""
 

@@ -10,7 +10,12 @@ from types import FrameType
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.context.user_code import is_called_by_user, is_user_file
+from caravel.serialization.context.user_code import (
+    get_frame_package,
+    is_called_by_user,
+    is_user_file,
+    iterate_frames,
+)
 from caravel.serialization.modules.stored_environment import initializing_module_names
 from caravel.serialization.task_state.live_state import active
 
@@ -141,7 +146,7 @@ def _is_user_path(path: str, is_listing_call: bool) -> bool:
     frames = _list_library_frames()
     if any(
         frame.f_code.co_name == "<module>"
-        or _get_package_name(frame) in (*_IMPORT_PACKAGES, "caravel")
+        or get_frame_package(frame) in (*_IMPORT_PACKAGES, "caravel")
         for frame in frames
     ):
         return False
@@ -164,16 +169,12 @@ def _is_user_path(path: str, is_listing_call: bool) -> bool:
 def _list_library_frames() -> list[FrameType]:
     """Return the frames up to the innermost one of the user or Caravel, and that of a loader."""
     frames: list[FrameType] = []
-    frame: FrameType | None = sys._getframe(1)
-    while frame is not None and not is_user_file(frame.f_code.co_filename):
+    for frame in iterate_frames(sys._getframe(1)):
+        if is_user_file(frame.f_code.co_filename):
+            break
         if frame.f_globals is not globals():
-            if _get_package_name(frame) == "caravel":
+            if get_frame_package(frame) == "caravel":
                 is_loader = frame.f_globals["__name__"].startswith(_LOADER_MODULE_PREFIXES)
                 return [*frames, frame] if is_loader else frames
             frames.append(frame)
-        frame = frame.f_back
     return frames
-
-
-def _get_package_name(frame: FrameType) -> str:
-    return str(frame.f_globals.get("__name__")).partition(".")[0]

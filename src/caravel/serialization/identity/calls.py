@@ -13,6 +13,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_PACKED_LITERAL_SIZE
 from caravel.serialization.arguments.decoder import INDIRECT_FORMAT, Location
 from caravel.serialization.arguments.previews import load_without_code
+from caravel.serialization.columns import MARSHAL_VERSION
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.modules.stored_environment import (
@@ -23,7 +24,6 @@ from caravel.serialization.modules.stored_environment import (
 )
 from caravel.serialization.task_state.stored_function import StoredFunction, decode_function
 
-_MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
 _VARIABLE_ACCESS_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
 _SET_OR_CODE = re.compile(rb"[\x8f\x91]\x94|_create_code")  # Other pickles need no parsing.
 # Shells, tools and the imports of libraries set these.
@@ -62,7 +62,7 @@ class CallHasher:
         expressions, keyword_names, code_names = self.hash_arguments(arguments, literal_blob_ids)
         code_digest = self.hash_code(function_blob_id, environment_blob_id, code_names)
         content: Any = code_digest, expressions, keyword_names
-        return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()[:16]
+        return hashlib.sha256(marshal.dumps(content, MARSHAL_VERSION)).digest()[:16]
 
     def _compute_argument_digests(
         self, arguments: bytes, literal_blob_ids: tuple[BlobId, ...]

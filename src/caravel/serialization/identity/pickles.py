@@ -11,9 +11,9 @@ import re
 import types
 from collections.abc import Iterable
 
+from caravel.serialization.columns import MARSHAL_VERSION
 from caravel.serialization.values import deserialize_value, split_value
 
-_MARSHAL_VERSION = 2  # Later versions record which equal objects are identical.
 _CODE_PREFIX = re.compile(
     rb"\x02\x80.{1,64}?caravel\.serialization\.reducers.{1,8}_create_code", re.S
 )
@@ -47,7 +47,7 @@ class PickleHasher:
 
     def hash_pickle(self, data: bytes, buffers: Iterable[bytes | memoryview] = ()) -> bytes:
         content = self._list_tokens(data), list(map(self.hash_bytes, buffers))
-        return hashlib.sha256(marshal.dumps(content, _MARSHAL_VERSION)).digest()
+        return hashlib.sha256(marshal.dumps(content, MARSHAL_VERSION)).digest()
 
     def _list_tokens(self, data: bytes) -> list[_Token]:
         tokens: list[_Token] = []
@@ -106,7 +106,7 @@ class PickleHasher:
             content = self._encode_constant((value.start, value.stop, value.step))
         elif isinstance(value, str):
             self.strings.add(value)
-        return marshal.dumps((type(value).__name__, content), _MARSHAL_VERSION)  # type: ignore[arg-type]
+        return marshal.dumps((type(value).__name__, content), MARSHAL_VERSION)  # type: ignore[arg-type]
 
 
 def _sort_trailing_scalars(tokens: list[_Token]) -> None:

@@ -1,11 +1,14 @@
 """Lists the globals and modules that code can reach. Their values are read from the process."""
 
+import ast
+import contextlib
 import dis
 import functools
 import importlib.util
 import re
 import sys
 import types
+import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -22,7 +25,7 @@ class GlobalPath(NamedTuple):
 ANY_MODULE = GlobalPath("*")
 """Stands for the modules whose names the code computes."""
 ANY_ITEM = "[]"
-"""Among `stored_names`, stands for an assignment to an item."""
+"""In `assigned_paths`, stands for an assignment to an item."""
 ANY_ATTRIBUTE = "*"
 """In `assigned_paths`, stands for a name that the code computes."""
 
@@ -128,8 +131,6 @@ class CodePaths:
                 )
             if operation in ("STORE_GLOBAL", "STORE_ATTR"):
                 self.stored_names.add(name)
-            elif operation == "STORE_SUBSCR" or name == "setdefault":
-                self.stored_names.add(ANY_ITEM)
             elif operation.startswith("LOAD_") and operation != "LOAD_CONST":
                 is_module_table = name == "modules" and items[index - 1].argval == "sys"
                 if is_module_table or name in _IMPORT_FUNCTION_NAMES:
@@ -253,6 +254,15 @@ def _iterate_call_flags(
 
 
 scan_code = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(CodePaths)
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def scan_text(text: str | bytes, file_name: str, module_name: str, package_name: str) -> CodePaths:
+    """A `text` that does not compile counts as empty."""
+    code = compile("", file_name, "exec")
+    with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+        code = compile(text, file_name, "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, dont_inherit=True)
+    return scan_code(code, module_name, package_name)
 
 
 def scan_function(function: types.FunctionType, module_name: str) -> CodePaths:

@@ -4,12 +4,11 @@ import contextlib
 import functools
 import os
 import sys
-import warnings
 import zlib
 from pathlib import Path
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.serialization.modules.code_paths import CodePaths, scan_code
+from caravel.serialization.modules.code_paths import CodePaths, scan_text
 from caravel.serialization.modules.locations import get_namespace, locate_local_module
 from caravel.serialization.modules.stored_environment import ShippedModule
 
@@ -26,11 +25,8 @@ class ModuleSource:
     @functools.cached_property
     def code_paths(self) -> CodePaths:
         """If the file no longer compiles, its imported functions and values are still sent."""
-        code = compile("", self.name, "exec")
-        with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
-            code = compile(self.text, self.file_path or self.name, "exec", dont_inherit=True)
         package_name = self.name.rpartition(".")[0] if self.search_paths is None else self.name
-        return scan_code(code, self.name, package_name)
+        return scan_text(self.text, self.file_path or self.name, self.name, package_name)
 
     @functools.cached_property
     def module(self) -> ShippedModule:

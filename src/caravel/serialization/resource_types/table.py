@@ -3,6 +3,7 @@
 import functools
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.classes import get_package_name
 from caravel.serialization.resource_types import clients, databases, files, sqlite
 
 RESOURCE_TYPES = (
@@ -18,7 +19,7 @@ _STATEFUL_TYPE_NAMES = frozenset(
 
 
 def _get_type_name(cls: type) -> str:
-    return f"{str(cls.__module__).partition('.')[0]}.{cls.__name__}"
+    return f"{get_package_name(cls)}.{cls.__name__}"
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

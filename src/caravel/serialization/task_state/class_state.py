@@ -13,6 +13,7 @@ from caravel.protocol.errors import SerializationError
 from caravel.serialization.classes import (
     copy_class,
     describe_class_layout,
+    get_package_name,
     get_task_class_token,
     is_copied_class,
 )
@@ -51,11 +52,11 @@ def resolve_module_class(
 
 def select_attributes(cls: type) -> dict[str, Any]:
     """Return the user's attributes of `cls`, without those that Python or a framework derives."""
-    framework_name = _get_package_name(type(cls))
+    framework_name = get_package_name(type(cls))
     members = cls.__members__ if issubclass(cls, enum.Enum) else {}
     attributes = {}
     for name, value in vars(cls).items():
-        package_name = _get_package_name(type(value))
+        package_name = get_package_name(type(value))
         if name.startswith(("_abc_", "_sa_")) or name in members:
             continue
         if name[:1] == name[-1:] == "_":
@@ -162,7 +163,3 @@ def get_plain_function(value: Any) -> types.FunctionType | None:
 def is_user_function(function: types.FunctionType | None) -> bool:
     module_name = function and get_registered_name(function.__globals__)
     return get_module_kind(module_name) in USER_KINDS
-
-
-def _get_package_name(cls: type) -> str:
-    return str(cls.__module__).partition(".")[0]

@@ -13,20 +13,10 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
-from caravel.serialization.annotations import (
-    TYPE_PARAMETER_CLASSES,
-    reduce_type_parameter,
-)
-from caravel.serialization.classes import (
-    copy_class,
-    describe_class_layout,
-    register_class,
-)
+from caravel.serialization.annotations import TYPE_PARAMETER_CLASSES, reduce_type_parameter
+from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
-from caravel.serialization.modules.code_paths import (
-    GlobalPath,
-    scan_function,
-)
+from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
     USER_KINDS,
@@ -48,9 +38,7 @@ from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.class_refusals import describe_class_error, is_msgspec_struct
 from caravel.serialization.task_state.frozen_globals import require_unchanged_globals
 from caravel.serialization.task_state.global_reader import GlobalReader, is_user_root
-from caravel.serialization.task_state.live_state import (
-    get_class_namespace,
-)
+from caravel.serialization.task_state.live_state import get_class_namespace
 from caravel.serialization.task_state.references import (
     Root,
     is_plain_class,
@@ -63,10 +51,7 @@ from caravel.serialization.task_state.resource_search import (
     ResourceSearch,
     require_portable_type,
 )
-from caravel.serialization.task_state.resources import (
-    UnavailableValue,
-    refuse_resource,
-)
+from caravel.serialization.task_state.resources import UnavailableValue, refuse_resource
 from caravel.serialization.task_state.state_reducers import (
     Call,
     create_filled_cache,

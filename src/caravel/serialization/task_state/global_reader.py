@@ -34,10 +34,7 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.sources import ModuleSource, get_source
-from caravel.serialization.reducers import (
-    get_global_name,
-    is_installed,
-)
+from caravel.serialization.reducers import get_global_name, is_installed
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.live_state import (
     ABSENT,
@@ -48,22 +45,14 @@ from caravel.serialization.task_state.live_state import (
     resolve_namespace,
     resolve_setup_value,
 )
-from caravel.serialization.task_state.references import (
-    ReferenceCollector,
-    Root,
-)
+from caravel.serialization.task_state.references import ReferenceCollector, Root
 from caravel.serialization.task_state.resource_search import (
     ResourceSearch,
     find_pickling_error,
     require_portable_type,
 )
-from caravel.serialization.task_state.resources import (
-    resolve_optional_import,
-)
-from caravel.serialization.task_state.state_reducers import (
-    Assignment,
-    Call,
-)
+from caravel.serialization.task_state.resources import resolve_optional_import
+from caravel.serialization.task_state.state_reducers import Assignment, Call
 
 # The import system, `warnings`, pytest and IPython bind these.
 _SYSTEM_NAME = re.compile(

@@ -4,27 +4,22 @@ Bytecode selects the attributes, and their values are read from the process. Sto
 `assign_attribute` and `assign_items` by name. See journal/direct-call-check.md.
 """
 
-import ast
-import contextlib
 import functools
 import importlib
-import linecache
 import sys
 import types
-import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.imported_modules import TOOL_PACKAGES
-from caravel.serialization.context.user_code import is_user_file
+from caravel.serialization.context.user_sources import iterate_sources
 from caravel.serialization.modules.code_paths import (
     ANY_ATTRIBUTE,
     ANY_ITEM,
     CodePaths,
     GlobalPath,
-    scan_code,
+    scan_text,
 )
 from caravel.serialization.modules.import_graph import list_script_sources
 from caravel.serialization.modules.locations import (
@@ -81,7 +76,9 @@ def list_targets() -> list[Target]:
 @functools.lru_cache(1)
 def _find_targets(*cache_key: object) -> tuple[list[Target], frozenset[str]]:
     """Return the targets of the program's assignments, and all the names in its code."""
-    programs = list_programs()
+    scripts = iterate_sources(sorted(SCRIPT_NAMES))
+    programs = [scan_text(item.text, "", item.module_name, "") for item in scripts]
+    programs += [source.code_paths for source in list_script_sources()]
     imported_names = [name for code_paths in programs for name in code_paths.imported_names]
     paths = dict.fromkeys(path for code_paths in programs for path in code_paths.assigned_paths)
     paths |= dict.fromkeys(_iterate_indirect_paths(programs))
@@ -93,11 +90,6 @@ def _find_targets(*cache_key: object) -> tuple[list[Target], frozenset[str]]:
         and not ".".join((target.module_name, *target.names)).startswith(_EXCLUDED_PREFIXES)
     ]
     return targets, frozenset[str]().union(*(code_paths.names for code_paths in programs))
-
-
-def list_programs() -> list[CodePaths]:
-    """Return the code of the script or notebook, and of the local modules that it imports."""
-    return [*_iterate_scripts(), *(source.code_paths for source in list_script_sources())]
 
 
 def _iterate_indirect_paths(programs: list[CodePaths]) -> Iterator[GlobalPath]:
@@ -112,25 +104,6 @@ def _iterate_indirect_paths(programs: list[CodePaths]) -> Iterator[GlobalPath]:
             is_constant = type(item) in SCALAR_TYPES or issubclass(type(item), type)
             if (is_constant and name in stored_names) or is_user_function(get_plain_function(item)):
                 yield GlobalPath(path.module_name, (*path.names, name))
-
-
-def _iterate_scripts() -> Iterator[CodePaths]:
-    for name in sorted(SCRIPT_NAMES):
-        namespace = get_namespace(sys.modules.get(name))
-        texts = list(namespace.get("_ih", ()))  # IPython's input history.
-        if (path := namespace.get("__file__")) and is_user_file(path):
-            texts.append("".join(linecache.getlines(path)))
-        elif name == "__main__" and sys.argv[:1] == ["-c"]:
-            texts += sys.orig_argv[-len(sys.argv) :][:1]
-        yield from (_scan_text(text, name) for text in texts)
-
-
-@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _scan_text(text: str, module_name: str) -> CodePaths:
-    code = compile("", "", "exec")
-    with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
-        code = compile(text, "", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT)
-    return scan_code(code, module_name, "")
 
 
 def _resolve_path(path: GlobalPath, imported_names: list[str]) -> Iterator[Target]:

@@ -12,11 +12,11 @@ import types
 from collections.abc import Iterable
 from typing import Any
 
+from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.snapshot import Comparison
 
-_SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
-_PLAIN_TYPES = _SCALAR_TYPES | {tuple, list, dict, set, frozenset, bytearray}
+_PLAIN_TYPES = SCALAR_TYPES | {tuple, list, dict, set, frozenset, bytearray}
 _PURE_CLASSES = _PLAIN_TYPES | {enumerate, filter, map, range, reversed, slice, zip}
 _PURE_BUILTIN_NAMES = frozenset(
     {"abs", "all", "any", "bin", "chr", "divmod", "format", "hash", "hex", "isinstance", "iter"}
@@ -82,10 +82,10 @@ class PurityProof:
         if cls is type:
             is_exception = value.__module__ == "builtins" and issubclass(value, Exception)
             return is_exception or value in _PURE_CLASSES
-        return type(cls) is type and cls in _SCALAR_TYPES
+        return type(cls) is type and cls in SCALAR_TYPES
 
     def _add_items(self, items: Iterable[object]) -> None:
-        self._objects += [item for item in items if type(item) not in _SCALAR_TYPES]
+        self._objects += [item for item in items if type(item) not in SCALAR_TYPES]
 
     def _add_function(self, function: Any) -> bool:
         attributes, keyword_defaults = vars(function), function.__kwdefaults__ or {}

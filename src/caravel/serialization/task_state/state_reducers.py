@@ -19,6 +19,7 @@ from collections.abc import Callable
 from typing import Any
 
 from caravel.serialization.annotations import get_annotations
+from caravel.serialization.classes import get_package_name
 from caravel.serialization.task_state.live_state import assign_global, get_active_state
 
 _PICKLING_METHOD_NAMES = (
@@ -301,5 +302,5 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
 def find_state_reducer(cls: type) -> Callable[[Any], Any] | None:
     if issubclass(cls, threading.local):
         return _reduce_thread_local
-    key = str(cls.__module__).partition(".")[0], cls.__name__
+    key = get_package_name(cls), cls.__name__
     return _STATE_REDUCERS.get(cls) or _LIBRARY_REDUCERS.get(key)
