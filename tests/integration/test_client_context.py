@@ -252,3 +252,20 @@ def test_unpicklable_option_is_named(run_script):
             print(error)
     """)
     assert "library option dask.site.connection" in error
+
+
+@pytest.mark.parametrize("options", [["-c"], ["-W", "ignore", "-Buc"]])
+def test_command_text_is_found_after_a_change_to_argv(single_slot_cluster, tmp_path, options):
+    source = SCRIPT_PREFIX + textwrap.dedent("""
+        import string
+        sys.argv += "abcdefgh"
+        string.digits = "01"
+        print(run_task(lambda: string.digits))
+    """)
+    command = [sys.executable, *options, source, single_slot_cluster.cluster_file]
+    assert subprocess.check_output(command, cwd=tmp_path, text=True) == "01\n"
+
+
+def test_remote_traceback_starts_in_the_function(run_script, tmp_path):
+    [text] = run_script("print(run_task(lambda: 1 / 0))")
+    assert f'(most recent call last): File "{tmp_path / "main.py"}"' in text

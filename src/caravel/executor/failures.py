@@ -6,6 +6,7 @@ import traceback
 from caravel.protocol.errors import SerializationError, SharedGeneratorError
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.tasks import FailureKind, TaskFailure
+from caravel.serialization.context.user_code import TASK_CALLER_NAMES
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 from caravel.serialization.task_state.live_state import active
 from caravel.serialization.values import serialize_value
@@ -39,8 +40,9 @@ def build_failure(kind: FailureKind, error: BaseException, message_prefix: str) 
         package_name = error.name.partition(".")[0]
         message += f"; install the package that provides {package_name!r} on every worker"
     message += _describe_unsent_global(error)
-    # The first frame is the executor's own.
-    frames = error.__traceback__.tb_next if error.__traceback__ else None
+    frames = error.__traceback__
+    while frames is not None and frames.tb_frame.f_globals.get("__name__") in TASK_CALLER_NAMES:
+        frames = frames.tb_next
     try:
         lines = traceback.format_exception(type(error), error, frames)
     except BaseException:

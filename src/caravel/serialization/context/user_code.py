@@ -13,7 +13,7 @@ from caravel.serialization.modules.locations import is_local_path
 _CARAVEL_DIRECTORY = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _SCRIPTS_DIRECTORY = os.path.join(sys.prefix, "bin", "")
 # These call a task's function, which can be `os.getenv` itself.
-_TASK_CALLER_NAMES = frozenset(
+TASK_CALLER_NAMES = frozenset(
     {"caravel.executor.process", "caravel.serialization.generators"}
     | {"caravel.serialization.shared_state", "caravel.serialization.task_state.resources"}
 )
@@ -42,7 +42,7 @@ def is_called_by_user(transparent_packages: frozenset[str]) -> bool:
     """Whether the nearest caller outside this package and `transparent_packages` is user code."""
     for frame in iterate_frames(sys._getframe(1)):
         module_name = frame.f_globals.get("__name__") or ""
-        if module_name in _TASK_CALLER_NAMES or is_user_file(frame.f_code.co_filename):
+        if module_name in TASK_CALLER_NAMES or is_user_file(frame.f_code.co_filename):
             return True
         if (
             module_name.partition(".")[0] not in transparent_packages

@@ -3,6 +3,8 @@
 import ast
 import contextlib
 import functools
+import itertools
+import re
 import sys
 import tokenize
 import warnings
@@ -12,6 +14,8 @@ from typing import NamedTuple
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.modules.locations import SCRIPT_NAMES, get_namespace, list_local_modules
+
+_COMMAND_OPTION = re.compile(r"-[bBdEiIOPqRsSuvx]*c")  # It may follow options without a value.
 
 
 class UserSource(NamedTuple):
@@ -36,7 +40,15 @@ def iterate_sources(module_names: list[str]) -> Iterator[UserSource]:
         if (path := namespace.get("__file__")) and is_user_file(path):
             yield UserSource(name, path, read_source(path, id(namespace.get("__spec__"))))
         elif name == "__main__" and sys.argv[:1] == ["-c"]:
-            yield UserSource(name, "<string>", sys.orig_argv[-len(sys.argv)])
+            yield UserSource(name, "<string>", _find_command_text())
+
+
+def _find_command_text() -> str:
+    """Return the argument of `python -c`. The program may have changed the length of `sys.argv`."""
+    for item, next_item in itertools.pairwise([*sys.orig_argv, ""]):
+        if match := _COMMAND_OPTION.match(item):
+            return item[match.end() :] or next_item
+    return ""
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
