@@ -129,6 +129,13 @@ async def test_wrong_access_key_is_reported_without_the_secret(tmp_path, s3_serv
     assert "wrong-secret" not in str(raised.value)
 
 
+def test_credentials_file_may_start_with_a_byte_order_mark(tmp_path):
+    path = tmp_path / "key.toml"
+    path.write_text('access_key_id = "a"\r\nsecret_access_key = "b"', "utf-8-sig")
+    config = ObjectStorageConfig("maps", str(path), endpoint="http://127.0.0.1:1")
+    assert open_bucket(config, "shard").config["access_key_id"] == "a"
+
+
 def test_missing_credentials_file_is_reported(tmp_path):
     config = ObjectStorageConfig(bucket="maps", credentials_file=str(tmp_path / "absent.toml"))
     with pytest.raises(ConfigurationError, match=r"absent\.toml.*secret_access_key"):

@@ -76,7 +76,8 @@ def _hide_aws_variables() -> Iterator[None]:
 @_hide_aws_variables()
 def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> S3Store:
     try:
-        key = msgspec.toml.decode(Path(config.credentials_file).read_bytes(), type=_AccessKey)
+        text = Path(config.credentials_file).read_text("utf-8-sig")
+        key = msgspec.toml.decode(text, type=_AccessKey)
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise ConfigurationError(
             f"cannot read credentials_file={config.credentials_file}: {error}; it must be a TOML "
