@@ -1,5 +1,6 @@
 """A capture that is derived after a number has changed has the bytes of a complete one."""
 
+import copyreg
 import sys
 import types
 
@@ -66,6 +67,14 @@ def test_number_that_a_pickling_hook_reads_needs_a_complete_capture(script):
         "class Item:\n def __getstate__(self): return {'is_large': SCALE > 2}\nNAMES = Item()",
         vars(script),
     )
+    capture = FunctionCapture(script.run, ())
+    script.SCALE = 2
+    assert capture.derive_capture() is None
+
+
+def test_number_that_a_registered_reducer_reads_needs_a_complete_capture(script, monkeypatch):
+    exec("class Item: pass\nNAMES = Item()\nreduce = lambda _: (bool, (SCALE > 2,))", vars(script))
+    monkeypatch.setitem(copyreg.dispatch_table, script.Item, script.reduce)
     capture = FunctionCapture(script.run, ())
     script.SCALE = 2
     assert capture.derive_capture() is None

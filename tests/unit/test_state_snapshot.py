@@ -160,3 +160,11 @@ def test_change_behind_an_integer_handle_is_detected():
     assert snapshot.is_current()
     values[0] = 1
     assert not snapshot.is_current()
+
+
+def test_set_has_changed_if_its_next_pop_gives_another_item():
+    bands = {1, 2, 3}
+    snapshot = StateSnapshot([bands])
+    assert snapshot.is_current()
+    bands.add(bands.pop())
+    assert not snapshot.is_current()

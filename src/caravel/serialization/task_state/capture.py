@@ -1,5 +1,6 @@
 """Serializes a function and its state at `bind`. Binds share the result while nothing changes."""
 
+import copyreg
 import functools
 import pickle
 import sys
@@ -17,6 +18,7 @@ from caravel.serialization.modules.locations import get_registered_name
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import GlobalName
 from caravel.serialization.modules.task_imports import import_task_modules
+from caravel.serialization.resource_types.base import is_user_callback
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.collector import StateCollector
@@ -143,6 +145,7 @@ class FunctionCapture:
             and not setups.values  # They are pickled as references.
             and "numba" not in sys.modules  # Each change of its globals must be refused.
             and all(map(_PICKLING_HOOK_NAMES.isdisjoint, map(vars, classes)))
+            and not any(map(is_user_callback, copyreg.dispatch_table.values()))
         )
 
     def _build_template(self, names: list[GlobalName]) -> PickleTemplate | None:

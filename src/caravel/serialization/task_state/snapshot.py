@@ -56,6 +56,8 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
 _TRAVERSABLE_MODULE_NAMES = frozenset({"typing", "pandas._libs.internals", "pandas._libs.arrays"})
 _MIN_TABLE_LENGTH = 32  # The dict of an instance with fewer attributes may share its keys.
 _TUPLE_ITEMS_OFFSET = tuple.__basicsize__
+# From `fill` to `finger`, the index at which the next `pop` starts its search.
+_SET_HEADER_SIZE = 6 * ctypes.sizeof(ctypes.c_void_p)
 _HAS_DICT_VERSION_TAG = sys.version_info < (3, 14)  # PEP 509: each change of a dict advances it.
 
 _get_array_layout = operator.attrgetter("shape", "strides", "dtype", "flags.writeable")
@@ -146,6 +148,8 @@ class Comparison:
             self._dicts += [keys] if keys else []  # type: ignore[list-item]
         elif issubclass(value_type, list | set | collections.deque):
             self.add_length(value)
+            if issubclass(value_type, set):
+                self._add_region(id(value) + object.__basicsize__, _SET_HEADER_SIZE)
         return referents
 
     def _add_table(self, container: Any) -> None:
@@ -161,9 +165,12 @@ class Comparison:
         regions = (header_address, header_size), (table_address, size)
         has_version_tag = _HAS_DICT_VERSION_TAG and type(container) is dict
         for address, region_size in regions[:1] if has_version_tag else regions:
-            region = memoryview((ctypes.c_char * region_size).from_address(address))
-            self._regions.append(region)
-            self._region_copies.append(bytes(region))
+            self._add_region(address, region_size)
+
+    def _add_region(self, address: int, size: int) -> None:
+        region = memoryview((ctypes.c_char * size).from_address(address))
+        self._regions.append(region)
+        self._region_copies.append(bytes(region))
 
     def add_fingerprint(self, get_fingerprint: Callable[[], Any]) -> Any:
         self._getters.append(get_fingerprint)
