@@ -6,6 +6,7 @@ from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.structs import Message, Record
 
 MAX_AVERAGED_SAMPLE_COUNT = 16
+IDLE_POOL_SHARE = 0.75  # A pool counts as idle if a larger share of a sample has no task.
 # A run is clearly more urgent than another if its `urgency_key` is lower by more than this.
 URGENCY_MARGIN = 0.4
 
@@ -120,6 +121,10 @@ class Load(Message):
         return not slot_count or (
             slot_count < self.slot_count and not self.slot_times_s[slot_count]
         )
+
+
+def is_mostly_idle(loads: list[Load]) -> bool:
+    return sum(map(Load.is_idle, loads)) > IDLE_POOL_SHARE * len(loads)
 
 
 def list_task_epochs(handles: Iterable[TaskHandle]) -> list[tuple[int, int]]:

@@ -13,6 +13,7 @@ from caravel.protocol.placement import (
     MoveRequest,
     TaskHandle,
     TaskProfile,
+    is_mostly_idle,
     list_task_epochs,
 )
 from caravel.protocol.slot_times import add_tasks
@@ -52,7 +53,6 @@ EXTRA_MOVABLE_TASK_COUNT = 32
 # A move wastes the bytes that were fetched for a task, so its wait must be this multiple of their
 # link time.
 FETCHED_TASK_WAIT_FACTOR = 20
-IDLE_POOL_SHARE = 0.75  # A pool counts as idle if a larger share of a sample has no task.
 MAX_IDLE_COMMIT_LATENCY_S = 0.02
 
 
@@ -95,8 +95,7 @@ class Placer:
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
         owner = self._build_owner(run, run.urgency_key)
-        idle_count = sum(map(Load.is_idle, offer.loads))
-        cost_model = self._build_cost_model(run, idle_count > IDLE_POOL_SHARE * len(offer.loads))
+        cost_model = self._build_cost_model(run, is_mostly_idle(offer.loads))
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
         if owner and is_pinned:
             movable_handles = []

@@ -3,9 +3,11 @@
 import functools
 import operator
 
+from xxhash import xxh3_64_intdigest
+
 from caravel.protocol import limits
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
-from caravel.protocol.placement import Load, TaskEstimate, TaskHandle, TaskProfile
+from caravel.protocol.placement import Load, TaskEstimate, TaskHandle, TaskProfile, is_mostly_idle
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import summarize_inputs
 from caravel.protocol.worker_messages import CommandResult, Offer
@@ -111,7 +113,8 @@ class ShardHints:
             or not session.is_available
         ):
             templates = [spec.template for spec in specs if hints.has_resource_needs]
-            result.loads = self._sample_loads(session, specs[0].template, 0, peer_ids, templates)
+            peers = self._sample_peers(session, 0, peer_ids, templates)
+            result.loads = _list_loads(session, peers, specs[0].template)
         elif peer_ids:
             peers = self._list_holders(session, peer_ids)
             if not session.load.has_spare_slots(len(specs)):
@@ -159,18 +162,22 @@ class ShardHints:
         peer_ids += hints.joins.collectors.values()
         needs = profiles if hints.has_resource_needs else []
         template = run.get_template(handles[0].task_index) if handles else run.templates[0]
-        loads = self._sample_loads(session, template, len(handles), peer_ids, needs)
-        return Offer(hints.get_summary(), handles, profiles, loads)
+        peers = self._sample_peers(session, len(handles), peer_ids, needs)
+        if len(handles) > session.group.slot_count / 2 and is_mostly_idle([x.load for x in peers]):
+            # Two such offers share workers in any order. In this one, all shards choose the same
+            # workers for a user, so a repeat finds its functions loaded.
+            user = run.record.header.user
+            peers.sort(key=lambda peer: xxh3_64_intdigest((user + peer.load.worker_id).encode()))
+        return Offer(hints.get_summary(), handles, profiles, _list_loads(session, peers, template))
 
-    def _sample_loads(
+    def _sample_peers(
         self,
         session: WorkerSession,
-        template: TaskTemplate,
         task_count: int,
         holder_ids: list[WorkerId],
         needs: list[TaskTemplate] | list[TaskProfile],
-    ) -> list[Load]:
-        """Return the loads of random workers, of `holder_ids`, and of some that meet each need."""
+    ) -> list[WorkerSession]:
+        """Return random workers, those of `holder_ids`, and some that meet each need."""
         peers = session.group.list_spare_sessions(limits.LOAD_SAMPLE_SIZE)
         peers += session.group.sample_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
         peers += self._list_holders(session, holder_ids)
@@ -178,9 +185,7 @@ class ShardHints:
             peers += session.group.sample_capable_sessions(
                 limits.LOAD_SAMPLE_SIZE + task_count, *need
             )
-        # Of equal candidates the first is chosen, and one that has run the function has executors.
-        peers.sort(key=lambda peer: template.function_blob_id not in peer.known_blob_ids)
-        return session.list_peer_loads(peers)
+        return peers
 
     def _list_holders(
         self, session: WorkerSession, worker_ids: list[WorkerId]
@@ -190,3 +195,11 @@ class ShardHints:
 
     def _get_prior(self, template: TaskTemplate) -> TaskEstimate:
         return self._priors.get(template.function_blob_id, INITIAL_ESTIMATE)
+
+
+def _list_loads(
+    session: WorkerSession, peers: list[WorkerSession], template: TaskTemplate
+) -> list[Load]:
+    """Of equal candidates the first is chosen, and one that has run the function has executors."""
+    peers.sort(key=lambda peer: template.function_blob_id not in peer.known_blob_ids)
+    return session.list_peer_loads(peers)
