@@ -17,6 +17,7 @@ MAX_FAILED_RELAY_COUNT = 4  # The holder itself serves a reader after that.
 # The square of this many workers of one fan-out relay small objects to each other, unasked by
 # the holder.
 MIN_FAN_OUT_RELAY_COUNT = 8
+MIN_WIDE_DELEGATION_COUNT = MIN_FAN_OUT_RELAY_COUNT**2  # The recipients of one `Delegate`.
 MAX_FAN_OUT_OBJECT_SIZE = 512 * KIB
 # Up to this size per recipient, the leader sends them with the tasks instead.
 MAX_INPUT_COPY_SIZE = 16 * KIB

@@ -10,11 +10,13 @@ from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.package_versions import format_package_versions
+from caravel.protocol.transfer_limits import MIN_WIDE_DELEGATION_COUNT
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.protocol.worker_messages import (
     WORKER_CHANNEL,
     CommandResult,
     CommitTask,
+    Delegate,
     Heartbeat,
     Register,
     StoreToWorker,
@@ -106,3 +108,5 @@ class WorkerNetwork:
         if type(message) is CommitTask:
             self._commit_send_times.setdefault(message.request_id, time.monotonic())
         self._links[shard_index].send(message, isinstance(message, _ANSWERED_TYPES))
+        if type(message) is Delegate and len(message.delegations) >= MIN_WIDE_DELEGATION_COUNT:
+            self._links[shard_index].flush()  # Its placement may continue in this loop iteration.

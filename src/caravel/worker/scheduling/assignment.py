@@ -6,7 +6,7 @@ These functions are pure, and `policy` has the costs.
 import heapq
 import math
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from caravel.protocol.placement import TaskHandle, TaskProfile
 from caravel.worker.scheduling.policy import Candidate, CostModel
@@ -27,11 +27,14 @@ def assign_handles(
     candidates: Sequence[Candidate],
     owner: Candidate | None,
     cost_model: CostModel,
-) -> None:
-    """Add each handle to its cheapest candidate, or to none if no candidate can run its task.
+    on_assignment: Callable[[Candidate, int], None] | None = None,
+) -> list[TaskHandle]:
+    """Add each handle to its cheapest candidate, and return those that no candidate can run.
 
-    `owner` is the one of `candidates` that needs no move.
+    `owner` is the one of `candidates` that needs no move. After each decision, `on_assignment`
+    gets the candidate and the count of remaining handles.
     """
+    unassigned_handles = []
     by_worker_id = {candidate.load.worker_id: candidate for candidate in candidates}
     least_loaded = _LeastLoaded([candidate for candidate in candidates if candidate is not owner])
     readers: dict[int, list[Candidate]] = {}  # By input: the candidates that were to fetch it.
@@ -76,7 +79,12 @@ def assign_handles(
                 if item.reader_count > 1 and item.task_index not in selected.input_indices:
                     readers.setdefault(item.task_index, []).append(selected)
             selected.add_handles(handles[position:stop], profile, cost_model)
+            if on_assignment:
+                on_assignment(selected, len(handles) - stop)
+        else:
+            unassigned_handles.append(handle)
         previous, previous_join_index, position = selected, handles[stop - 1].join_index, stop
+    return unassigned_handles
 
 
 def defragment_handles(handles: Sequence[TaskHandle], candidates: Sequence[Candidate]) -> None:

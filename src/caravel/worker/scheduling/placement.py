@@ -9,6 +9,7 @@ from caravel.protocol.identifiers import get_cpu_type
 from caravel.protocol.limits import MAX_CLAIM_HANDLE_COUNT
 from caravel.protocol.placement import (
     URGENCY_MARGIN,
+    Backlog,
     Load,
     MoveRequest,
     TaskHandle,
@@ -18,7 +19,7 @@ from caravel.protocol.placement import (
 )
 from caravel.protocol.slot_times import add_tasks
 from caravel.protocol.tasks import TaskSpec, summarize_inputs
-from caravel.protocol.transfer_limits import MAX_INPUT_COPY_SIZE, MIN_FAN_OUT_RELAY_COUNT
+from caravel.protocol.transfer_limits import MAX_INPUT_COPY_SIZE, MIN_WIDE_DELEGATION_COUNT
 from caravel.protocol.worker_messages import CommandResult, Delegate, Delegation, Offer
 from caravel.worker.scheduling.assignment import (
     MIN_SUBTREE_TASKS_PER_SLOT,
@@ -95,7 +96,8 @@ class Placer:
         # A repeated commit also lists tasks held here. A peer that got one would repeat it.
         handles = [handle for handle in offer.handles if handle.task_index not in run.tasks]
         owner = self._build_owner(run, run.urgency_key)
-        cost_model = self._build_cost_model(run, is_mostly_idle(offer.loads))
+        is_pool_idle = is_mostly_idle(offer.loads)
+        cost_model = self._build_cost_model(run, is_pool_idle)
         is_pinned = offer.is_pinned or any(profile.has_connected_holder for profile in profiles)
         if owner and is_pinned:
             movable_handles = []
@@ -114,11 +116,25 @@ class Placer:
             [owner] if owner else []
         )
         self._exclude_other_cpu_types(profiles, candidates)
-        assign_handles(handles, profiles, candidates, owner, cost_model)
-        if any(profile.excluded_worker_ids for profile in profiles):
-            # A worker that has failed a task may be the only one left.
-            assigned = {handle.task_index for item in candidates for handle in item.handles}
-            handles = [handle for handle in handles if handle.task_index not in assigned]
+        recipients: dict[Candidate, None] = {}  # Those with handles that have not been sent.
+        part_size = MIN_WIDE_DELEGATION_COUNT
+
+        def send_full_part(candidate: Candidate, remaining_count: int) -> None:
+            """The leader logs these claims while this worker places the remaining handles."""
+            nonlocal part_size
+            recipients[candidate] = None
+            # A narrow last part would have neither relays nor input copies.
+            is_rest_wide = remaining_count >= MIN_WIDE_DELEGATION_COUNT * candidate.load.slot_count
+            if len(recipients) == part_size and is_rest_wide:
+                self._send_delegations(run, list(recipients), is_pinned)
+                for item in recipients:
+                    item.handles, item.backlog = [], Backlog(run.urgency_key, 0, 0.0)
+                recipients.clear()
+                part_size *= 2
+
+        on_assignment = send_full_part if is_pool_idle else None
+        handles = assign_handles(handles, profiles, candidates, owner, cost_model, on_assignment)
+        if handles:  # A worker that has failed a task may be the only one left.
             for profile in profiles:
                 profile.excluded_worker_ids = ()
             assign_handles(handles, profiles, candidates, owner, cost_model)
@@ -339,7 +355,7 @@ class Placer:
             self.delegation_count += 1
             message = Delegate(run.run_id, delegations, is_pinned)
             # The handshakes of so many readers take longer than the leader's copies.
-            if len(delegations) >= MIN_FAN_OUT_RELAY_COUNT**2:
+            if len(delegations) >= MIN_WIDE_DELEGATION_COUNT:
                 peers = [item for item in candidates if item.handles and not item.is_owner]
                 indices = set.intersection(*[peer.input_indices for peer in peers])
                 message.input_copies = self._runner.export_outputs(
