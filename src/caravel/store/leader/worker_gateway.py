@@ -8,6 +8,7 @@ from collections.abc import Callable
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
+from caravel.protocol.tasks import TaskSpec
 from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
@@ -25,7 +26,7 @@ from caravel.protocol.worker_messages import (
     WorkerToStore,
 )
 from caravel.store.commands import ReleaseWorker
-from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.batcher import PIPELINED_COMMAND_COUNT, CommandBatcher
 from caravel.store.leader.deferred_writes import DeferredWrites, announce_lost_workers
 from caravel.store.leader.delegations import DelegationRelay
 from caravel.store.leader.directed_offers import DirectedOffers
@@ -62,6 +63,11 @@ RETURN_INTERVAL_TICK_COUNT = 5
 MAX_RETURN_TICK_COUNT = 100
 # On an overloaded shard, the claim of an offer is probably among the queued commands.
 OVERLOAD_OFFER_DELAY_S = 4.0
+
+
+def _is_in_wide_stage(spec: TaskSpec) -> bool:
+    """Return whether the task is part of a wide fan-out, or is a wide join."""
+    return spec.relay is not None or len(spec.inputs) >= PIPELINED_COMMAND_COUNT
 
 
 class WorkerGateway:
@@ -163,6 +169,8 @@ class WorkerGateway:
         if handles := result.handles:
             result.handles = []
         session.connection.send(result)
+        if result.specs and _is_in_wide_stage(result.specs[0]):
+            session.connection.flush()  # It would wait for the results to hundreds of workers.
         if handles:
             session.run_ids.add(result.run_id)
             self.send_offer(session, result.run_id, handles, result.is_pinned)
