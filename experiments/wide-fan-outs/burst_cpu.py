@@ -1,4 +1,4 @@
-"""Print the CPU time of fan-outs and joins by kind of process: burst_cpu.py WORKER_COUNT REPEAT_COUNT
+"""Print the CPU time of fan-outs and joins by role: burst_cpu.py WORKER_COUNT REPEAT_COUNT
 
 Each entry is `microseconds/page faults` per task, less the use in an idle interval.
 """

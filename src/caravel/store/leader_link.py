@@ -90,10 +90,6 @@ class LeaderLink:
                 self._schedule_silence_check(SEARCH_AFTER_SILENCE_S)
         self._connection.send(message)
 
-    def flush(self) -> None:
-        if self._connection is not None:
-            self._connection.flush()
-
     def poll_silence(self) -> None:
         if self._silence_timer is None and self._measure_silence_s() > MIN_SWITCH_SILENCE_S:
             self._check_silence()
