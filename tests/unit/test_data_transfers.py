@@ -292,6 +292,18 @@ async def test_broadcast_is_relayed(tmp_path, uses_tls, memory_limit):
         assert {reader.counters.received_bytes for reader in readers} == {reference.size}
 
 
+@run_in_event_loop
+async def test_relayed_transfer_does_not_change_the_link_rate_for_placement(tmp_path):
+    async with start_nodes(tmp_path, 4) as (holder, *readers):
+        reference = await holder.add_output(0, 3 * MIB, reader_count=30)
+        for reader in readers:
+            await reader.fetch_and_verify([reference])
+        fetchers = [reader.plane.fetcher for reader in readers]
+        await wait_until_async(lambda: all(item.meter.has_rate_sample() for item in fetchers))
+        assert [reader.counters.redirects for reader in readers] == [0, 0, 1]
+        assert [item.direct_meter.has_rate_sample() for item in fetchers] == [True, True, False]
+
+
 @with_and_without_tls
 @pytest.mark.parametrize("fault", ["relay_death", "relay_silence"])
 @run_in_event_loop

@@ -70,6 +70,10 @@ class Fetcher:
         is_zero_copy: bool,
     ) -> None:
         self.meter = LinkMeter()
+        # For placement: it samples only while a transfer from a holder is open. A relayed transfer
+        # has the rate of its slowest upstream relay, and a rate that is too low prevents the moves
+        # whose transfers would correct it.
+        self.direct_meter = LinkMeter()
         self.sources = SourceMonitor(clock, self._handle_silence)
         self.fetch_count = 0
         self._worker_id = worker_id
@@ -182,6 +186,7 @@ class Fetcher:
         """The download of the open transfer `transfer_id` has received `size` more bytes."""
         fetch = self._transfers[transfer_id]
         self._counters.received_bytes += size
+        self.direct_meter.delivered_size += size
         fetch.unreceived_size -= size
         fetch.interruption_count = 0
         is_due = self._window.record_arrival(size) or self._is_selection_due
@@ -311,6 +316,8 @@ class Fetcher:
                 self._schedule_update()
                 break
         self.meter.record_state(now, is_busy=bool(self._transfers))
+        has_direct_transfer = any(not fetch.depth for fetch in self._transfers.values())
+        self.direct_meter.record_state(now, is_busy=has_direct_transfer)
         outbox, self._outbox = self._outbox, {}
         for source, messages in outbox.items():
             self.network.send_messages(source, messages)

@@ -213,7 +213,7 @@ class TaskRunner:
         return self._store.memory.is_memory_scarce()
 
     def get_link_rate(self) -> float:
-        return self.data_plane.fetcher.meter.rate
+        return self.data_plane.fetcher.direct_meter.rate
 
     def get_metrics(self) -> dict[str, float]:
         return {
