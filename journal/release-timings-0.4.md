@@ -16,3 +16,17 @@ Cells are slowdown p50 / p90 / p99. `--rate 1920` lasts 40 s, and the lower rate
 | | 240 | 1002 | 538 | 7 | 1.76 / 2.54 / 2.54 | 1.04 / 1.36 / 1.36 | 8.3 | 16 | 664 |
 | | 240 | 1004 | 735 | 9 | 1.84 / 2.44 / 2.44 | 1.12 / 1.45 / 1.45 | 6.7 | 16 | 419 |
 | | 240 | 1001 | 190 | 7 | 1.49 / 2.04 / 2.04 | 1.08 / 1.35 / 1.35 | 10.3 | 12 | 494 |
+
+## A regression that the timings found: repeated broadcasts
+
+`benchmarks.payloads --scenarios broadcast` gives 60 MB to 5,000 readers on 200 workers. Its later runs took 1.7 to
+1.9 s, against 0.8 to 1.0 s in earlier releases. A relayed transfer has the rate of its slowest upstream relay, so after
+the first run the workers estimated their links at about 30 MB/s. Placement then kept every reader on the holder, and no
+transfer was left to correct the estimate. Placement now uses a meter that samples only while a transfer from a holder is open.
+
+| Four runs on one cluster | Seconds | Copies in all four |
+|---|---|---|
+| One meter | 1.74, 1.81, 1.58, 1.68 | 200 |
+| With the direct meter | 1.75, 0.68, 0.78, 0.67 | 220 |
+
+An estimate still does not expire, so slow direct transfers discourage moves until a task has to fetch again.
