@@ -25,6 +25,9 @@ The guess was that starving the tests of CPU would expose most races. Repetition
 | CI installed the newest packages. A fresh environment already had a newer `ruff`. | `.ci/constraints.txt` |
 | `test_stored_formats.py` released its port before the cluster reserved it. | It holds the port. |
 | A blob test assumed a connection to the third replica after an upload to a majority. | It waits for the connection. |
+| A count of traced lines was 580 instead of 567. The likely cause is a garbage collection, whose callbacks the tracer counts. | No collection runs while it counts. |
+| A test killed a fork server, and then read the name of a child that had already exited. | One helper, which skips such a process |
+| The fold that must not spill wrote 50 MiB on busy cores. Slow tasks may exceed the budget by four outputs per slot, which was 80 MiB of 128, so the test asserted a speed. With loads of 0.5 s it spilled 30 MiB, and none without that allowance. | The same 800 MiB in outputs of 2 MiB instead of 10. Outputs of 4 MiB still spilled one. |
 
 ## Remaining limits
 

@@ -49,3 +49,11 @@ def submit_sum(client, count=20, **options):
     graph = {f"term-{index}": (abs, -index) for index in range(count)}
     graph["total"] = (sum, list(graph))
     return client.submit_graph(graph, "total", **options)
+
+
+def signal_executors(cluster, signal_number):
+    """Send `signal_number` to the executors of `cluster` and the processes that fork them."""
+    for process in psutil.Process(cluster.launcher.process.pid).children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):  # It has exited with its parent.
+            if process.name().startswith("python"):  # Nodes and blob servers rename themselves.
+                process.send_signal(signal_number)

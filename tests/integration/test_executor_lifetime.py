@@ -19,7 +19,7 @@ import caravel
 from caravel.cluster.users import issue_user_file
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol import limits
-from tests.support import wait_until
+from tests.support import signal_executors, wait_until
 
 TIMEOUT_S = 120
 MEMORY_LIMIT = 320 * limits.MIB
@@ -212,10 +212,7 @@ def test_task_runs_after_a_signal_to_all_executors_and_the_fork_server(signal_nu
     with caravel.LocalCluster(workers=1, slots=6, shards=1) as cluster, cluster.connect() as client:
         sleep = caravel.task(time.sleep, retries=0, timeout=2)
         client.submit([sleep.bind(0.3) for _ in range(6)]).result(TIMEOUT_S)
-        for process in psutil.Process(cluster.launcher.process.pid).children(recursive=True):
-            if process.name().startswith("python"):  # Nodes and blob servers rename themselves.
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.send_signal(signal_number)
+        signal_executors(cluster, signal_number)
         assert client.submit(sleep.bind(0)).wait(TIMEOUT_S) == "completed"
 
 

@@ -243,7 +243,8 @@ def test_literals_that_fit_in_memory_are_read_once_in_any_task_order():
 
 
 def test_fold_spills_nothing():
-    size, count = 10 * MIB, 80
+    # Slow tasks may exceed `OutputBudget` by four outputs per slot. Those must fit too.
+    size, count = 2 * MIB, 400
     total = create_array.bind(size, 0)
     for index in range(1, count):
         total = add_arrays.bind([total, create_array.bind(size, index)])

@@ -6,10 +6,10 @@ import json
 import os
 import re
 import shutil
+import signal
 import sys
 from pathlib import Path
 
-import psutil
 import pytest
 
 import caravel
@@ -22,7 +22,7 @@ from caravel.executor.isolation import build_isolated_command
 from caravel.executor.secret_exposure import EXPOSURE_VARIABLE
 from caravel.protocol.limits import MIB
 from caravel.worker.data.buffers import Buffer
-from tests.support import wait_until
+from tests.support import signal_executors, wait_until
 
 
 @pytest.fixture
@@ -132,9 +132,7 @@ def test_task_writes_to_a_cluster_directory_that_the_user_named(start_cluster, t
 
 def test_replacement_fork_server_is_isolated(start_cluster):
     with start_cluster(None) as cluster:
-        for process in psutil.Process(cluster.launcher.process.pid).children(recursive=True):
-            if process.name().startswith("python"):  # Nodes and blob servers rename themselves.
-                process.kill()
+        signal_executors(cluster, signal.SIGKILL)
         assert list_readable_paths(cluster, [cluster.cluster_file]) == []
 
 

@@ -3,6 +3,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from caravel.graph.compiler import pause_garbage_collection
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.plan import ReturnedGraph
 from caravel.store.runs.reports import build_run_result, list_blob_ids, list_tasks
@@ -112,6 +113,7 @@ def test_retry_discards_an_expansion_that_derives_from_a_mismatched_output():
 
 
 def test_cost_of_a_round_does_not_grow_with_the_run():
+    @pause_garbage_collection()  # The tracer would count `gc.callbacks` and finalizers.
     def count_events(successor_count, round_count):
         run = RunDriver([[], [0], *[[1]] * successor_count])
         run.commit_task("w1", 0)
