@@ -82,3 +82,5 @@ def test_map_refuses_invalid_calls():
         caravel.task(lambda tile: tile).map([1], scale=2)
     with pytest.raises(caravel.GraphError, match="cannot iterate over a node"):
         list_arguments.map(list_arguments.bind())
+    with pytest.raises(caravel.GraphError, match="requires a positional iterable"):
+        list_arguments.map(tile=[1, 2])

@@ -186,6 +186,11 @@ class Task(Generic[P, R_co]):
 
         The function, its globals and `shared_arguments` are copied once, at the first item.
         """
+        if not iterables:
+            raise GraphError(
+                f"{self.name}.map requires a positional iterable; each keyword argument is passed "
+                "whole to every call"
+            )
         if any(isinstance(item, Node) for item in iterables):
             raise GraphError(
                 f"{self.name}.map cannot iterate over a node, whose length is unknown until it "

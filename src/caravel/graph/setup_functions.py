@@ -29,6 +29,7 @@ from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.resource_search import find_pickling_error
+from caravel.serialization.task_state.setup_values import SetupValueMonitor, iterate_resources
 
 F = TypeVar("F", bound=Callable[[], object])
 
@@ -37,7 +38,8 @@ def setup(function: F, /) -> F:
     """Call `function` now, and once in each executor before its first task.
 
     Use it for connections and for the state of installed packages. The globals that it assigns
-    keep each executor's own values. Executors run the top level of local modules that it imports.
+    keep each executor's own values, unless the client changes them later. Executors run the top
+    level of local modules that it imports.
     """
     body = inspect.unwrap(function)
     is_deferred = inspect.iscoroutinefunction(body) or inspect.isgeneratorfunction(body)
@@ -83,7 +85,10 @@ def _call_and_record(
     capture = FunctionCapture(function, (), imports_modules=False)
     previous_globals, previous_modules = _read_globals(), set(list_local_modules())
     previous_members = _read_members(capture.collector)
+    monitors = [monitor for monitor in setups.monitors.values() if monitor.is_unchanged()]
     function()
+    for monitor in monitors:  # Executors make the same changes.
+        monitor.record_state()
     module_names += [name for name in list_local_modules() if name not in previous_modules]
     setups.module_names.update(module_names)
     assigned_names = {
@@ -100,7 +105,7 @@ def _call_and_record(
         for key, value in _read_members(capture.collector).items()
         if previous_members.get(key, ABSENT) is not value and find_pickling_error(value)
     }
-    setups.record_values(assigned_names)
+    assigned_names |= dict.fromkeys(_record_values(assigned_names), False)
     setups.code_paths.update(capture.collector.code_paths)
     setups.callback_roots[body] = _list_callback_roots(capture.collector)
     for source in filter(None, map(get_source, module_names)):
@@ -118,6 +123,19 @@ def _call_and_record(
         sorted({*module_names}),
         sorted(assigned_names.items()),
     )
+
+
+def _record_values(assigned_names: dict[GlobalName, bool]) -> list[GlobalName]:
+    """Return the names of the resources in the values, which executors keep after a change."""
+    setups.record_values(assigned_names)
+    resource_keys = []
+    for key, is_picklable in assigned_names.items():
+        value = setups.values[key]
+        resources = {} if is_picklable else dict(iterate_resources(key[1], value, set()))
+        setups.monitors[key] = SetupValueMonitor(value, list(map(id, resources.values())))
+        resource_keys += [(key[0], name) for name in resources]
+    setups.record_values(dict.fromkeys(resource_keys, False))
+    return resource_keys
 
 
 def _list_callback_roots(collector: StateCollector) -> list[Root]:

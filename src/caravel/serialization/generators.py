@@ -6,6 +6,7 @@ import gc
 import itertools
 import pickle
 import pkgutil
+import random
 import threading
 import types
 import zlib
@@ -15,6 +16,7 @@ from typing import Any
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.serialization.classes import has_base_class
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.reducers import is_process_singleton
 from caravel.serialization.shared_state import (
     call_with_checks,
@@ -87,14 +89,37 @@ def mark_shared_generators(objects: Collection[object]) -> None:
 
 
 def find_user_generators(roots: Iterable[object]) -> list[object]:
-    """Search containers and the user's instances. A library's client may draw its own jitter."""
+    """Omit a `random.Random` in a library's object: clients draw their retry jitter from one."""
+    values = _list_reachable_values(roots, _list_user_referents)
+    library_values = _list_reachable_values(filter(_is_library_instance, values), _list_members)
+    values += [item for item in library_values if not issubclass(type(item), random.Random)]
+    return list(filter(is_generator, values))
+
+
+def _list_reachable_values(
+    roots: Iterable[object], list_children: Callable[[object], Iterable[object]]
+) -> list[object]:
     values = list(itertools.islice(roots, _MAX_SEARCHED_OBJECT_COUNT))
     for value in values:
-        cls = type(value)
-        is_holder = issubclass(cls, _HOLDER_TYPES) or get_module_kind(cls.__module__) in USER_KINDS
-        if is_holder and not issubclass(cls, type) and len(values) < _MAX_SEARCHED_OBJECT_COUNT:
-            values += gc.get_referents(value)[:_MAX_SEARCHED_OBJECT_COUNT]
-    return list(filter(is_generator, values))
+        if len(values) < _MAX_SEARCHED_OBJECT_COUNT and not issubclass(type(value), type):
+            values += itertools.islice(list_children(value), _MAX_SEARCHED_OBJECT_COUNT)
+    return values
+
+
+def _list_user_referents(value: object) -> list[object]:
+    cls = type(value)
+    is_holder = issubclass(cls, _HOLDER_TYPES) or get_module_kind(cls.__module__) in USER_KINDS
+    return gc.get_referents(value) if is_holder else []
+
+
+def _is_library_instance(value: object) -> bool:
+    cls = type(value)
+    return bool(cls.__dictoffset__) and get_module_kind(cls.__module__) not in USER_KINDS
+
+
+def _list_members(value: object) -> Iterable[object]:
+    is_module = issubclass(type(value), types.ModuleType)
+    return () if is_module else _list_user_referents(value) or list(get_members(value).values())
 
 
 def add_shared_generators(generators: Iterable[object]) -> None:

@@ -3,23 +3,28 @@
 Each argument is first copied by itself, so that calls can share its snapshot.
 """
 
+import copy
 import operator
 import weakref
 from collections.abc import Sequence
 from typing import Any
 
-from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects
+from caravel.serialization.arguments.pickler import Override, SharedValue
+from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects, is_mutable
 from caravel.serialization.arguments.snapshots import (
     ArgumentSnapshot,
     LinkedArgument,
     snapshot_argument,
 )
+from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.capture import FunctionCapture
+from caravel.serialization.task_state.global_paths import resolve_global_object
 
 _Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
 """By the `id` of each mutable argument, that value, its copy and the copy's `object_groups`."""
 
 _joint_snapshots = weakref.WeakValueDictionary[tuple[ArgumentSnapshot, ...], ArgumentSnapshot]()
+_linked_snapshots = weakref.WeakValueDictionary[tuple[object, FunctionCapture], ArgumentSnapshot]()
 
 
 def link_arguments(
@@ -31,9 +36,11 @@ def link_arguments(
     """
     copies: _Copies = {}
     has_state = has_global = False
+    holders: _Copies = {}  # The arguments that hold an object of the function's state.
     for index, argument in enumerate(arguments):
         if type(argument) is ArgumentSnapshot:
-            copies[id(values[index])] = values[index], argument, argument.object_groups
+            groups = argument.object_groups
+            copies[id(values[index])] = values[index], argument, groups
             if not argument.is_repeated:
                 argument.object_groups = ()  # A node must not keep the originals alive.
             if argument.arrays or (argument.references and capture.instance_indices):
@@ -41,6 +48,8 @@ def link_arguments(
             for object_ids in capture.global_paths.id_sets:
                 if id(values[index]) in object_ids:
                     has_global = is_current
+                if groups and is_current and not groups[0].keys().isdisjoint(object_ids):
+                    holders[id(values[index])] = values[index], argument, groups
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
     joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
@@ -50,7 +59,12 @@ def link_arguments(
     if joint_values:
         snapshots = tuple(copies.pop(id(value))[1] for value in joint_values)
         copies[id(joint_values)] = joint_values, _snapshot_jointly(joint_values, snapshots), ()
-    replacements = _link_state(copies, capture) if has_state else {}
+    overrides = {}
+    for key, (_, argument, groups) in holders.items():
+        is_separate = key in copies and not (links and key in links)
+        if is_separate and (items := _reduce_global_objects(argument, groups, capture)):
+            overrides[key] = items
+    replacements = _link_state(copies, capture, overrides) if has_state or overrides else {}
     if joint_values:
         snapshot = replacements.get(id(joint_values)) or copies[id(joint_values)][1]
         for index, value in enumerate(joint_values):
@@ -99,6 +113,28 @@ def _link_globals(
     return links
 
 
+def _reduce_global_objects(
+    argument: ArgumentSnapshot, groups: Sequence[Objects], capture: FunctionCapture
+) -> list[Override]:
+    """Return overrides that load the globals' containers in `argument` as the task's own.
+
+    It links all or none, so that the objects within the argument still share what they did.
+    """
+    if len(groups) > 1 or (argument.references and argument.references.generators):
+        return []
+    overrides: list[Override] = []
+    for object_ids in capture.global_paths.id_sets:
+        for item in map(groups[0].get, groups[0].keys() & object_ids):
+            if id(item) in capture.instance_indices or is_array(item) or not is_mutable(item):
+                continue
+            path = capture.global_paths.find_path(item) if type(item) in (dict, list, set) else None
+            if path is None:
+                return []
+            item_copy = SharedValue(item) if argument.has_part(item) else copy.copy(item)
+            overrides.append((item, (resolve_global_object, (path, item_copy))))
+    return overrides
+
+
 def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> ArgumentSnapshot:
     if not all(type(item) is ArgumentSnapshot and item.is_repeated for item in snapshots):
         return snapshot_argument(values, {})
@@ -108,10 +144,12 @@ def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> Ar
     return snapshot
 
 
-def _link_state(copies: _Copies, capture: FunctionCapture) -> dict[int, Any]:
+def _link_state(
+    copies: _Copies, capture: FunctionCapture, overrides: dict[int, list[Any]]
+) -> dict[int, Any]:
     """Return new snapshots for the values that hold the function's objects, or others' memory."""
     instance_indices = capture.instance_indices
-    replacements, arrays, frames = {}, {}, {}
+    replacements, arrays, frames, aliased_keys = {}, {}, {}, set()
     for key, (value, argument, _) in copies.items():
         if type(argument) is ArgumentSnapshot:
             instances = argument.references.instances if argument.references else {}
@@ -124,11 +162,19 @@ def _link_state(copies: _Copies, capture: FunctionCapture) -> dict[int, Any]:
     if len(arrays) + bool(capture.arrays_by_owner) > 1 or (arrays and frames):
         from caravel.serialization.arguments.aliases import reduce_aliases
 
-        overrides: dict[int, list[Any]] = {}
         for key, *override in reduce_aliases(arrays, frames, capture):
             overrides.setdefault(key, []).append(override)
-        for key, items in overrides.items():
-            replacements[key] = snapshot_argument(copies[key][0], instance_indices, items)
+            aliased_keys.add(key)
+    for key, items in overrides.items():
+        value, argument, _ = copies[key]
+        if key in aliased_keys:
+            replacements[key] = snapshot_argument(value, instance_indices, items)
+            continue
+        if (snapshot := _linked_snapshots.get((argument, capture))) is None:
+            snapshot = snapshot_argument(value, instance_indices, items)
+            snapshot.is_repeated = argument.is_repeated
+        # The entry keeps `argument` alive, so that a later bind finds its value unchanged.
+        replacements[key] = _linked_snapshots[argument, capture] = snapshot
     return replacements
 
 

@@ -47,6 +47,8 @@ class _Stub:
     def __new__(cls, *arguments: Any, **keywords: Any) -> Any:
         if cls.__name__ in ("resolve_class", "resolve_global_class"):
             return type(re.split("[:.]", arguments[0].partition("-")[0])[-1], (_Stub,), {})
+        if cls.__name__ == "resolve_global_object":
+            return arguments[1]
         stub = super().__new__(cls)
         stub.arguments = arguments
         return stub

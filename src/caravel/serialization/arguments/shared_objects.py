@@ -30,13 +30,13 @@ def find_shared_objects(groups: Sequence[Objects]) -> Iterator[tuple[int, int, i
     holder_indices: dict[int, int] = {}
     for index in (*indices, last_index):
         for object_id in holder_indices.keys() & groups[index].keys():
-            if _is_mutable(groups[index][object_id]):
+            if is_mutable(groups[index][object_id]):
                 yield object_id, holder_indices[object_id], index
         if index != last_index:
             holder_indices |= dict.fromkeys(groups[index], index)
 
 
-def _is_mutable(value: object) -> bool:
+def is_mutable(value: object) -> bool:
     """A function of any type that is pickled by its name loads as one object anyway."""
     cls: type = type(value)
     return _is_mutable_type(cls) and not (callable(value) and get_global_name(value))

@@ -91,6 +91,10 @@ class ArgumentSnapshot:
         self.paths = paths if self.is_repeated else None
         return paths
 
+    def has_part(self, value: object) -> bool:
+        snapshot = _snapshots_by_id.get(id(value))
+        return snapshot is not None and any(part is snapshot for part in self.parts or ())
+
     def verify_content(self) -> None:
         """Raise an error unless `data` is the value that each bind received."""
         if self.error is not None:

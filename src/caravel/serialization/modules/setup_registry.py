@@ -4,7 +4,7 @@ import contextlib
 import sys
 import types
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, Protocol
 
 from caravel.serialization.modules.code_paths import CodePaths, GlobalPath
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
@@ -17,6 +17,12 @@ def get_members(value: Any) -> Mapping[Any, object]:
     with contextlib.suppress(AttributeError, TypeError):
         return object.__getattribute__(value, "__dict__")  # type: ignore[no-any-return]
     return {}
+
+
+class ValueMonitor(Protocol):
+    def record_state(self) -> None: ...
+
+    def is_unchanged(self) -> bool: ...
 
 
 class SetupRegistry:
@@ -32,6 +38,7 @@ class SetupRegistry:
         self.module_names: set[str] = set()  # The local modules whose top level executors run.
         self.called_names: set[GlobalName] = set()  # Of the functions, if an executor's import did.
         self.values: dict[GlobalName, object] = {}
+        self.monitors: dict[GlobalName, ValueMonitor] = {}  # Of `values`, in the client only.
         # By `id`, the values that cannot be pickled. Each entry keeps that `id` in use.
         self._unpicklable_values: dict[int, tuple[GlobalName, object]] = {}
 
@@ -51,10 +58,12 @@ class SetupRegistry:
 
     def get_key(self, value: object, binding: GlobalName | None = None) -> GlobalName | None:
         """Return the global in which each executor has its own equivalent of `value`, if any."""
-        if binding in self.values and self.values[binding] is value:
-            return binding
-        entry = self._unpicklable_values.get(id(value))
-        return entry and entry[0]
+        if not (binding in self.values and self.values[binding] is value):
+            if (entry := self._unpicklable_values.get(id(value))) is None:
+                return None
+            binding = entry[0]
+        monitor = self.monitors.get(binding)
+        return binding if monitor is None or monitor.is_unchanged() else None
 
     def list_value_ids(self) -> list[int]:
         return list(map(id, self.values.values()))

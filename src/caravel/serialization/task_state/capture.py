@@ -235,7 +235,7 @@ class FunctionCapture:
             [
                 *search.replacements,
                 *(id(copy.collection) for copy in self._copies),
-                *setups.list_value_ids(),
+                *(id(setups.values[key]) for key in collector.setup_keys),
             ],
         )
         snapshot.add_length(sys.modules)
@@ -243,6 +243,8 @@ class FunctionCapture:
             snapshot.add_cache(function)
         for get_fingerprint in dict.fromkeys(collector.fingerprints):
             snapshot.add_fingerprint(get_fingerprint)
+        for monitor in filter(None, map(setups.monitors.get, collector.setup_keys)):
+            snapshot.add_fingerprint(monitor.is_unchanged)
         for value in search.resources:
             snapshot.add_fingerprint(functools.partial(describe_resource, value))
         for copy in self._copies:

@@ -54,6 +54,11 @@ def _iterate_items(value: object) -> Iterator[tuple[Any, object]]:
     return enumerate(items if type(items) in (list, tuple) else ())
 
 
+def resolve_global_object(path: ObjectPath, copy: object) -> object:
+    """Stored pickles call this by name. `copy` is for readers other than the task."""
+    return copy if (value := resolve_path(path)) is ABSENT else value
+
+
 def resolve_path(path: ObjectPath) -> object:
     """Return the object of the running task's function, or outside a task `ABSENT`."""
     if active.state is None:

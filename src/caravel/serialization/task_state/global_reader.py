@@ -90,6 +90,7 @@ class GlobalReader(ReferenceCollector):
         self.values: list[object] = []  # With `lookups` and `namespaces`, all that was read.
         self.global_values: dict[tuple[str, str], object] = {}  # By module and name.
         self.placeholders: dict[tuple[str, str], int] = {}  # Pickled instead of those values.
+        self.setup_keys: dict[tuple[str, str], None] = {}  # Of the values that executors create.
         self.namespaces: list[dict[str, Any]] = []
         self.fingerprints: list[Callable[[], object]] = []  # They read all other state.
         self.output_roots: dict[Root, None] = {}  # The code that the function may return.
@@ -298,6 +299,7 @@ class GlobalReader(ReferenceCollector):
 
     def _refer_to_setup_value(self, key: tuple[str, str]) -> Call:
         self._add_root(key[0])
+        self.setup_keys[key] = None
         return Call(resolve_setup_value, *key)
 
     def _add_value(self, owner_name: str | None, name: str, value: object) -> None:
