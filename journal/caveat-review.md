@@ -44,3 +44,81 @@ remaining errors read a file of the client inside a task. The fifth relies on th
 `transport/noise.py` agrees with sections 5 and 9 of the Noise specification, by reading. In a throwaway test on socket pairs,
 bodies at the message boundaries survived random fragmentation. A flipped bit in each of 97 bytes, a repeated frame, a reflected
 handshake, a zero public key, and another key or prologue delivered no forged byte.
+
+## Second review
+
+For 0.4.0, every page but performance.md was read again. Caveats that suggest a silent difference from the direct call became
+model-written programs. The fixed ones are now in `tests/programs/`, and the others in `experiments/caveat-review/remaining_programs.txt`.
+
+### Fixed
+
+| Program | Got, expected | Choice | Rejected, and not built |
+|---|---|---|---|
+| `SETTINGS["scale"] = 10`, after a setup function assigned `SETTINGS` | 3, 30 | The client monitors each setup value. A changed one is sent like any global, but the connections among its members stay the executor's. | A refusal: a direct call that fills a memo would trigger it. Sending all picklable values: that uploads each model, and a process ID must stay the executor's. |
+| 16 tasks draw from a setup function's `LatinHypercube` | 6 distinct values, 16 | The search for generators enters libraries' objects, so the draw is refused. | Counting `random.Random` there too: clients draw their retry jitter from one. |
+| A task appends to `options["bands"]`, which is its global `BANDS` | 0, 1 | The argument is pickled again, with the container's path in the globals. | A refusal after a write: it cannot tell the shared part of the function's state from the rest. |
+| `add.map(a=[1, 2], b=[3, 4])` | `[]` | `GraphError` | |
+
+A read can change a library's object, as when pandas fills a cache. So a setup value counts as changed only if its pickle differs too.
+
+CPU time per `bind` in µs, on a heavily loaded machine. The first row has no changed code, and shows the noise.
+
+| Call | Before | After, two measurements |
+|---|---|---|
+| A scalar | 18 | 11, 19 |
+| A new dict | 33 | 32, 22 |
+| A new dict that holds a global's list | 21 | 83, 120 |
+| An unchanged model of 2,000 objects that holds one | 724 | 895 (once) |
+| A function that reads a setup value of 32 MB | 12 | 25, 18 |
+
+Wrong guess: that a cache of the second pickles would suffice for the model. It took 85 ms per `bind`, because no node held the first
+pickle any more, so the model never counted as unchanged. The cache's key now keeps that pickle alive.
+
+### Reproduced, and still without an error
+
+| Program | Got, expected | Why it stays |
+|---|---|---|
+| The client inserts into a setup function's SQLite database in memory | 0 rows, 1 | Each use changes a connection, so only a rule for each type could tell a read from a write. Comparing its settings would refuse a boto3 session once it has found SSO credentials. |
+| A task writes to a list that is both its argument and in its closure | 0, 1 | The object has no path from a global. One pickle for the function and its arguments would keep it, but copies the function's state for each task. |
+| A task writes to an array, and reads a `bytearray`, an Arrow array or a dataframe argument on that memory | The old value | A loaded `bytearray` owns its memory, and cannot be read-only. The other two could be refused at the write, like two views. That was not built. |
+| A Numba global changes after the client's first call, and before the first `bind` | 30, 3 | Numba has no public record of the compiled value. The task's result is that of the uncompiled function. |
+| Eight tasks increment a file under a global `threading.Lock` | 3, 8 | No copy of a lock excludes another process. A refusal would also hit each lock that guards a cache. |
+
+The same reason as for the closure holds for a library's object, and for containers in two arguments or in a large collection: an
+argument's objects are linked all or none.
+
+These were read, and not run:
+
+- `httpx.Client` loses its own certificates. Python cannot read a private key back from an `SSLContext`.
+- The passwords of a rebuilt connection are stored with the run, since the worker needs them.
+- An installed file that is edited by hand keeps its recorded digest. Hashing every file at each submission would detect it.
+- Unlisted package state, files under `reuse`, repeated side effects and the shared worker account are as in the first review.
+
+### Claims about fairness
+
+`experiments/caveat-review/measure_fairness.py`: Ada submits 128 tasks of 0.25 s to 8 slots. Bob starts equal work 0.5 s later.
+Seconds, in three repetitions on a loaded machine:
+
+| Bob submits | Ada's run | Bob's work |
+|---|---|---|
+| Nothing | 4.4, 4.3, 4.2 | |
+| One run | 5.7, 6.1, 6.0 | 7.8, 7.9, 7.8 |
+| One run with `priority=100` | 5.8, 5.5, 5.7 | 7.9, 7.9, 7.9 |
+| 16 small runs at once | 5.1, 5.5, 6.5 | 7.9, 8.0, 8.0 |
+| The same, three at a time | **8.5, 8.4, 8.5** | **5.0, 4.8, 5.2** |
+| 80 small runs, three at a time | 10.4, 10.1, 10.3 | 24.5, 24.7, 24.7 |
+
+The docs said that splitting work gains at most one second of the pool. **That was wrong:** Bob gained 3 s, because only submitted
+runs count. It would take a record of each user's recent usage to prevent that. The docs now state the behavior. The claims that
+`priority` gives no advantage, and that no run starves, hold here.
+
+### Claims about cost
+
+| Claim | Measurement | Change |
+|---|---|---|
+| An executor takes 10 or 15 ms, and a spawner saves 3 | [9.8 to 10.4 and 14.4 to 14.7; 6.6 to 7.0 and 11.2 to 11.7](executor-start.md) | It holds. The page gives only the ratio. |
+| A changed global costs 2 to 4 ms, or 0.1 for a number | [2.0 to 2.3, and 0.13 to 0.20](short-task-cost.md) | About 2 and 0.2 |
+| That is slower than in 0.3.0 | Equal in two of three alternating pairs | Removed from the changelog |
+| A loss costs about 0.3 or 2.3 s beyond recomputation | [Medians; the maxima are 1.1 and 3.8 s](immediate-restores.md) | Called medians |
+| Tasks stay put when leaders or CPUs are overloaded | [Fewer move, but overload still added a quarter](placement-under-overload.md) | Reworded |
+| One run saves at most half again as fast as one link | None found | Removed |

@@ -43,7 +43,7 @@ Cython function, and their joint pickle made the check for shared generators ref
 
 ## Remaining differences
 
-- A global's list or dict inside another argument, and one that only a closure holds, is a separate copy.
+- A list or dict that only a closure holds is a separate copy. [A later review](caveat-review.md#second-review) linked those of globals.
 - So is an Arrow array or a `bytearray` that shares memory with a NumPy array.
 - A dataframe argument is copied apart from a global array that it wraps. In an output, so are two frames over one array.
 - `str(node)` is not found after the text was cut or hashed.
