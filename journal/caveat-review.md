@@ -55,6 +55,7 @@ model-written programs. The fixed ones are now in `tests/programs/`, and the oth
 | Program | Got, expected | Choice | Rejected, and not built |
 |---|---|---|---|
 | `SETTINGS["scale"] = 10`, after a setup function assigned `SETTINGS` | 3, 30 | The client monitors each setup value. A changed one is sent like any global, but the connections among its members stay the executor's. | A refusal: a direct call that fills a memo would trigger it. Sending all picklable values: that uploads each model, and a process ID must stay the executor's. |
+| The client inserts into a setup function's SQLite database in memory | 0 rows, 1 | Its count of changed rows is monitored. A changed database is refused, like any other in memory. | |
 | 16 tasks draw from a setup function's `LatinHypercube` | 6 distinct values, 16 | The search for generators enters libraries' objects, so the draw is refused. | Counting `random.Random` there too: clients draw their retry jitter from one. |
 | A task appends to `options["bands"]`, which is its global `BANDS` | 0, 1 | The argument is pickled again, with the container's path in the globals. | A refusal after a write: it cannot tell the shared part of the function's state from the rest. |
 | `add.map(a=[1, 2], b=[3, 4])` | `[]` | `GraphError` | |
@@ -78,7 +79,6 @@ pickle any more, so the model never counted as unchanged. The cache's key now ke
 
 | Program | Got, expected | Why it stays |
 |---|---|---|
-| The client inserts into a setup function's SQLite database in memory | 0 rows, 1 | Each use changes a connection, so only a rule for each type could tell a read from a write. Comparing its settings would refuse a boto3 session once it has found SSO credentials. |
 | A task writes to a list that is both its argument and in its closure | 0, 1 | The object has no path from a global. One pickle for the function and its arguments would keep it, but copies the function's state for each task. |
 | A task writes to an array, and reads a `bytearray`, an Arrow array or a dataframe argument on that memory | The old value | A loaded `bytearray` owns its memory, and cannot be read-only. The other two could be refused at the write, like two views. That was not built. |
 | A Numba global changes after the client's first call, and before the first `bind` | 30, 3 | Numba has no public record of the compiled value. The task's result is that of the uncompiled function. |
@@ -89,6 +89,8 @@ argument's objects are linked all or none.
 
 These were read, and not run:
 
+- The client's change to any other connection of a setup function is not sent. Each use changes such an object, so only a rule for
+  each type can tell a read from a write. Comparing settings would refuse a boto3 session once it has found SSO credentials.
 - `httpx.Client` loses its own certificates. Python cannot read a private key back from an `SSLContext`.
 - The passwords of a rebuilt connection are stored with the run, since the worker needs them.
 - An installed file that is edited by hand keeps its recorded digest. Hashing every file at each submission would detect it.

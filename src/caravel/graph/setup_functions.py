@@ -132,8 +132,10 @@ def _record_values(assigned_names: dict[GlobalName, bool]) -> list[GlobalName]:
     for key, is_picklable in assigned_names.items():
         value = setups.values[key]
         resources = {} if is_picklable else dict(iterate_resources(key[1], value, set()))
-        setups.monitors[key] = SetupValueMonitor(value, list(map(id, resources.values())))
-        resource_keys += [(key[0], name) for name in resources]
+        setups.monitors[key] = SetupValueMonitor(value, list(resources.values()))
+        for name, resource in resources.items():
+            setups.monitors[key[0], name] = SetupValueMonitor(resource, [resource])
+            resource_keys.append((key[0], name))
     setups.record_values(dict.fromkeys(resource_keys, False))
     return resource_keys
 

@@ -30,6 +30,8 @@ class ResourceType(NamedTuple):
     is_lazy: bool = False
     has_transactions: bool = False
     is_copied: Callable[[Any], bool] = lambda _: False  # Whether to pickle this object instead.
+    # Returns a function that counts the writes to data which only this process has, if it has any.
+    create_write_counter: Callable[[Any], Callable[[], int] | None] = lambda _: None
 
 
 def defer_import(name: str) -> Callable[..., Any]:

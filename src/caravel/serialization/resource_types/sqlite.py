@@ -5,6 +5,7 @@ import ctypes
 import functools
 import importlib
 import pathlib
+from collections.abc import Callable
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
@@ -114,6 +115,23 @@ def _create_connection(
     return connection
 
 
+def _create_write_counter(connection: Any) -> Callable[[], int] | None:
+    ignore_closed_connection = contextlib.suppress(connection.ProgrammingError)
+    write_count = 0
+
+    def count_writes() -> int:
+        nonlocal write_count
+        with ignore_closed_connection:
+            write_count = connection.total_changes
+        return write_count
+
+    with ignore_closed_connection:
+        (_, _, path), *_ = _execute_query(connection, "PRAGMA database_list")
+        if not path:
+            return count_writes
+    return None
+
+
 def _read_cursor(cursor: Any) -> Settings:
     settings = {name: getattr(cursor, name) for name in ("connection", "row_factory", "arraysize")}
     return settings | {"has_query": cursor.description is not None}
@@ -143,6 +161,11 @@ def _define_guarded_cursor() -> type:
 
 
 RESOURCE_TYPES = {
-    "sqlite3.Connection": ResourceType(_read_connection, _create_connection, has_transactions=True),
+    "sqlite3.Connection": ResourceType(
+        _read_connection,
+        _create_connection,
+        has_transactions=True,
+        create_write_counter=_create_write_counter,
+    ),
     "sqlite3.Cursor": ResourceType(_read_cursor, _create_cursor),
 }

@@ -1,10 +1,11 @@
 """Detects the client's changes inside a value that a setup function has assigned."""
 
 import types
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.modules.setup_registry import get_members
+from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.references import is_plain_class
 from caravel.serialization.task_state.resource_search import find_pickling_error
@@ -30,18 +31,27 @@ def iterate_resources(
         yield name, value
 
 
+def _create_write_counter(resource: object) -> Callable[[], int] | None:
+    cls: type = type(resource)
+    type_name = find_type_name(cls)
+    return RESOURCE_TYPES[type_name].create_write_counter(resource) if type_name else None
+
+
 class SetupValueMonitor:
-    def __init__(self, value: object, resource_ids: list[int]) -> None:
-        """The objects with `resource_ids` are not compared, since each use changes a connection."""
+    def __init__(self, value: object, resources: list[object]) -> None:
+        """Each use changes a connection, so only the write counts of `resources` are compared."""
         self._value = value
-        self._resource_ids = resource_ids
-        self._pickle_monitor = None if resource_ids else PickleMonitor(value)
+        self._resource_ids = list(map(id, resources))
+        self._write_counters = list(filter(None, map(_create_write_counter, resources)))
+        self._pickle_monitor = None if resources else PickleMonitor(value)
         self.record_state()
 
     def record_state(self) -> None:
         """Take the present state for the one that the setup functions give each executor."""
         self._fingerprint = self._compute_fingerprint()
         self._snapshot = StateSnapshot([self._value], skipped_ids=self._resource_ids)
+        for count_writes in self._write_counters:
+            self._snapshot.add_fingerprint(count_writes)
         self._is_unchanged = True
 
     def is_unchanged(self) -> bool:
