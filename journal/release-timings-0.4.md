@@ -30,3 +30,5 @@ transfer was left to correct the estimate. Placement now uses a meter that sampl
 | With the direct meter | 1.75, 0.68, 0.78, 0.67 | 220 |
 
 An estimate still does not expire, so slow direct transfers discourage moves until a task has to fetch again.
+
+Early single runs, ms, first / later, `8ebe7ea` against 0.3.0: cluster start 795, 609; bind 20,000: 394 / 345, 307 / 261; `--help` 411, 322.
