@@ -1,5 +1,6 @@
 """The entry point of the `caravel` command."""
 
+import gc
 import importlib.metadata
 import io
 import sys
@@ -64,6 +65,7 @@ def main() -> None:
     _configure_stdout()
     try:
         _register_commands(next(iter(sys.argv[1:]), None))
+        gc.freeze()  # Otherwise the collections at exit traverse every imported module.
         app(prog_name="caravel")
     except UnicodeEncodeError as error:  # Arguments and paths are bytes, and messages are UTF-8.
         text = error.object[max(error.start - 80, 0) : error.end + 80]
