@@ -129,9 +129,18 @@ class ShardHints:
         profile_indices: dict[object, int] = {}
         has_faults = bool(run.record.fault_counts or run.record.declines)
         can_spread = len(handles) <= MAX_SPREAD_TASKS_PER_WORKER * len(session.group.sessions)
+        # Otherwise the profile of a task without an output follows from its template and inputs.
+        has_task_hints = has_faults or can_spread or bool(hints.joins.collectors)
+        previous_call, profile_index = None, 0
         for handle in handles:
             index = handle.task_index
-            template_index, input_indices = run.get_template_index(index), run.get_inputs(index)
+            handle.join_index = hints.join_indices[index]
+            call = run.get_template_index(index), run.get_inputs(index)
+            if call == previous_call and outputs[index] is None:
+                handle.profile_index = profile_index
+                continue
+            previous_call = None if has_task_hints or outputs[index] else call
+            template_index, input_indices = call
             if len(profiles) >= limits.MAX_OFFERED_PROFILE_COUNT:
                 input_indices = ()
             excluded_ids = run.list_excluded_workers(index) if has_faults else ()
@@ -141,9 +150,8 @@ class ShardHints:
                 can_spread and len(run.graph.get_successors(index)) >= MIN_FAN_OUT_READER_COUNT
             )
             key = template_index, excluded_ids, collector, is_connected, is_fan_out, *input_indices
-            handle.join_index = hints.join_indices[index]
-            handle.profile_index = profile_indices.setdefault(key, len(profiles))
-            if handle.profile_index == len(profiles):
+            profile_index = handle.profile_index = profile_indices.setdefault(key, len(profiles))
+            if profile_index == len(profiles):
                 template, estimate = run.templates[template_index], hints.estimates[template_index]
                 profile = TaskProfile(
                     estimate.duration_s,
