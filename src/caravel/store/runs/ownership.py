@@ -104,9 +104,10 @@ class TaskOwnership:
         return TaskHandle(task_index, self._epochs[task_index])
 
     def list_handles(self, owner: WorkerId | None) -> list[TaskHandle]:
-        if not (task_indices := self._tasks_by_owner.get(owner)):
-            return []
-        return [TaskHandle(index, self._epochs[index]) for index in sorted(task_indices)]
+        return self.build_handles(sorted(self._tasks_by_owner.get(owner, ())))
+
+    def build_handles(self, task_indices: list[int]) -> list[TaskHandle]:
+        return list(map(TaskHandle, task_indices, map(self._epochs.__getitem__, task_indices)))
 
     def count_tasks(self, worker_id: WorkerId) -> int:
         return len(self._tasks_by_owner.get(worker_id, ()))

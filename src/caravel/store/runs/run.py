@@ -152,12 +152,12 @@ class ActiveRun:
         """Describe the first `spec_count` tasks in full, as far as one frame allows."""
         input_count = 0
         for task_index in task_indices:
-            if len(result.specs) < spec_count and input_count < limits.MAX_RESULT_INPUT_COUNT:
-                spec = self.build_spec(task_index)
-                input_count += len(spec.inputs)
-                result.specs.append(spec)
-            else:
-                result.handles.append(self.ownership.get_handle(task_index))
+            if len(result.specs) >= spec_count or input_count >= limits.MAX_RESULT_INPUT_COUNT:
+                result.handles = self.ownership.build_handles(task_indices[len(result.specs) :])
+                return
+            spec = self.build_spec(task_index)
+            input_count += len(spec.inputs)
+            result.specs.append(spec)
 
     def commit_first_output(self, command: CommitTask) -> CommandResult:
         """Fix the output of an assigned task, and give its ready successors to the sender."""
