@@ -23,7 +23,9 @@ def describe_stage(tasks, origin):
 def main():
     worker_count, name, scale = int(sys.argv[1]), sys.argv[2], float(sys.argv[3])
     with (
-        caravel.LocalCluster(workers=worker_count, slots=8, shards=1, memory_limit=2**29) as cluster,
+        caravel.LocalCluster(
+            workers=worker_count, slots=8, shards=1, memory_limit=2**29
+        ) as cluster,
         cluster.connect() as client,
     ):
         for arrival in list(SCENARIOS[name](8 * worker_count, 12, scale, 1))[:3]:

@@ -59,3 +59,20 @@ def test_result_has_every_edit_and_one_value_of_each_task(client, seed):
         lineage = merge_lineages(lineage for lineage, _ in run.result(timeout=60))
         assert all(lineage[key][0] == versions[key] for key in lineage.keys() & range(STEP_COUNT))
     assert reused_count
+
+
+def test_retry_after_a_mismatch_runs_a_reused_task_that_returned_a_graph(client):
+    def build_nodes(version):
+        noise, value = compute_step.bind(0, 0, True, []), return_steps.bind(1, 0, False, [])
+        return [
+            compute_step.bind(2, 0, False, [value]),
+            compute_step.bind(3, 0, False, [value, noise]),
+            compute_step.bind(4, version, False, [noise]),
+        ]
+
+    first_run = client.submit(build_nodes(0))
+    first_run.result(timeout=60)
+    edited_run = client.submit(build_nodes(1), reuse=first_run)
+    assert edited_run.wait(timeout=60) == "failed"
+    lineage = merge_lineages(lineage for lineage, _ in edited_run.retry().result(timeout=60))
+    assert [lineage[index][0] for index in range(5)] == [0, 0, 0, 0, 1]

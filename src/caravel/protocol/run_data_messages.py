@@ -15,11 +15,6 @@ class ImportedOutput(Record):
     producer_id: WorkerId = ""
     duration_s: float = 0.0
 
-    @property
-    def is_readable(self) -> bool:
-        """False for the lost value of a returned graph, which no one task can restore."""
-        return self.reference.size > 0
-
 
 ReuseTable = dict[bytes, list[ImportedOutput]]
 """By `compute_signature`, the outputs of the tasks with that signature, in task order."""

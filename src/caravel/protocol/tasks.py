@@ -46,6 +46,11 @@ class OutputReference(Record):
     def is_durable(self) -> bool:
         return self.is_stored or self.inline_data is not None
 
+    @property
+    def is_readable(self) -> bool:
+        """False for the lost value of a returned graph, which no one task can restore."""
+        return self.size > 0
+
 
 def summarize_inputs(outputs: Iterable[OutputReference]) -> list[InputSummary]:
     """Describe where the bytes of one task's inputs are, in a bounded number of entries."""

@@ -67,7 +67,7 @@ def select_reused_outputs(
 def _can_provide_value(graph: TaskGraph, task_index: int, output: ImportedOutput) -> bool:
     """A restore would not count toward `max_concurrency`."""
     may_restore = graph.get_template(task_index).concurrency_limit is None
-    return output.is_readable and (may_restore or output.reference.is_durable)
+    return output.reference.is_readable and (may_restore or output.reference.is_durable)
 
 
 def _discard_descendants(

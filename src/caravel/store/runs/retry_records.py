@@ -21,10 +21,10 @@ def checkpoint_mismatched_function(record: RunRecord) -> RunRecord:
     plan = replace(record.plan, templates=templates)
     record = replace(record, plan=plan, outputs=record.outputs.copy())
     record.checkpointed_names = [*record.checkpointed_names, name]
-    _discard_restored_checkpoints(record)
+    _discard_unrestorable_inputs(record)
     if any(record.outputs[item.parent_index] is None for item in record.expansions):
         _discard_expansions(record)
-        _discard_restored_checkpoints(record)
+        _discard_unrestorable_inputs(record)
     return record
 
 
@@ -40,7 +40,8 @@ def _discard_expansions(record: RunRecord) -> None:
     record.expansions = []
 
 
-def _discard_restored_checkpoints(record: RunRecord) -> None:
+def _discard_unrestorable_inputs(record: RunRecord) -> None:
+    """Discard each checkpoint and each returned graph's value that the retry would restore."""
     graph, outputs = TaskGraph(record.plan, record.expansions), record.outputs
     pending_indices = [index for index, output in enumerate(outputs) if output is None]
     executed_indices = set(pending_indices)  # The retry computes or restores these.
@@ -48,7 +49,7 @@ def _discard_restored_checkpoints(record: RunRecord) -> None:
         for index in graph.get_inputs(pending_indices.pop()):
             if (output := outputs[index]) is None or output.is_durable:
                 continue
-            if graph.get_template(index).is_checkpoint:
+            if graph.get_template(index).is_checkpoint or not output.is_readable:
                 pending_indices += _discard_output(record, graph, index)
             elif index not in executed_indices:
                 executed_indices.add(index)

@@ -64,7 +64,7 @@ def _export_output(
     if reference.is_stored:
         output.read_token = issue_token(reference.get_blob_id(output.run_id))
     elif result_index != task_index and not reference.is_durable:
-        output.reference.size = 0  # See `ImportedOutput.is_readable`.
+        output.reference.size = 0  # See `OutputReference.is_readable`.
     if commit := record.commits[result_index]:
         output.producer_id, output.duration_s = commit.worker_id, commit.duration_s
     return output
