@@ -4,7 +4,8 @@
 
 Run it in the root of any checkout since 0.2.1. It samples the CPUs of its affinity mask, between
 the first arrival and the last result. `other` is mainly clients and kernel threads.
-SYMBOL_COUNT=n also lists each kind's busiest symbols.
+SYMBOL_COUNT=n also lists each kind's busiest symbols. MEMORY_LIMIT_MIB gives a few workers the
+`memory_limit` that each of many would have.
 """
 
 import os
@@ -16,7 +17,8 @@ from collections import Counter, defaultdict
 
 SAMPLE_PERIOD_MS = 7
 BENCHMARK_CODE = """
-import sys, time
+import functools, os, sys, time
+import caravel
 from benchmarks import mix
 
 class TimedCpuMeter(mix.CpuMeter):
@@ -28,6 +30,8 @@ class TimedCpuMeter(mix.CpuMeter):
         print("window:", time.monotonic())
         return super().stop(*arguments)
 
+if size := int(os.environ.get("MEMORY_LIMIT_MIB", 0)) << 20:
+    caravel.LocalCluster = functools.partial(caravel.LocalCluster, memory_limit=size)
 sys.argv[0] = "mix"
 mix.CpuMeter = TimedCpuMeter
 mix.main()
