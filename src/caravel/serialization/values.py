@@ -9,6 +9,7 @@
    can use without a copy.
 """
 
+import functools
 import io
 import pickle
 import re
@@ -61,7 +62,17 @@ def serialize_value(
         return [_BYTES_FORMAT + value] if is_small else [_BYTES_FORMAT, value]
     if value_type in NUMBER_TYPES or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
         return [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
+    is_array = value_type.__name__ == "ndarray" and value_type.__module__ == "numpy"
+    if is_array and references is None and (parts := _import_array_pickler()(value)):
+        return _build_segments(*parts)
     return _pickle_object(ValuePickler, value, references)
+
+
+@functools.cache
+def _import_array_pickler() -> Any:
+    from caravel.serialization.plain_arrays import pickle_plain_array  # It imports NumPy.
+
+    return pickle_plain_array
 
 
 def _pickle_object(
@@ -85,7 +96,10 @@ def _pickle_object(
 
 def _pickle_value(pickler: CanonicalPickler, value: Any) -> list[bytes | memoryview]:
     pickler.dump(value)
-    chunks, buffers = pickler.chunks, pickler.buffers
+    return _build_segments(pickler.chunks, pickler.buffers)
+
+
+def _build_segments(chunks: list[bytes], buffers: list[memoryview]) -> list[bytes | memoryview]:
     if not buffers:
         return [_PICKLE_FORMAT + chunks[0], *chunks[1:]]
     pickle_size = sum(map(len, chunks))

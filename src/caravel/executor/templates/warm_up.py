@@ -54,7 +54,7 @@ def warm_up_spawner() -> None:
 def run_sample_tasks(repetition_count: int) -> None:
     values: list[object] = [0, bytes(8 * KIB), {"key": (1.0, b"", "text")}]
     if numpy := sys.modules.get("numpy"):
-        values += [numpy.zeros(8), numpy.zeros(1024), numpy.float64(0)]
+        values += [numpy.zeros(8), numpy.zeros(1024), [numpy.zeros(1024)], numpy.float64(0)]
     tasks = [_build_sample_task(value) for value in values]
     for _ in range(repetition_count):
         _execute_tasks(tasks)
