@@ -32,7 +32,8 @@ TRIM_INTERVAL_S = 3.0
 _RELEASED_SIZE_PER_S = 256 * MIB
 _MIN_TRIM_SIZE = 512 * KIB
 # Total size by object size: one entry for malloc, and one for each size class of pymalloc.
-_FILLER_SIZES = {KIB: 2048 * KIB} | dict.fromkeys(range(8, 480, 16), 96 * KIB)
+# Larger totals only extend the heap, and with it the page tables of each fork.
+_FILLER_SIZES = {KIB: 512 * KIB} | dict.fromkeys(range(8, 480, 16), 16 * KIB)
 
 _libc = ctypes.CDLL(None)
 _mallopt = _libc.mallopt
