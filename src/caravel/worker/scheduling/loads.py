@@ -115,7 +115,9 @@ class LoadReporter:
         state = self._state
         if not self._has_move_timer and state.queue.task_count > state.free_slot_count:
             self._has_move_timer = True
-            self._host.call_later(MOVE_CHECK_INTERVAL_S, self._request_moves)
+            # A move costs several start delays, so more checks would only load a starved machine.
+            delay_s = max(MOVE_CHECK_INTERVAL_S, state.start_delay_s)
+            self._host.call_later(delay_s, self._request_moves)
 
     def _request_moves(self) -> None:
         self._has_move_timer = False
