@@ -7,7 +7,6 @@ import socket
 from unittest.mock import Mock
 
 import pytest
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from caravel.protocol.limits import KIB, MIB
 from caravel.transport import listener, noise
@@ -32,8 +31,8 @@ EXPECTED_MESSAGES = [
 
 
 def test_messages_equal_those_of_an_independent_implementation(monkeypatch):
-    keys = [X25519PrivateKey.from_private_bytes(bytes([value]) * 32) for value in (1, 2)]
-    monkeypatch.setattr(noise, "X25519PrivateKey", Mock(generate=Mock(side_effect=keys)))
+    keys = [bytes([value]) * 32 for value in (1, 2)]
+    monkeypatch.setattr(noise, "token_bytes", Mock(side_effect=keys))
     initiator, responder = [
         noise.HandshakeState(bytes(range(32)), b"prologue", flag) for flag in (True, False)
     ]
