@@ -145,6 +145,14 @@ async def test_wide_join_keeps_the_pool_bounded(tmp_path):
         assert reader.plane.get_metrics()["worker_data_connections"] <= 5
 
 
+@run_in_event_loop
+async def test_small_worker_connects_once_to_each_of_many_holders(tmp_path):
+    async with start_nodes(tmp_path, 71, memory_limit=64 * MIB) as (reader, *holders):
+        for index, holder in enumerate(2 * holders):
+            await reader.fetch_and_verify([await holder.add_output(index, KIB)])
+        assert reader.counters.opened_connections == len(holders)
+
+
 @with_small_and_bulk_size
 @run_in_event_loop
 async def test_dead_restarted_or_absent_holder_is_missing(tmp_path, size):

@@ -4,7 +4,8 @@ from caravel.protocol.limits import KIB, MIB
 
 MAX_BULK_BODY_SIZE = 1 * MIB
 # A worker keeps one idle connection per this much of its memory limit, and per 4 open files.
-MEMORY_PER_IDLE_CONNECTION = 2 * MIB
+# Its two ends take 16 kB, and opening it again over 1 ms of CPU time. See journal/density.md.
+MEMORY_PER_IDLE_CONNECTION = 256 * KIB
 MIN_IDLE_CONNECTION_COUNT = 64
 MAX_IDLE_CONNECTION_COUNT = 4096
 # A worker refuses a replayed handshake of this many most recent peers.
