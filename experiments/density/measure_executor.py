@@ -1,17 +1,14 @@
 """Count the CPU time and page faults of an executor's life in the mix: fork, three tasks, exit.
 
-Each task has another function, reads an array and returns one. Run it in the repository's root.
+Each task has another function, reads an array and returns one.
+Run it in the repository's root, with PYTHONPATH=.:experiments/executor-start.
 """
 
 import asyncio
-import sys
 
 import msgspec
 import numpy as np
 import uvloop
-
-sys.path[:0] = [".", "experiments/executor-start"]
-
 from measure import Listener, read_counters
 
 import caravel

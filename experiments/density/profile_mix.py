@@ -112,7 +112,11 @@ def main():
             categories[kinds[pid]][get_category(stack)] += 1
             symbols[kinds[pid]][stack[0]] += 1
     print(*re.findall(REPORTED_FIGURES, output, re.MULTILINE), sep="\n")
-    print(*re.findall(r'"(?:executors_\w+|delegations|fetches|opened_\w+|\w+_seconds)": 0\.\d+', output))
+    print(
+        *re.findall(
+            r'"(?:executors_\w+|delegations|fetches|opened_\w+|\w+_seconds)": 0\.\d+', output
+        )
+    )
     for kind, counts in sorted(categories.items()):
         print(f"{kind}:", format_costs(counts, task_count))
         if symbol_count := int(os.environ.get("SYMBOL_COUNT", 0)):
