@@ -293,14 +293,16 @@ SCENARIOS = {
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument("scenarios", nargs="*", help=f"default: {' '.join(SCENARIOS)}")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--link-mbit", type=int, help="cap each process's link; one scenario only")
     parser.add_argument("--scale", type=float, default=1, help="of the object sizes")
     options = parser.parse_args()
+    if unknown_names := set(options.scenarios) - SCENARIOS.keys():
+        parser.error(f"unknown scenarios {sorted(unknown_names)}; see --help")
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    for name in options.scenarios:
+    for name in options.scenarios or SCENARIOS:
         result = SCENARIOS[name](options)
         print(json.dumps({"scenario": name, "tls": options.tls, **result}), flush=True)
 
