@@ -5,7 +5,7 @@ import contextlib
 import functools
 import itertools
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any, TypeVar, overload
 
 from caravel.graph.compiler import list_output_nodes
@@ -15,11 +15,12 @@ from caravel.graph.nodes import Node
 from caravel.graph.returned_graphs import bind_result
 from caravel.graph.run_outputs import get_output
 from caravel.graph.traversal import OrderedGraph, serialize_to_bytes
-from caravel.protocol.errors import GraphError
+from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.generators import call_task_function
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.capture import FunctionCapture
@@ -68,6 +69,7 @@ class _SequentialGraph(OrderedGraph):
         self.next_index = 0
         self.outputs: dict[int, bytes] = {}
         self._functions = FunctionTable(self, self._references)
+        _require_bound_setup_values(self._functions.data)
         self._literals = [memoryview(blob).toreadonly() for blob in self.literal_blobs]
         output_indices = [self.task_indices[node] for node in output_nodes]
         self._seeds = task_seeder.draw_seeds()
@@ -110,6 +112,20 @@ class _SequentialGraph(OrderedGraph):
                 self.outputs[task_index] = serialize_to_bytes(value, self._references, subject)
                 return None
             return _SequentialGraph([bind_result(value)])
+
+
+def _require_bound_setup_values(captures: Collection[FunctionCapture]) -> None:
+    """A bind before a setup value's first change took no copy, so only executors have its state."""
+    for key, monitor in setups.monitors.items():
+        if (
+            any(key in item.collector.setup_keys for item in captures)
+            and any(key in item.collector.global_values for item in captures)
+            and not monitor.is_unchanged()
+        ):
+            raise SerializationError(
+                f"{key[1]} changed between binds, and run_sequential no longer has the value that "
+                "its setup function assigned; assign a copy of it before the first bind"
+            )
 
 
 def _create_function(data: bytes, capture: FunctionCapture) -> PrivateFunction:
