@@ -17,14 +17,14 @@ from tests.support import wait_until_async
 
 @pytest.fixture
 def run_scenario(fork_server, tmp_path):
-    async def run_in_harness(scenario):
-        async with open_harness(fork_server, tmp_path, 1, 8 * MIB) as harness:
+    async def run_in_harness(scenario, memory_limit=8 * MIB):
+        async with open_harness(fork_server, tmp_path, 1, memory_limit) as harness:
             await scenario(harness)
             harness.runner.release_run(harness.run_id)
             await wait_until_async(lambda: harness.runner.get_memory_size() == 0)
             assert harness.events.empty()
 
-    return lambda scenario: uvloop.run(asyncio.wait_for(run_in_harness(scenario), 60))
+    return lambda *arguments: uvloop.run(asyncio.wait_for(run_in_harness(*arguments), 60))
 
 
 def test_fork_server_socket_is_private(fork_server):
@@ -141,20 +141,30 @@ def test_pause_of_the_worker_does_not_count_toward_a_timeout(run_scenario, tmp_p
     run_scenario(check_pause)
 
 
-@pytest.mark.parametrize(("size", "request_count"), [(1000, 0), (150_000, 0), (900_000, 1)])
+@pytest.mark.parametrize(
+    ("size", "estimated_size", "duration_s", "request_count"),
+    [
+        (1000, 200_000, 1.0, 0),
+        (150_000, 200_000, 1.0, 0),
+        (900_000, 200_000, 1.0, 1),
+        (5 * MIB, 5 * MIB + 100, 0.003, 0),
+        (6 * MIB, 5 * MIB, 0.003, 1),
+        (5 * MIB, 5 * MIB + 100, 1.0, 1),
+    ],
+)
 def test_output_within_its_estimate_needs_no_request_and_no_extra_memory(
-    run_scenario, mocker, size, request_count
+    run_scenario, mocker, size, estimated_size, duration_s, request_count
 ):
     async def check_output(harness):
         allocate_output = mocker.spy(harness.runner, "allocate_output")
         spec = harness.build_spec(lambda: b"x" * size)
-        spec.estimate = TaskEstimate(output_size=200_000)
+        spec.estimate = TaskEstimate(duration_s=duration_s, output_size=estimated_size)
         reference = await harness.produce_output(spec)
         assert allocate_output.call_count == request_count
         assert size <= harness.runner.get_memory_size() < size + 8192
         reader = harness.build_spec(lambda data: data == b"x" * size or 1 / 0, [reference])
         await harness.produce_output(reader)
         harness.runner.release_run(harness.run_id)
-        harness.runner.data_plane.store.memory.try_allocate(8 * MIB).release()
+        harness.runner.data_plane.store.memory.try_allocate(16 * MIB).release()
 
-    run_scenario(check_output)
+    run_scenario(check_output, 16 * MIB)

@@ -46,8 +46,10 @@ from caravel.worker.scheduling.runner import RunnerListener
 HAND_OVER_URGENCY_KEY = 8.0
 # Outputs vary around their mean size. The unused part is never touched, so it needs no pages.
 _PREALLOCATION_FACTOR = 2
-# Beside the copy of a larger output, the round trip of `AllocateOutput` is negligible.
-_MAX_PREALLOCATED_SIZE = 8 * MIB
+# A larger extent has no such margin, so that it fits where an equal output has been freed.
+_MAX_PADDED_EXTENT_SIZE = 8 * MIB
+# A longer task would hold a larger extent only to save a negligible `AllocateOutput` round trip.
+_MAX_LARGE_PREALLOCATION_DURATION_S = 0.02
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 
@@ -138,13 +140,12 @@ class TaskRunner:
             self._pool.submit_execution(execution)
 
     def _preallocate_output(self, execution: PinnedExecution) -> None:
-        memory = self._store.memory
-        size = int(execution.spec.estimate.output_size * _PREALLOCATION_FACTOR)
-        if (
-            size <= _MAX_PREALLOCATED_SIZE
-            and memory.has_unused_memory(size)
-            and (buffer := memory.try_allocate(size))
-        ):
+        memory, estimate = self._store.memory, execution.spec.estimate
+        if (size := int(estimate.output_size * _PREALLOCATION_FACTOR)) > _MAX_PADDED_EXTENT_SIZE:
+            if estimate.duration_s > _MAX_LARGE_PREALLOCATION_DURATION_S:
+                return
+            size = round(estimate.output_size)
+        if memory.has_unused_memory(size) and (buffer := memory.try_allocate(size)):
             execution.output_buffer, execution.destination = buffer, get_file_range(buffer)
 
     def execute_batch(self, specs: Iterator[TaskSpec]) -> int:
