@@ -66,6 +66,7 @@ def start_with_the_members_of_the_cluster_file():
         return Voter(reply.sender_id, reply.sender_nonce, reply.trust)
 
     patch.object(RaftCore, "assess_voter", accept_voter).start()
+    patch.object(RaftCore, "raise_min_membership_version", lambda core, version: None).start()
     return patch.object(RaftLog, "__init__", forget_membership)
 
 

@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from caravel.raft.core import RaftCore
+from caravel.raft.election import RETIREMENT_NOTICE_INTERVAL_S
 from caravel.raft.membership import create_founding_membership, select_receipt_issuers
 from caravel.raft.messages import NO_NONCE, Reply, SnapshotRequest, Trust
 from caravel.raft.storage import RaftStorage, initialize_wal
@@ -17,6 +18,8 @@ class Replica:
         self.shard, self.index, self.clock = shard, index, shard.clock
         self.replica_index, self.address = replica_index, str(index)
         self.configured_membership = create_founding_membership(configured_addresses)
+        # No machine ever receives a newer cluster file than its first.
+        self.configured_min_version = shard.membership.version
         self.crash_point = CrashPoint()
         self.disk = FakeDisk(self.crash_point)
         self.marker = FakeMarker(self.crash_point)
@@ -60,12 +63,17 @@ class Replica:
             self.clock.now,
             limits=self.shard.flow_limits,
         )
+        self.core.raise_min_membership_version(self.configured_min_version)
+        if len(self.shard.membership.retired_addresses) < 2:
+            # No ended membership can have a quorum, and the delay would hide races of lost votes.
+            self.core.damaged_vote_time = self.clock.now
         self.is_leader = self._is_saving = self._is_checking_blobs = False
         self._batch_in_flight = self._timer_deadline = None
         self._reads = []
         self._requesters = {}  # By member ID.
         self._apply_membership()
         self.process.call_later(0.1, self._audit_blobs)
+        self._send_retirement_notices()
         self.process.run_step(self.core.handle_peer_connected, self.clock.now)
 
     def _run_until_crash(self, operation, *arguments):
@@ -107,6 +115,16 @@ class Replica:
 
     def receive_disconnect(self, member_id):
         self.process.run_step(lambda: self.core.handle_peer_disconnected(member_id, self.clock.now))
+
+    def receive_retirement_notice(self, version):
+        self.process.run_step(lambda: self.core.raise_min_membership_version(version))
+
+    def _send_retirement_notices(self):
+        membership = self.core.log.get_committed_membership()
+        for index in map(int, membership.retired_addresses):
+            deliver = self.shard.machines[index].receive_retirement_notice
+            self.shard.network.send(self.index, index, deliver, membership.version)
+        self.process.call_later(RETIREMENT_NOTICE_INTERVAL_S, self._send_retirement_notices)
 
     def _handle_message(self, sender, recipient_id, message, snapshot_data):
         if not isinstance(message, Reply):

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 import uvloop
 
-from caravel.protocol.client_messages import Redirect
+from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.store import leader_link, standby
 from caravel.store.leader_link import LeaderLink
 from caravel.transport.connection import open_connection
@@ -45,7 +45,12 @@ async def connect_link():
         await replica.listener.start("127.0.0.1:0")
     addresses = [replica.listener.address for replica in replicas]
     link = LeaderLink(
-        addresses, credentials, "echo", str | Redirect, lambda: link.send("hello"), replies.append
+        addresses,
+        credentials,
+        "echo",
+        str | Redirect | MembershipVersion,
+        lambda: link.send("hello"),
+        replies.append,
     )
     link.start()
     try:
@@ -87,6 +92,25 @@ def test_promotion_by_a_deposed_leader_does_not_close_the_answering_connection()
             await wait_until_async(lambda: len(replies) == 2)
             assert replies == ["old:hello", "old:ping"]
             assert len(leader.connections) == 1
+
+    uvloop.run(run_scenario())
+
+
+def test_leader_with_an_older_membership_than_an_earlier_leader_is_refused():
+    async def run_scenario():
+        async with connect_link() as (_, leader, retired_leader, replies):
+
+            def answer_as_retired_leader(connection):
+                retired_leader.connections.append(connection)
+                connection.send(MembershipVersion(4))
+                connection.send("saved")
+
+            retired_leader.listener.add_channel("echo", str, answer_as_retired_leader)
+            leader.connections[0].send(MembershipVersion(5))
+            leader.connections[0].send(Redirect(retired_leader.listener.address))
+            await wait_until_async(lambda: len(replies) >= 2)
+            assert retired_leader.connections
+            assert replies == ["old:hello", "old:hello"]
 
     uvloop.run(run_scenario())
 

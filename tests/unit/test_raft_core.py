@@ -60,7 +60,7 @@ def win_election(core):
     campaign_id = advance_time(core, 0.01)[0].campaign_id
     for reply_type, fields in [(PreVoteReply, (campaign_id, True, 0)), (VoteReply, (True,))]:
         replies = [
-            reply_type(core.state.term, index, NONCES[index], NONCES[0], Trust.VERIFIED, *fields)
+            reply_type(core.state.term, index, NONCES[index], NONCES[0], Trust.VERIFIED, 0, *fields)
             for index in range(1, core.log.membership.count_replicas())
         ]
         deliver_messages(core, *replies)
@@ -71,7 +71,7 @@ def create_acknowledgement(leader, index, nonce=None):
     sequence = leader.replication.request_heartbeats()
     deliver_messages(leader)
     trust = Trust.UNVERIFIED if nonce else Trust.VERIFIED
-    header = leader.state.term, index, nonce or NONCES[index], NONCES[0], trust
+    header = leader.state.term, index, nonce or NONCES[index], NONCES[0], trust, 0
     return AppendReply(*header, sequence, True, leader.log.last_index)
 
 
@@ -219,7 +219,7 @@ def test_election_timeout_grows_with_the_number_of_recent_terms(term_count, now,
 
 def acknowledge_as_complete(leader, member_id, index):
     replication, log = leader.replication, leader.log
-    header = leader.state.term, member_id, NONCES[member_id], NONCES[0], Trust.VERIFIED
+    header = leader.state.term, member_id, NONCES[member_id], NONCES[0], Trust.VERIFIED, 0
     sequence = replication.request_heartbeats()
     deliver_messages(leader)
     deliver_messages(leader, AppendReply(*header, sequence, True, index, log.membership.version))
@@ -262,7 +262,7 @@ def test_candidate_campaigns_again_at_once_if_a_member_that_was_declared_lost_an
     core.handle_peer_connected(now=0)
     campaign_id = advance_time(core, 0.01)[0].campaign_id
     replies = [
-        PreVoteReply(1, index, NONCES[index], NONCES[0], Trust.UNVERIFIED, campaign_id, True, 0)
+        PreVoteReply(1, index, NONCES[index], NONCES[0], Trust.UNVERIFIED, 0, campaign_id, True, 0)
         for index in (1, 2)
     ]
     assert list(map(type, deliver_messages(core, replies[0]))) == [VoteRequest]

@@ -3,6 +3,7 @@ import pytest
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.membership import Member, MemberChange, Membership, Role
 from caravel.raft.membership import (
+    MAX_RETIRED_ADDRESS_COUNT,
     apply_change,
     is_retired,
     plan_voter_change,
@@ -27,8 +28,28 @@ def test_successor_becomes_a_voter_before_its_predecessor_is_removed():
     for expected in (REPLACING | {8: Role.VOTER}, REPLACED):
         assert plan_voter_change(membership, [0, 8]) is None
         membership = plan_voter_change(membership, [1, 8])
-        assert membership == build_membership(expected)
+        assert membership.members == build_membership(expected).members
+    assert membership.retired_addresses == ("host:0",)
     assert plan_voter_change(membership, [1, 2, 8]) is None
+
+
+def replace_first_replica(addresses):
+    membership = build_membership(VOTERS)
+    for generation, address in enumerate(addresses, 1):
+        membership = apply_change(membership, MemberChange(8 * generation, address))
+        while changed := plan_voter_change(membership, [1, 2, 8 * generation]):
+            membership = changed
+    return membership
+
+
+def test_reused_address_is_not_retired():
+    assert replace_first_replica(["host:0"]).retired_addresses == ()
+    assert replace_first_replica(["new:1", "host:0"] * 2).retired_addresses == ("new:1",)
+
+
+def test_only_the_newest_retired_addresses_are_kept():
+    addresses = [f"new:{port}" for port in range(MAX_RETIRED_ADDRESS_COUNT + 1)]
+    assert replace_first_replica(addresses).retired_addresses == tuple(addresses[:-1])
 
 
 @pytest.mark.parametrize("is_lost", [False, True])

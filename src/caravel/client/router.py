@@ -49,7 +49,7 @@ class ShardRouter:
     """Sends requests to shard leaders. An idle router sends nothing."""
 
     def __init__(self, config: ClusterConfig, cluster_file: Path | None = None) -> None:
-        self._cluster_id, self._cluster_file = config.cluster_id, cluster_file
+        self._config, self._cluster_file = config, cluster_file
         self.client_id = os.urandom(16)
         self.credentials = config.credentials
         self.shards = [list(addresses) for addresses in config.shards]
@@ -164,7 +164,8 @@ class ShardRouter:
         self._adopt_shard_map(status.shard_index if status.is_leader else None, status.shards)
 
     def _create_connection(self, shard_index: int) -> ShardConnection:
-        connection = ShardConnection(self.shards[shard_index], self.credentials)
+        min_version = self._config.get_min_membership_version(shard_index)
+        connection = ShardConnection(self.shards[shard_index], self.credentials, min_version)
         connection.on_shard_map = functools.partial(self._adopt_shard_map, shard_index)
         connection.on_missing_leader = functools.partial(self._reload_addresses, shard_index)
         return connection
@@ -175,9 +176,12 @@ class ShardRouter:
             return
         with contextlib.suppress(CaravelError):
             config = load_cluster_config(self._cluster_file)
-            if config.cluster_id == self._cluster_id and shard_index < len(config.shards):
+            if config.cluster_id == self._config.cluster_id and shard_index < len(config.shards):
                 addresses = self.shards[shard_index] + config.shards[shard_index]
-                self._connections[shard_index].addresses = list(dict.fromkeys(addresses))
+                connection = self._connections[shard_index]
+                connection.addresses = list(dict.fromkeys(addresses))
+                min_version = config.get_min_membership_version(shard_index)
+                connection.raise_min_membership_version(min_version)
 
     def _adopt_shard_map(self, leader_shard_index: int | None, shards: list[list[str]]) -> None:
         """Take new shards from any replica, and addresses from a leader, preferably their own."""

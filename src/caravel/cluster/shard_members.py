@@ -146,5 +146,6 @@ def _publish_membership(
     cluster_file: Path, config: ClusterConfig, shard_index: int, membership: Membership
 ) -> None:
     config.shards[shard_index] = membership.list_addresses()
+    config.raise_min_membership_version(shard_index, membership.version)
     save_cluster_config(config, cluster_file)
     correct_shard_map(config)

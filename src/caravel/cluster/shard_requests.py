@@ -17,7 +17,8 @@ def call_shard(
     """Send one request to the leader of `shard_index` and return its reply."""
 
     async def send_request() -> Any:
-        connection = ShardConnection(config.shards[shard_index], config.credentials)
+        min_version = config.get_min_membership_version(shard_index)
+        connection = ShardConnection(config.shards[shard_index], config.credentials, min_version)
         try:
             return await connection.call(body, result_type, _REQUEST_TIMEOUT_S)
         finally:

@@ -32,7 +32,9 @@ def issue_user_file(
     user = UserInfo(name, role, credentials.principal.credential_id, is_revoked=False)
     # Recorded first, so that no credential exists that cannot be listed and revoked.
     call_shard(config, 0, PutUser(user))
-    save_cluster_config(ClusterConfig(config.cluster_id, config.shards, credentials), output_file)
+    user_config = ClusterConfig(config.cluster_id, config.shards, credentials)
+    user_config.min_membership_versions = config.min_membership_versions
+    save_cluster_config(user_config, output_file)
     return user
 
 

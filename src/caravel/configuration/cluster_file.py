@@ -39,6 +39,17 @@ class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
     object_storage: ObjectStorageConfig | None = None
     # A shard's log has its addresses. `shards` overrides them once each time that this is raised.
     address_version: Annotated[int, msgspec.Meta(ge=0)] = 0
+    # By shard index: a committed version. This file's readers refuse a leader with an older one.
+    min_membership_versions: list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]] = []
+
+    def get_min_membership_version(self, shard_index: int) -> int:
+        versions = self.min_membership_versions
+        return versions[shard_index] if shard_index < len(versions) else 0
+
+    def raise_min_membership_version(self, shard_index: int, version: int) -> None:
+        versions = list(map(self.get_min_membership_version, range(len(self.shards))))
+        versions[shard_index] = max(versions[shard_index], version)
+        self.min_membership_versions = versions
 
     def validate_replica(self, shard_index: int, replica_index: int) -> None:
         if not 0 <= shard_index < len(self.shards):

@@ -461,10 +461,16 @@ class Redirect(Message):
     leader_address: str | None
 
 
+class MembershipVersion(Message):
+    """A leader sends this before any other answer on a connection, and after each change."""
+
+    version: int
+
+
 class ShardMap(Message):
     """A leader sends this before its first reply on a connection, and after each change."""
 
     shards: list[list[str]]
 
 
-StoreToClient = Reply | ErrorReply | Redirect | ShardMap
+StoreToClient = Reply | ErrorReply | Redirect | MembershipVersion | ShardMap

@@ -36,6 +36,7 @@ class Membership(FrozenRecord, frozen=True):
     members: tuple[Member, ...]
     version: int = 0  # 0 for the founding members, until the first leader logs them.
     address_version: int = 0  # Of the last cluster file that overrode the addresses.
+    retired_addresses: tuple[str, ...] = ()  # Of the most recently removed voters, oldest first.
 
     def find_member(self, member_id: int) -> Member | None:
         return next((member for member in self.members if member.member_id == member_id), None)

@@ -1,6 +1,6 @@
 """Messages between a worker and a shard leader."""
 
-from caravel.protocol.client_messages import Redirect
+from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
@@ -290,4 +290,5 @@ StoreToWorker = (
     | HandOver
     | WideJoinOpened
     | Redirect
+    | MembershipVersion
 )

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from caravel.protocol.membership import Member, MemberChange, Membership, Role, get_replica_index
 from caravel.raft.election import (
+    DAMAGED_VOTE_DELAY_S,
     ELECTION_TIMEOUT_S,
     STALL_THRESHOLD_S,
     TICK_INTERVAL_S,
@@ -85,6 +86,7 @@ class RaftCore:
         replica_count = self.log.membership.count_replicas()
         rank = (replica_index - preferred_leader_index) % replica_count
         self._timer = ElectionTimer(rank, random, now)
+        self.damaged_vote_time = now + DAMAGED_VOTE_DELAY_S
         self._now = self._tick_time = self._leader_contact_time = now
         # As a follower: the newest accepted request, and how far the log matches its sender's.
         self._accepted_request: AppendRequest | SnapshotRequest | None = None
@@ -141,6 +143,21 @@ class RaftCore:
         member = self.log.membership.find_member(self.member_id)
         return member is not None and member.address == self.address
 
+    @property
+    def is_fenced(self) -> bool:
+        """Whether the log lacks a committed membership, so that this replica must not lead."""
+        return (
+            self.log.membership.version < self.state.min_membership_version
+            and self.state.trust is not Trust.FORCED
+        )
+
+    def raise_min_membership_version(self, version: int) -> None:
+        """Record that the shard has committed `version` (journal/retired-members.md)."""
+        if version > self.state.min_membership_version:
+            self.state = replace(self.state, min_membership_version=version)
+            if version > self.log.membership.version:
+                self._become_follower()
+
     def list_peers(self) -> list[Member]:
         """Return the members to which this replica sends requests."""
         members = self.log.list_recipients() if self.is_member else []
@@ -148,7 +165,7 @@ class RaftCore:
 
     def is_peer_retired(self, member_id: int, address: str, address_version: int) -> bool:
         """Whether to refuse the requests of the process with `member_id` at `address`."""
-        committed = self.log.get_membership(self.log.commit_index)
+        committed = self.log.get_committed_membership()
         if address_version > committed.address_version and (
             member := committed.find_member(member_id)
         ):
@@ -189,7 +206,7 @@ class RaftCore:
         # uncommitted changes of earlier leaders.
         if (
             log.commit_index < replication.first_index
-            or log.get_membership(log.commit_index).version != log.membership.version
+            or log.get_committed_membership().version != log.membership.version
         ):
             return
         replication.add_committed_learners()
@@ -324,11 +341,11 @@ class RaftCore:
 
     def handle_message(self, message: Message, now: float) -> None:
         self._now = now
-        if (
-            isinstance(message, (Reply, VoteRequest))
-            and message.recipient_nonce != self.state.nonce
-        ):
-            return
+        if isinstance(message, (Reply, VoteRequest)):
+            if message.recipient_nonce != self.state.nonce:
+                return
+            if isinstance(message, Reply):
+                self.raise_min_membership_version(message.min_membership_version)
         is_withdrawn = self.declarations.handle_contact(message.sender_id)
         if is_withdrawn and self._campaign is not None and not self._campaign.is_pre_vote:
             self._timer.expedite(now)  # The vote now needs the sender, which it has not asked.
@@ -354,8 +371,9 @@ class RaftCore:
     def _get_header(self) -> tuple[int, int, int]:
         return self.state.term, self.member_id, self.state.nonce
 
-    def _get_reply_header(self, request: Message) -> tuple[int, int, int, int, Trust]:
-        return *self._get_header(), request.sender_nonce, self.state.trust
+    def _get_reply_header(self, request: Message) -> tuple[int, int, int, int, Trust, int]:
+        state = self.state
+        return *self._get_header(), request.sender_nonce, state.trust, state.min_membership_version
 
     def _enter_term(self, term: int, voted_for: int | None) -> None:
         self.state = replace(self.state, term=term, voted_for=voted_for)
@@ -420,7 +438,14 @@ class RaftCore:
 
     def _is_eligible(self, request: PreVoteRequest | VoteRequest) -> bool:
         position = request.last_term, request.last_index
-        return request.term == self.state.term and position >= self.log.get_last_position()
+        return (
+            request.term == self.state.term
+            and position >= self.log.get_last_position()
+            and not self._is_vote_delayed()
+        )
+
+    def _is_vote_delayed(self) -> bool:
+        return self.state.trust is Trust.DAMAGED and self._now < self.damaged_vote_time
 
     def _handle_pre_vote_request(self, request: PreVoteRequest) -> None:
         has_live_leader = self.replication is not None or (
@@ -486,6 +511,8 @@ class RaftCore:
         # An empty disk may belong to a successor, which would log its address under a founder's ID.
         if self.state.trust is Trust.DAMAGED and self.log.last_index == 0:
             return
+        if self.is_fenced or self._is_vote_delayed():
+            return
         votes = [(voter, 1) for voter in (self.voter, *campaign.grants.values())]
         if not Quorum(self.declarations.build_membership()).compute_value(
             votes, self.log.latest_nonces
@@ -509,10 +536,12 @@ class RaftCore:
         self._campaign = None
         self._timer.failed_election_count = 0
         self.leader_id = self.member_id
+        # A forced replica may lack committed versions. It logs its members under a current one.
+        version = max(self.log.membership.version, self.state.min_membership_version)
         self.replication = Replication(
             self.state.term,
             self.voter,
-            self.declarations.build_membership(),
+            replace(self.declarations.build_membership(), version=version),
             self.log,
             self._limits,
         )

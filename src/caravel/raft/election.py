@@ -14,6 +14,9 @@ MAX_BACKOFF_FACTOR = 8
 # Leaders that are deposed in quick succession are probably slow, and each election adds load.
 RECENT_TERM_AGE_S = 20.0
 MAX_RECENT_TERM_COUNT = 5
+RETIREMENT_NOTICE_INTERVAL_S = 1.0
+# A damaged replica could complete a quorum of retired machines, so it first waits for a notice.
+DAMAGED_VOTE_DELAY_S = 2 * RETIREMENT_NOTICE_INTERVAL_S
 
 
 @dataclass(slots=True)

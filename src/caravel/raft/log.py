@@ -113,12 +113,15 @@ class RaftLog:
         founding = self._founding_membership
         return override_addresses(self.get_logged_membership(index) or founding, founding)
 
+    def get_committed_membership(self) -> Membership:
+        return self.get_membership(self.commit_index)
+
     def list_recipients(self) -> list[Member]:
         """Return the members that receive requests.
 
         A replica adopts the ID under which it is contacted, so a learner's must be committed.
         """
-        committed = self.get_membership(self.commit_index)
+        committed = self.get_committed_membership()
         return [
             member
             for member in self.membership.members

@@ -16,6 +16,9 @@ from caravel.protocol.membership import (
 )
 from caravel.raft.quorum import get_majority, get_tolerated_loss_count
 
+# Each retired address costs every replica one connection attempt per notice interval.
+MAX_RETIRED_ADDRESS_COUNT = 2 * MAX_REPLICA_COUNT
+
 
 def create_founding_membership(addresses: Iterable[str], address_version: int = 0) -> Membership:
     members = tuple(Member(index, address, Role.VOTER) for index, address in enumerate(addresses))
@@ -33,7 +36,7 @@ def override_addresses(membership: Membership, configured: Membership) -> Member
         replace(member, address=addresses.get(member, member.address))
         for member in membership.members
     )
-    return Membership(members, membership.version, configured.address_version)
+    return replace(membership, members=members, address_version=configured.address_version)
 
 
 def is_retired(membership: Membership, member_id: int, address: str) -> bool:
@@ -122,9 +125,7 @@ def plan_voter_change(membership: Membership, complete_ids: Collection[int]) -> 
         if member != voters[member.replica_index]:
             if not has_complete_majority(voters.values()):
                 return None
-            return replace(
-                membership, members=tuple(kept for kept in membership.members if kept != member)
-            )
+            return _remove_voter(membership, member)
     for index, member in enumerate(membership.members):
         if (
             member.role is Role.LEARNER
@@ -136,6 +137,16 @@ def plan_voter_change(membership: Membership, complete_ids: Collection[int]) -> 
             members[index] = replace(member, role=Role.VOTER)
             return replace(membership, members=tuple(members))
     return None
+
+
+def _remove_voter(membership: Membership, voter: Member) -> Membership:
+    members = tuple(member for member in membership.members if member != voter)
+    used_addresses = {member.address for member in members}
+    addresses = [item for item in membership.retired_addresses if item != voter.address]
+    retired = tuple(item for item in (*addresses, voter.address) if item not in used_addresses)
+    return replace(
+        membership, members=members, retired_addresses=retired[-MAX_RETIRED_ADDRESS_COUNT:]
+    )
 
 
 def select_receipt_issuers(

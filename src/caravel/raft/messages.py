@@ -31,6 +31,7 @@ class HardState(Struct, frozen=True, array_like=True, gc=False):
     nonce: int
     trust: Trust
     member_id: int | None = None  # None for the founding member of the replica's index.
+    min_membership_version: int = 0  # A committed version, which this replica's log may lack.
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -74,6 +75,7 @@ class Envelope(Struct, frozen=True, array_like=True, tag=True, gc=False):
 class Reply(Envelope, frozen=True):
     recipient_nonce: int
     trust: Trust
+    min_membership_version: int  # The reply counts in no quorum of an older membership.
 
 
 class PreVoteRequest(Envelope, frozen=True):

@@ -41,7 +41,7 @@ MAX_HEARTBEAT_INTERVAL_S = 0.1
 class RaftNode:
     """One replica of the shard `identity`, at `addresses[replica_index]`.
 
-    `addresses` and `address_version` are those of the cluster file. The log's addresses take
+    `addresses` and both versions are those of the cluster file. The log's addresses take
     precedence, unless `address_version` is higher than the log's.
     """
 
@@ -55,9 +55,11 @@ class RaftNode:
         listener: Listener,
         state_machine: StateMachine,
         address_version: int = 0,
+        min_membership_version: int = 0,
     ) -> None:
         self.address = addresses[replica_index]
         self._configured_membership = create_founding_membership(addresses, address_version)
+        self._configured_min_version = min_membership_version
         self._identity = identity
         self._path = directory
         self._replica_index = replica_index
@@ -96,6 +98,7 @@ class RaftNode:
             # Spreads the leaders of different shards over the machines.
             preferred_leader_index=zlib.crc32(self._identity.encode()),
         )
+        self._core.raise_min_membership_version(self._configured_min_version)
         self._snapshots: SnapshotManager = SnapshotManager(
             store, self._core, self._state_machine, self._network, self._tasks, self._handle_message
         )
@@ -246,6 +249,13 @@ class RaftNode:
         if core.leader_id is not None:
             return None
         if refusal is None and core.is_member:
+            if core.is_fenced and core.log.last_index:
+                return (
+                    f"membership_version={self.latest_membership.version} is older than "
+                    f"min_membership_version={core.state.min_membership_version}; if this machine "
+                    "was replaced, stop it; otherwise start the replicas that have the newer log; "
+                    "if they are lost, the last resort is `caravel shard force-verify`"
+                )
             voters = [core.voter, *self._network.get_reachable_voters()]
             return Quorum(core.declarations.build_membership()).describe_absence(voters)
         addresses = self.latest_membership.list_addresses()

@@ -15,7 +15,16 @@ from caravel.raft.busy_notices import BusyNotifier, LoopTick
 from caravel.raft.core import RaftCore
 from caravel.raft.messages import CampaignRequest, KeepAliveRequest, Message, Reply
 from caravel.raft.quorum import Voter
-from caravel.raft.wire import CHANNEL, BusyNotice, Hello, Purpose, Retired, WireMessage
+from caravel.raft.retirement_notices import send_retirement_notices
+from caravel.raft.wire import (
+    CHANNEL,
+    BusyNotice,
+    Hello,
+    Purpose,
+    Retired,
+    RetirementNotice,
+    WireMessage,
+)
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
 
@@ -74,6 +83,7 @@ class PeerNetwork:
         self._core, self._tasks, self._is_running = core, tasks, True
         self.update_peers()
         self._notifier.start()
+        tasks.start(send_retirement_notices(self._identity, self._credentials, core.log))
 
     def close(self) -> None:
         self._notifier.close()
@@ -189,6 +199,7 @@ class PeerNetwork:
             if reply != self.refusal:
                 logger.warning("a peer has this replica index at address=%s", reply.address)
             self.refusal = reply
+            self._core.raise_min_membership_version(reply.membership_version)
             return
         peer.unanswered_since, peer.last_reply = None, reply
         self._callbacks.on_message(reply)
@@ -196,12 +207,17 @@ class PeerNetwork:
     def accept_connection(self, connection: Connection) -> None:
         connection.on_message = partial(self._handle_first_message, connection)
 
-    def _handle_first_message(self, connection: Connection, hello: WireMessage) -> None:
-        if not (
-            self._is_running and isinstance(hello, Hello) and self._admit_peer(connection, hello)
-        ):
-            connection.close()
-        elif hello.purpose == "keep_alive":
+    def _handle_first_message(self, connection: Connection, message: WireMessage) -> None:
+        if self._is_running:
+            if isinstance(message, Hello) and self._admit_peer(connection, message):
+                self._serve_peer(connection, message)
+                return
+            if isinstance(message, RetirementNotice) and message.identity == self._identity:
+                self._core.raise_min_membership_version(message.membership_version)
+        connection.close()
+
+    def _serve_peer(self, connection: Connection, hello: Hello) -> None:
+        if hello.purpose == "keep_alive":
             connection.on_message = self._callbacks.on_message
         elif hello.purpose == "busy_notices":
             connection.on_message = partial(self._handle_busy_notice, hello.sender_id)
@@ -230,8 +246,8 @@ class PeerNetwork:
             )
             return False
         if core.is_peer_retired(hello.sender_id, hello.sender_address, hello.address_version):
-            addresses = core.log.membership.list_addresses()
-            connection.send(Retired(addresses[get_replica_index(hello.sender_id)]))
+            address = core.log.membership.list_addresses()[get_replica_index(hello.sender_id)]
+            connection.send(Retired(address, core.log.get_committed_membership().version))
             return False
         is_accepted = core.accept_recipient_id(hello.recipient_id)
         if core.member_id != member_id:

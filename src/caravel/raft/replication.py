@@ -100,7 +100,8 @@ class Replication:
         self._append_nonce_if_absent(leader)
 
     def append_membership(self, membership: Membership) -> None:
-        membership = replace(membership, version=self._log.membership.version + 1)
+        version = max(membership.version, self._log.membership.version + 1)
+        membership = replace(membership, version=version)
         self._log.append(Entry(self._term, membership=membership))
         self._quorum = Quorum(membership)
         self._update_followers()

@@ -13,8 +13,8 @@ from xxhash import xxh3_64
 
 from caravel.protocol.errors import IncompatibleVersionError
 
-# Version 2 only adds fields, but a release that ignored them would count removed members.
-FORMAT_VERSION = 2
+# Versions 2 and 3 only add fields, but a release that ignored them would count removed members.
+FORMAT_VERSION = 3
 PREALLOCATION_SIZE = 256 * 1024
 
 _MAGIC = b"CWAL"

@@ -26,6 +26,14 @@ class Retired(Struct, array_like=True, tag=True):
     """Refuses a `Hello`. The committed membership has the sender's replica index at `address`."""
 
     address: str
+    membership_version: int
+
+
+class RetirementNotice(Struct, array_like=True, tag=True):
+    """The only message of its connection: shard `identity` has committed `membership_version`."""
+
+    identity: str
+    membership_version: int
 
 
 class BusyNotice(Struct, array_like=True, tag=True):
@@ -51,5 +59,12 @@ class SnapshotAcknowledgement(Struct, array_like=True, tag=True):
 
 
 WireMessage = (
-    Message | Hello | Retired | BusyNotice | SnapshotChunk | SnapshotEnd | SnapshotAcknowledgement
+    Message
+    | Hello
+    | Retired
+    | RetirementNotice
+    | BusyNotice
+    | SnapshotChunk
+    | SnapshotEnd
+    | SnapshotAcknowledgement
 )

@@ -50,7 +50,9 @@ class _PendingCall:
 class ShardConnection:
     """Resends each request to the current leader until it is answered. Connects on first use."""
 
-    def __init__(self, addresses: list[str], credentials: Credentials) -> None:
+    def __init__(
+        self, addresses: list[str], credentials: Credentials, min_membership_version: int = 0
+    ) -> None:
         self.on_shard_map: Callable[[list[list[str]]], None] = lambda shards: None
         # Called about every `PING_INTERVAL_S` while a request waits without a leader.
         self.on_missing_leader: Callable[[], None] = lambda: None
@@ -61,6 +63,7 @@ class ShardConnection:
             StoreToClient,
             self._handle_connect,
             self._handle_reply,
+            min_membership_version=min_membership_version,
         )
         self._link.on_fatal_error = lambda error: self._fail_calls(lambda call: error)
         self._calls: dict[int, _PendingCall] = {}
@@ -76,6 +79,9 @@ class ShardConnection:
     @addresses.setter
     def addresses(self, addresses: list[str]) -> None:
         self._link.addresses = addresses
+
+    def raise_min_membership_version(self, version: int) -> None:
+        self._link.raise_min_membership_version(version)
 
     @property
     def has_leader(self) -> bool:

@@ -8,9 +8,11 @@ from caravel.protocol.client_messages import (
     CLIENT_CHANNEL,
     ChangeMember,
     GetReplicaStatus,
+    MembershipVersion,
     Redirect,
     ReplicaStatus,
     Request,
+    ShardMap,
 )
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.leader_messages import LEADER_CHANNEL, LeaderMessage
@@ -18,13 +20,13 @@ from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
 from caravel.raft.background import BackgroundTasks
+from caravel.store.change_publisher import ChangePublisher
 from caravel.store.health import find_health_problem
 from caravel.store.leader.admission import describe_full_disk
 from caravel.store.leader.client_gateway import send_error, send_reply
 from caravel.store.leader.permissions import require_admin
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
-from caravel.store.shard_map_publisher import ShardMapPublisher
 from caravel.store.standby import get_standby_channel
 from caravel.transport.connection import Connection, TrafficCounts
 from caravel.transport.listener import Listener
@@ -41,7 +43,10 @@ class ReplicaEndpoints:
         self._lifetime = lifetime
         self._tasks = BackgroundTasks()
         self._redirector = Redirector(replica.raft)
-        self._map_publisher = ShardMapPublisher(replica.get_shards)
+        self._map_publisher = ChangePublisher(lambda: ShardMap(replica.get_shards()))
+        self._version_publisher = ChangePublisher(
+            lambda: MembershipVersion(replica.raft.membership.version)
+        )
         self._served_connections: WeakSet[Connection] = WeakSet()
         self._worker_traffic = TrafficCounts()
         self._standbys: dict[Connection, _Acceptor] = {}
@@ -72,6 +77,17 @@ class ReplicaEndpoints:
             connection.traffic = self._worker_traffic
             self._replica.worker_reader.add_connection(connection)
             leader.workers.accept_connection(connection)
+            self._publish_version_on_first_message(connection)
+
+    def _publish_version_on_first_message(self, connection: Connection) -> None:
+        """Until then `connection` may be a standby, which takes any message for a redirect."""
+        handle_message = connection.on_message
+
+        def handle_first_message(message: WorkerToStore) -> None:
+            self._version_publisher.add_subscriber(connection)
+            handle_message(message)
+
+        connection.on_message = handle_first_message
 
     def _accept_peer_leader(self, connection: Connection) -> None:
         if (leader := self._replica.leader) is None:
@@ -98,6 +114,7 @@ class ReplicaEndpoints:
             self._redirector.redirect_connection(connection)
         else:
             self._served_connections.add(connection)
+            self._version_publisher.add_subscriber(connection)
             self._map_publisher.add_subscriber(connection)
             leader.clients.handle_request(connection, request)
 

@@ -2,16 +2,19 @@
 
 import asyncio
 import functools
+import logging
 import random
 import time
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from caravel.protocol.client_messages import Redirect
+from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.protocol.errors import CaravelError
 from caravel.store.standby import StandbyConnection
 from caravel.transport.connection import Connection, open_connection
 from caravel.transport.credentials import Credentials
+
+logger = logging.getLogger(__name__)
 
 # After this much silence the link makes sure of a standby connection to each other replica. It
 # keeps its connection meanwhile, because a busy leader takes a closed one for a lost worker.
@@ -36,6 +39,8 @@ class LeaderLink:
     `on_connect` fires for each new connection and must resend whatever is unanswered. Silence
     counts from the first message sent after the last message received. With `is_polled`, the owner
     calls `poll_silence` about every `SEARCH_AFTER_SILENCE_S`, which saves a timer per link.
+
+    No message is delivered from a leader below `min_membership_version`, which each leader raises.
     """
 
     def __init__(
@@ -47,8 +52,11 @@ class LeaderLink:
         on_connect: Callable[[], None],
         on_message: Callable[[Any], None],
         is_polled: bool = False,
+        min_membership_version: int = 0,
     ) -> None:
         self.addresses = addresses
+        self._min_membership_version = min_membership_version
+        self._refused_version: int | None = None
         # Called when most replicas reject the credentials or the version. The link keeps trying.
         self.on_fatal_error: Callable[[CaravelError], None] = lambda error: None
         self._is_polled = is_polled
@@ -74,6 +82,9 @@ class LeaderLink:
     @property
     def is_connected(self) -> bool:
         return self._connection is not None
+
+    def raise_min_membership_version(self, version: int) -> None:
+        self._min_membership_version = max(self._min_membership_version, version)
 
     def start(self) -> None:
         """Start connecting, unless already started."""
@@ -139,11 +150,30 @@ class LeaderLink:
         if type(message) is Redirect:
             self._switch_to(message.leader_address or self._get_next_address())
             return
+        if type(message) is MembershipVersion:
+            self._check_membership_version(message.version)
+            return
         self._silent_since = None
         if self._attempt_count:
             self._attempt_count, self._connect_timeout_s = 0, MIN_CONNECT_TIMEOUT_S
             self._update_standbys(is_urgent=False)
         self._on_message(message)
+
+    def _check_membership_version(self, version: int) -> None:
+        self.raise_min_membership_version(version)
+        if version == self._min_membership_version:
+            return
+        if version != self._refused_version:
+            self._refused_version = version
+            logger.warning(
+                "refusing the leader at address=%s: membership_version=%d is older than "
+                "min_membership_version=%d; if that machine was replaced, stop it",
+                self._address,
+                version,
+                self._min_membership_version,
+            )
+        # The next address may be a follower of this leader, and would always redirect back to it.
+        self._switch_to(_random.choice(self.addresses))
 
     def _handle_close(self, connection: Connection) -> None:
         if connection is self._connection:

@@ -63,6 +63,7 @@ class Replica:
             listener,
             self,
             config.address_version,
+            config.get_min_membership_version(shard_index),
         )
         self.blobs = blobs
 

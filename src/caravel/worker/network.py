@@ -40,7 +40,7 @@ class WorkerNetwork:
         self.shards: list[list[str]] = []
         self.commit_latencies: list[LatencyHistogram] = []  # By shard index.
         self._commit_send_times: dict[int, float] = {}  # By request ID.
-        self._credentials = config.credentials
+        self._config = config
         self._loop = asyncio.get_running_loop()
         self.get_time = time.monotonic
         self._links: list[LeaderLink] = []
@@ -68,12 +68,13 @@ class WorkerNetwork:
             self.commit_latencies.append(LatencyHistogram("worker_commit_seconds", labels))
             link = LeaderLink(
                 addresses,
-                self._credentials,
+                self._config.credentials,
                 WORKER_CHANNEL,
                 StoreToWorker,
                 functools.partial(self._register_worker, shard_index),
                 functools.partial(self._handle_message, shard_index),
                 is_polled=True,
+                min_membership_version=self._config.get_min_membership_version(shard_index),
             )
             link.on_fatal_error = self.on_fatal_error
             self._links.append(link)

@@ -1,20 +1,20 @@
-"""Keeps the shard map of each connected client current, whichever requests it sends."""
+"""Keeps a value current at each connected client or worker, whichever requests it sends."""
 
 import asyncio
 from collections.abc import Callable
 from weakref import WeakSet
 
-from caravel.protocol.client_messages import ShardMap
+from caravel.protocol.structs import Message
 from caravel.transport.connection import Connection
 
 POLL_INTERVAL_S = 0.2
 
 
-class ShardMapPublisher:
-    def __init__(self, get_shards: Callable[[], list[list[str]]]) -> None:
-        self._get_shards = get_shards
+class ChangePublisher:
+    def __init__(self, build_message: Callable[[], Message]) -> None:
+        self._build_message = build_message
         self._subscribers: WeakSet[Connection] = WeakSet()
-        self._message = ShardMap([])
+        self._message = build_message()
         self._poll_periodically()
 
     def add_subscriber(self, connection: Connection) -> None:
@@ -28,7 +28,7 @@ class ShardMapPublisher:
         self._publish_change()
 
     def _publish_change(self) -> None:
-        if (shards := self._get_shards()) != self._message.shards:
-            self._message = ShardMap(shards)
+        if (message := self._build_message()) != self._message:
+            self._message = message
             for connection in list(self._subscribers):
-                connection.send(self._message)
+                connection.send(message)
