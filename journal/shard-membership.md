@@ -128,7 +128,7 @@ We rejected slowing the proposals until the learner has caught up: a slow new di
 - The simulator does not omit the reverse order, and one seed reached it: a member was restored from a backup and
   retired, a second was wiped and retired, and a third never learned of its own removal. After a power loss the three
   elected a leader of their old membership. To them it is a total power loss with one empty disk, which must
-  restart, because nothing shows that the backup is old. That is two losses among three, beyond the bound.
+  restart, because nothing shows that the backup is old. [retired-members.md](retired-members.md) fences them.
 - Between entries 2 and 3, a shard of three needs all three final members. That takes one blob check.
 - The simulator models the blob audit; it does not run it. Only the fault harness tests the real health check.
 - Shards do not shrink. The time that a replacement takes was not measured.
