@@ -1,6 +1,6 @@
 """Attributes the slot waits of critical tasks in the model of experiments/placement-under-overload.
 
-Usage: PYTHONPATH=.:experiments/placement-under-overload python trace_waits.py CASE VARIANT SEED
+Usage: PYTHONPATH=.:experiments/placement-under-overload python trace_waits.py OPTIONS_OF_THE_MODEL
 """
 
 import sys
@@ -15,6 +15,7 @@ SAMPLE_INTERVAL_S = 0.02
 
 arrivals, starts, samples, runs, states = defaultdict(list), [], [], {}, {}
 add_task, execute_task = WorkerState.add_task, model.Worker.execute_task
+simulate_case, print_report = model.simulate_case, model.print_report
 
 
 def record_arrival(state, run, spec, is_pinned=False):
@@ -67,22 +68,29 @@ def attribute_waits(run_id):
     return waits
 
 
-def main():
+def trace_case(case, variant, seed):
     WorkerState.add_task, model.Worker.execute_task = record_arrival, record_start
     model.clock.repeat(SAMPLE_INTERVAL_S, record_sample)
-    _, rows = model.simulate_case(sys.argv[1], sys.argv[2], int(sys.argv[3]))
+    counts, rows = simulate_case(case, variant, seed)
     run_ids = next(iter(runs.values()))[0].worker.tasks
-    ranked = sorted(zip(rows, run_ids, strict=True), key=lambda item: item[0][0])
-    for low, high in (0, 0.3), (0.3, 0.7), (0.7, 0.95), (0.95, 1):
-        part = ranked[int(low * len(ranked)) : int(high * len(ranked))]
-        waits = sum((attribute_waits(run_id) for _, run_id in part), Counter())
-        means = [sum(row[column] for row, _ in part) / len(part) for column in (0, 1, 3)]
+    return counts, [
+        (*row[:-1], attribute_waits(run_id)) for row, run_id in zip(rows, run_ids, strict=True)
+    ]
+
+
+def print_waits(label, results, _):
+    print_report(label, results, False)
+    rows = sorted((row for _, seed_rows in results for row in seed_rows), key=lambda row: row[0])
+    for low, high in (0.3, 0.7), (0.95, 1):
+        part = rows[int(low * len(rows)) : int(high * len(rows))]
+        waits = sum((row[-1] for row in part), Counter())
+        means = [sum(row[column] for row in part) / len(part) for column in (0, 1, 3)]
         print(
-            "quantiles={}-{} slowdown={:.2f} ideal={:.2f} tasks={:.0f}".format(low, high, *means),
+            "  {}-{}: slowdown={:.3f} ideal={:.2f} tasks={:.0f}".format(low, high, *means),
             *(f"{name}={1e3 * waits[name] / len(part):.0f}" for name in sorted(waits)),
         )
-    print("spare/queued:", *(f"{spare}/{queued}" for _, spare, queued in samples[100::40]))
 
 
 if __name__ == "__main__":
-    main()
+    model.simulate_case, model.print_report = trace_case, print_waits
+    model.main()

@@ -13,6 +13,7 @@ import itertools
 import math
 import random
 import statistics
+import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -52,6 +53,7 @@ EXECUTOR_START_S = 0.015
 UPLOAD_S = 0.02
 CHUNK_S = 0.008
 SLOT_COUNT = 8
+LINK_RATE_FACTOR = 1
 HAS_EXACT_LOADS = False  # Leaders read current loads, which bounds the gain of better reports.
 HAS_EXACT_KEYS = False  # Workers read the current keys of their queued runs every 0.1 s.
 
@@ -60,6 +62,7 @@ CASES = {
     "mix": (128, 6, 15, 20, 0.056, 520),
     "wide-mix": (256, 3, 15, 40, 0.056, 520),
     "peak": (128, 12, 16, 20, 0.056, 520),
+    "whole-peak": (1000, 12, 16, 16, 0.056, 520),
     "light-mix": (128, 8, 8, 20, 0.056, 520),
     "overload": (128, 4, 22, 20, 0.056, 520),
     "backlog": (96, 4, 0, 16, 0.056, 520),
@@ -72,6 +75,10 @@ CASES = {
 def apply_variant(variant):
     for name, _, value in (item.partition("=") for item in variant.split("+") if "=" in item):
         module_name, _, constant = name.rpartition(".")
+        if module_name == "*":  # A constant that several modules import.
+            for module in list(sys.modules.values()):
+                if constant in vars(module):
+                    setattr(module, constant, ast.literal_eval(value))
         for package in "worker.scheduling", "store.leader.hints", "store.leader", "protocol":
             if module_name and importlib.util.find_spec(f"caravel.{package}.{module_name}"):
                 module = importlib.import_module(f"caravel.{package}.{module_name}")
@@ -186,7 +193,7 @@ class Copy:
 class Worker:
     def __init__(self, worker_id, options, shards, tasks, copies):
         self.worker_id, self.tasks, self.copies = worker_id, tasks, copies
-        self.link_rate = options.link_mbit * 125_000
+        self.link_rate = options.link_mbit * 125_000 * LINK_RATE_FACTOR
         self.uploads, self.is_sending, self.ingress_idle_at = [], False, 0.0
         self.spawner_idle_at = 0.0  # Executors start one at a time.
         self.connected_ids, self.run_ids, self.connections = set(), set(), []
