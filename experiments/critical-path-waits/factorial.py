@@ -1,7 +1,7 @@
 """Estimates the effect of each factor from simulations that enable a random half of the factors.
 
-Usage: PYTHONPATH=.:experiments/placement-under-overload python factorial.py LOG COUNT BASE FACTOR...
-BASE and each FACTOR are variants of the model. COUNT results are appended to LOG, and all are fitted.
+Usage: PYTHONPATH=.:experiments/placement-under-overload python factorial.py LOG N BASE FACTOR...
+BASE and each FACTOR are variants of the model. LOG gains N results, and all are fitted.
 """
 
 import json

@@ -1,9 +1,9 @@
 """Attributes the slot waits of critical tasks in the model of experiments/placement-under-overload.
 
-Usage: PYTHONPATH=.:experiments/placement-under-overload python trace_waits.py OPTIONS_OF_THE_MODEL
+Usage: PYTHONPATH=.:experiments/placement-under-overload python trace_waits.py MODEL_OPTION...
+It supports the cases of the mix. Times are ms per run; those in parentheses overlap the others.
 """
 
-import sys
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
