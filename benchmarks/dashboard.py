@@ -15,9 +15,9 @@ from playwright.sync_api import Page, sync_playwright
 
 import caravel
 from benchmarks.history import (
-    FIRST_SUBMISSION_TIME,
     build_run_id,
     create_shard,
+    get_submission_time,
     populate_history,
     report_latency,
 )
@@ -57,7 +57,7 @@ def measure_searches(page: Page, url: str) -> None:
 
     for name, parameters, expected_count in [
         ("newest_page", {}, 100),
-        ("oldest_page", {"cursor": f"{FIRST_SUBMISSION_TIME + 100}_"}, 100),
+        ("oldest_page", {"cursor": f"{get_submission_time(100)}_"}, 100),
         ("common_substring", {"search": "LOOD"}, 100),
         ("absent_substring", {"search": "delta"}, 0),
         ("absent_non_ascii_substring", {"search": "rhône"}, 0),
