@@ -73,12 +73,28 @@ An executor inherits its first function from its spawner, so the second load is 
 | Write a wide fan-out's or join's result at once, not after its batch | 1,000 tasks: 83, 99, 70 ms, for 219, 103, 92. No visible gain for a join | Yes |
 | Reuse the previous task's profile in an offer | 4.8 ms for 7.0 (`serial_path.py`) | Yes |
 | Build a result's handles in one call | Below the noise | Yes |
-| Allocate a short task's large output before it starts | The request took 0.41 ms per hop of the 30 MB chain | Yes |
+| Allocate a short task's large output before it starts | On the loaded machine the request took 0.41 ms, and a 30 MB hop 12.4 ms for 14.6. On idle cores 8.5 for 8.6 ms, which is within the noise | Yes |
 | Write the results on four threads (`threaded-writes.patch`) | None: 165 to 260 ms, for 145 to 211. Joins, with all full batches written so: 78 to 130 ms, for 64 to 100 | No |
 | No lower CPU priority for workers and executors | None: 750 tasks in 87 to 119 ms, for 74 to 100 | No |
 
 With the first three, `simulate_mix.py --duration 15` gave identical results for three of four seeds. The fourth had a mean slowdown of 1.338 for 1.344, and 0.6% fewer bytes.
 Each part of a fan-out has its own relays, so a holder of 16 to 512 KiB serves 48 of 625 readers, for 25 before. That was not timed.
+
+## Results
+
+`fan_out_phases.py 1000 4` on two clusters of each version, and `chain_phases.py` on three, on 32 idle cores. Versions alternated, but one fan-out cluster of 0.3.0 ran on another VM.
+Values are medians and ranges in ms.
+
+| | 0.2.1 | 0.3.0 | ae290a3 |
+|---|---|---|---|
+| Fan-out of 5,000, repeats | 119 (116 to 131) | 294 (248 to 395) | **170** (143 to 185) |
+| The first fan-out of a function | 151, 156 | 383, 414 | **361, 434** |
+| Join of 2,000 | 69 (54 to 80) | 81 (65 to 84) | 73 (60 to 87) |
+| No-op chain, per hop | 1.14 (1.03 to 1.20) | 1.30 (1.17 to 1.46) | 1.18 (1.14 to 1.28) |
+| 30 MB chain, per hop with its function of 2.4 ms | 8.5 (8.0 to 9.1) | 8.9 (8.7 to 9.5) | 8.5 (8.0 to 9.3) |
+
+**Fan-outs remain slower than in 0.2.1.** Two ideas were not built. One spec per claim, with only the arguments of its siblings, might save the leader 17 ms, but only if
+the tasks have the same successors. Restoring an executor's context after a task, not before the next, would move 110 µs per task from fan-outs to joins.
 
 ## Ordinary tasks on a new cluster
 
