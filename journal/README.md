@@ -6,7 +6,9 @@ entry's name.
 
 ## Scheduling
 
-- [placement-in-seconds](placement-in-seconds.md): One cost function, the queue order and the worker's state machine.
+- [placement-under-overload](placement-under-overload.md): Moves, reservations and fairness on a busy cluster.
+- [claims-inside-commits](claims-inside-commits.md): Workers that claim tasks, against owners that push them.
+- [placement-in-seconds](placement-in-seconds.md): One cost function, the queue order and the worker's state machine. *Partly superseded* by placement-under-overload.
 - [relayed-delegation](relayed-delegation.md): Moving tasks through the shard leader.
 - [memory-by-scheduling](memory-by-scheduling.md): Loads that wait for their consumers.
 - [short-task-batches](short-task-batches.md): No-op throughput.
@@ -19,6 +21,7 @@ entry's name.
 
 ## Data movement
 
+- [fetch-round-trips](fetch-round-trips.md): A first fetch, and one flow control for fetches and uploads.
 - [transfer-scheduling](transfer-scheduling.md): Transfers in order of urgency.
 - [transfer-encryption](transfer-encryption.md): Noise instead of TLS.
 - [arena-retention](arena-retention.md): How long free pages stay.
@@ -32,11 +35,12 @@ entry's name.
 
 ## Store
 
+- [control-path](control-path.md): The cost and the latency of a commit.
 - [store-consensus](store-consensus.md): Raft with empty and old disks. *Partly superseded* by shard-membership.
 - [shard-membership](shard-membership.md): Replacing and adding replicas.
 - [replica-health](replica-health.md): When a replica may be taken away.
 - [commit-protocol](commit-protocol.md): One log entry per finished task. *Partly superseded* by recovery.
-- [store-group-commit](store-group-commit.md): The cost of a commit.
+- [store-group-commit](store-group-commit.md): The cost of a commit. *Partly superseded* by control-path.
 - [store-and-submission-cost](store-and-submission-cost.md): CPU time per task in the leader and the client.
 - [largest-runs](largest-runs.md): Runs near the task limit.
 - [store-history](store-history.md): Finished runs in SQLite.
@@ -47,16 +51,21 @@ entry's name.
 
 ## Faults
 
+- [immediate-restores](immediate-restores.md): Restoring a lost worker's lineage at once, or keeping second copies.
+- [stalls-after-faults](stalls-after-faults.md): Sound runs that a fault stalled, and time bounds for the checks.
 - [recovery](recovery.md): Lost outputs, retries and faulty workers.
-- [recovery-delay](recovery-delay.md): The time that a fault costs a run.
+- [recovery-delay](recovery-delay.md): The time that a fault costs a run. *Partly superseded* by immediate-restores.
 - [congestion-and-suspicion](congestion-and-suspicion.md): Timeouts under congestion.
 - [leader-failover](leader-failover.md): Replacing a lost leader.
 - [overload](overload.md): Collapse under CPU starvation. *Partly superseded* by cpu-priorities and congestion-and-suspicion.
 
 ## Executors and processes
 
+- [executor-start](executor-start.md): Starting an executor outside its slot's time.
+- [short-task-cost](short-task-cost.md): Skipping an executor's resets around pure calls.
+- [density](density.md): The CPU time of a task on one machine.
 - [executor-templates](executor-templates.md): One executor per client.
-- [executor-cost](executor-cost.md): The cost of a fork and of a task.
+- [executor-cost](executor-cost.md): The cost of a fork and of a task. *Partly superseded* by executor-start.
 - [task-isolation](task-isolation.md): Hiding the cluster secret.
 - [node-launcher](node-launcher.md): Starting and stopping nodes.
 - [cpu-priorities](cpu-priorities.md): Shard count and niceness on one machine.
@@ -66,7 +75,12 @@ entry's name.
 
 ## Code and values
 
-- [live-state](live-state.md): A task equals its direct call.
+- [modules-by-value](modules-by-value.md): Sending local modules without running their top levels.
+- [task-seeds](task-seeds.md): Independent and repeatable random draws.
+- [shared-memory](shared-memory.md): Views, memory maps and untracked writes.
+- [shared-arguments](shared-arguments.md): Objects that several arguments share.
+- [shared-model](shared-model.md): One model for thousands of tasks.
+- [live-state](live-state.md): A task equals its direct call. *Partly superseded* by modules-by-value.
 - [change-detection](change-detection.md): Changes between binds.
 - [client-context](client-context.md): Directory, variables, options and package versions.
 - [byte-stable-serialization](byte-stable-serialization.md): Equal bytes for equal values.
@@ -77,6 +91,8 @@ entry's name.
 
 ## Client and features
 
+- [usage-and-time-reports](usage-and-time-reports.md): Usage, a run's time and `max_concurrency`.
+- [rerun-reasons](rerun-reasons.md): Why a task was not reused.
 - [client](client.md): Choosing a shard.
 - [client-interrupts-and-portability](client-interrupts-and-portability.md): Ctrl-C, paging and other operating systems.
 - [idempotency-keys](idempotency-keys.md): Binding a key to its graph.
@@ -91,8 +107,10 @@ entry's name.
 
 ## Measurements
 
+- [whole-peak-0.4](whole-peak-0.4.md): The whole peak load at once, in 0.4.0.
+- [release-timings-0.4](release-timings-0.4.md): 0.4.0 against earlier releases and the peers.
 - [release-timings-0.3](release-timings-0.3.md): 0.3.0 against 0.2.1 and the baseline.
-- [whole-peak](whole-peak.md): The whole peak load at once.
+- [whole-peak](whole-peak.md): The whole peak load at once, in 0.3.0. *Superseded* by whole-peak-0.4.
 - [realistic-benchmarks](realistic-benchmarks.md): The mix, and capped links.
 - [figures-0.2.1](figures-0.2.1.md): The performance page of 0.2.1.
 - [peers](peers.md): Configuring Dask and Ray.
@@ -102,6 +120,7 @@ entry's name.
 
 ## Checks
 
+- [release-check-0.4](release-check-0.4.md): The promises of 0.4.0 under faults.
 - [release-check-0.3](release-check-0.3.md): The promises of 0.3.0 under faults.
 - [replacement-check](replacement-check.md): Replacements and recovery.
 - [direct-call-check](direct-call-check.md): Tasks against direct calls.
