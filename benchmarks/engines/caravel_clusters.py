@@ -187,10 +187,14 @@ class CappedCluster(SingleMachineCluster):
             host.start_module("caravel", "worker", f"--name=worker-{index}", *worker_arguments)
             for index, host in enumerate(hosts[options.store_hosts :])
         ]
-        if not poll_until(
-            lambda: len(self.list_workers()) >= options.workers, START_TIMEOUT_S, 0.2
-        ):
+        if not poll_until(lambda: self._count_workers() >= options.workers, START_TIMEOUT_S, 0.2):
             raise TimeoutError(f"the workers did not register within timeout_s={START_TIMEOUT_S}")
+
+    def _count_workers(self) -> int:
+        try:
+            return len(self.list_workers())
+        except caravel.ClusterUnavailableError:  # The replicas compete with the workers' starts.
+            return 0
 
     def list_process_roles(self) -> dict[int, str]:
         return list_node_processes([supervisor.pid for supervisor in self._supervisors])

@@ -86,7 +86,8 @@ class Client(EngineClient):
             "commit_counts_by_ms": Counter(
                 str(round(1e3 * (task.committed_at - task.finished_at)))
                 for task in tasks
-                if task.index in read_indices  # The commit of a run output includes its upload.
+                # The commit of a run output includes its upload, and a restore can move its time.
+                if task.index in read_indices and not task.restore_count
             ),
             "repeated_task_count": sum(
                 bool(task.loss_count or task.restore_count or task.attempts > 1) for task in tasks
