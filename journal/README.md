@@ -8,6 +8,8 @@ entry's name.
 
 - [placement-under-overload](placement-under-overload.md): Moves, reservations and fairness on a busy cluster.
 - [claims-inside-commits](claims-inside-commits.md): Workers that claim tasks, against owners that push them.
+- [critical-path-waits](critical-path-waits.md): Why critical tasks wait at the peak, and 30 rules that did not help.
+- [wide-fan-outs](wide-fan-outs.md): A fan-out of 5,000 and a join of 2,000 on an idle cluster.
 - [placement-in-seconds](placement-in-seconds.md): One cost function, the queue order and the worker's state machine. *Partly superseded* by placement-under-overload.
 - [relayed-delegation](relayed-delegation.md): Moving tasks through the shard leader.
 - [memory-by-scheduling](memory-by-scheduling.md): Loads that wait for their consumers.
@@ -38,6 +40,7 @@ entry's name.
 - [control-path](control-path.md): The cost and the latency of a commit.
 - [store-consensus](store-consensus.md): Raft with empty and old disks. *Partly superseded* by shard-membership.
 - [shard-membership](shard-membership.md): Replacing and adding replicas.
+- [retired-members](retired-members.md): Keeping retired machines from acting as their old shard.
 - [replica-health](replica-health.md): When a replica may be taken away.
 - [commit-protocol](commit-protocol.md): One log entry per finished task. *Partly superseded* by recovery.
 - [store-group-commit](store-group-commit.md): The cost of a commit. *Partly superseded* by control-path.
