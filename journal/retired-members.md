@@ -67,7 +67,7 @@ A commit gains one byte and one comparison per reply, and no message or write. T
 | `tests/simulation/test_retired_members.py`: the scripted history, each source alone, H1, and `force-verify` | 84 of 85 cases fail | All pass |
 | `tests/faults/test_retired_machines.py`: real processes and a real client. One case builds H2, whose leader a client with a later file refuses. | Not run | All pass |
 | `raft`, 8,000 seeds with frequent replacements, rollbacks and wipes (`experiments/retired-members/run_biased_seeds.py`) | 7 safety violations | None |
-| `raft`, 10,000 seeds | Not run | No failure |
+| `raft`, 10,000 seeds; `system`, `dynamic` and `limited`, 1,000 each | Not run | No failure |
 
 The simulator's faults are unchanged, and no simulated machine gets a newer cluster file, so a seed can still reach H2. Notices draw
 random numbers, so a seed with a replacement has another history than before, and the two original seeds prove nothing now.
