@@ -84,6 +84,9 @@ pickle any more, so the model never counted as unchanged. The cache's key now ke
 | A Numba global changes after the client's first call, and before the first `bind` | 30, 3 | Numba has no public record of the compiled value. The task's result is that of the uncompiled function. |
 | Eight tasks increment a file under a global `threading.Lock` | 3, 8 | No copy of a lock excludes another process. A refusal would also hit each lock that guards a cache. |
 
+The fix for setup values adds one such case, which an independent check found. If two of them share a list and only one changes,
+the task has the client's copy of the list in one, and the executor's in the other.
+
 The same reason as for the closure holds for a library's object, and for containers in two arguments or in a large collection: an
 argument's objects are linked all or none.
 

@@ -48,7 +48,7 @@ from numpy.random import RandomState, SeedSequence, default_rng
 SEQUENCE = SeedSequence()
 UNSEEDED = [default_rng(), RandomState(), *default_rng().spawn(2)]
 SEEDED = [default_rng(1), RandomState(1)]""",
-    "jumper": "import numpy; GENERATOR = numpy.random.PCG64(1).jumped()",
+    "jumped_generator": "import numpy; GENERATOR = numpy.random.PCG64(1).jumped()",
 }
 
 
@@ -130,7 +130,16 @@ def test_variable_with_the_prefix_of_a_package_applies_to_its_import(run_functio
 
 
 @pytest.mark.parametrize(
-    "name", ["threaded", "connected", "file_holder", "lock_holder", "failing", "crashing", "jumper"]
+    "name",
+    [
+        "threaded",
+        "connected",
+        "file_holder",
+        "lock_holder",
+        "failing",
+        "crashing",
+        "jumped_generator",
+    ],
 )
 def test_module_that_is_unsafe_to_fork_is_left_to_executors(run_function, name):
     loaded_names = run_function(lambda: sys.modules.keys() & {name, "plain"}, name, "plain")

@@ -82,7 +82,7 @@ def test_wait_before_a_failed_attempt_is_not_recovery():
     assert (report.phase_durations_s["queue"], report.phase_durations_s["recovery"]) == (97, 2)
 
 
-def test_uneven_tasks_rarely_blame_a_worker():
+def test_uneven_tasks_rarely_report_a_slow_worker():
     generator = random.Random(0)
     reports = [
         build_report(

@@ -190,13 +190,11 @@ def test_notice_of_consumed_outputs_waits_only_while_memory_is_free(stored_size,
 
 
 @pytest.mark.parametrize(
-    ("commander_id", "expected_names"),
+    ("sender_id", "expected_names"),
     [("host:1/a", ["defer_message", "flush"]), ("host:2/a", ["send"])],
 )
-def test_heartbeat_reply_waits_for_its_own_command_but_not_past_a_tick(
-    commander_id, expected_names
-):
-    batcher = Mock(queued_commands=[ClaimTasks(commander_id, 0, RUN_ID, [])])
+def test_heartbeat_reply_waits_for_its_own_command_but_not_past_a_tick(sender_id, expected_names):
+    batcher = Mock(queued_commands=[ClaimTasks(sender_id, 0, RUN_ID, [])])
     gateway = WorkerGateway(Mock(table=RunTable(ApplyContext(Mock()))), batcher, list)
     gateway.accept_connection(connection := Mock())
     connection.on_message(Register("host:1/a", "worker", 8, "3.11"))

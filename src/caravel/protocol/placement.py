@@ -112,7 +112,7 @@ class Load(Message):
             slot_count += backlog.slot_count
         return slot_count < self.slot_count and not self.slot_times_s[slot_count]
 
-    def is_vacant(self, urgency_key: float) -> bool:
+    def has_no_urgent_backlog(self, urgency_key: float) -> bool:
         """Return whether no queued task would take a slot before one with `urgency_key`."""
         max_key, slot_count = urgency_key + URGENCY_MARGIN, 0
         for backlog in self.backlogs:

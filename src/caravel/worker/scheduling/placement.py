@@ -170,7 +170,9 @@ class Placer:
         previous_count = self.delegation_count
         for run in list(itertools.islice(self._state.queue.iterate_runs(), MAX_SCANNED_RUN_COUNT)):
             if run.shard_index == shard_index:
-                self._move_queued_tasks(run, [x for x in loads if x.is_vacant(run.urgency_key)])
+                self._move_queued_tasks(
+                    run, [x for x in loads if x.has_no_urgent_backlog(run.urgency_key)]
+                )
         return self.delegation_count > previous_count
 
     def move_deferred_tasks(self, loads: list[Load]) -> None:

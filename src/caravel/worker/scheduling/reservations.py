@@ -35,7 +35,7 @@ def list_reservation_ends(
 
 def _compute_gap_s(run: LocalRun, task: LocalTask) -> float:
     """Return for how long `run` may keep a slot from `task`."""
-    if not run.clearly_precedes(task.run):
+    if not run.is_more_urgent_than(task.run):
         return 0.0
     key_excess = task.run.urgency_key - run.urgency_key - FULL_GAP_KEY_DIFFERENCE
     has_priority = run.user == task.run.user and run.priority > task.run.priority

@@ -175,7 +175,7 @@ class WorkerState:
         """A task of `run` takes a slot that is not reserved against it, or else the oldest."""
         tasks = self.finished_tasks
         while len(tasks) > max(self.free_slot_count, 0):
-            tasks.remove(next((x for x in tasks if not x.run.clearly_precedes(run)), tasks[0]))
+            tasks.remove(next((x for x in tasks if not x.run.is_more_urgent_than(run)), tasks[0]))
 
     def validate_invariants(self) -> None:
         """Compare every index and counter with the tasks' states. The simulator calls this."""

@@ -100,7 +100,7 @@ class LocalRun:
     def list_waiting_tasks(self) -> list["LocalTask"]:
         return [task for task in self.tasks.values() if task.state in WAITING_STATES]
 
-    def clearly_precedes(self, other: "LocalRun") -> bool:
+    def is_more_urgent_than(self, other: "LocalRun") -> bool:
         if self.user == other.user and self.priority != other.priority:
             return self.priority > other.priority
         return self.urgency_key + URGENCY_MARGIN < other.urgency_key
