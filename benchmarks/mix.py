@@ -1,10 +1,12 @@
 """Run the Caldera mix, check every result, and report slowdown beside an ideal scheduler's.
 
+The default is the density target for one machine: 500 workers, 7,500 tasks/s and 900 users.
 To load the links as Caldera does, run:
 
-    benchmarks/isolated python -m benchmarks.mix --link-mbit 500 --scale 0.05
+    benchmarks/isolated python -m benchmarks.mix --workers 128 --rate 1920 \\
+        --link-mbit 500 --scale 0.05
 
-That needs about 32 cores and 64 GB. Caldera's whole peak needs `benchmarks.scale_out`.
+Both are sized for 32 cores and 128 GB. Caldera's whole peak needs `benchmarks.scale_out`.
 """
 
 import argparse
@@ -36,9 +38,9 @@ from benchmarks.workloads.options import add_mix_arguments, prepare_arrivals, sp
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    add_engine_arguments(parser, workers=128, slots=8)
+    add_engine_arguments(parser, workers=500, slots=8)
     add_mix_arguments(parser)
-    parser.set_defaults(rate=1920)
+    parser.set_defaults(rate=7500)
     parser.add_argument("--fault", choices=["none", *FAULT_NAMES], default="kill-worker")
     parser.add_argument("--fault-interval", type=float, default=10, help="seconds")
     parser.add_argument(

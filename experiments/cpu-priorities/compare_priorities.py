@@ -20,6 +20,7 @@ if __name__ == "__main__":
         replica_ids = {node.pid for node in cluster.list_nodes() if node.role != "worker"}
         process_ids = {item.pid for item in psutil.Process().children(recursive=True)} - replica_ids
         command = [sys.executable, "-m", "benchmarks.mix", "--duration=8", "--seed=11"]
+        command += ["--workers=1000", "--rate=15000"]
         for variant in sys.argv[1:]:
             niceness, policy = variant.split(":")
             for process_id in process_ids:
