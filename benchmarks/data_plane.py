@@ -278,13 +278,16 @@ def measure_congestion(options, reader_count, holder_count):
     }
 
 
-SCENARIOS = {
+DEFAULT_SCENARIOS = {
     "small-fetches": measure_small_fetches,
     "small-join": lambda options: measure_join(options, 50, 20, draw_small_sizes(2000)),
     "transfer": lambda options: measure_join(options, 1, 1, [60 * MB]),
     "bulk-join": lambda options: measure_join(options, 32, 1, [MB] * 2000),
     "few-holders": lambda options: measure_join(options, 3, 1, [MB] * 1000),
     "broadcast": measure_broadcast,
+}
+# The others need a lower `--scale`.
+SCENARIOS = DEFAULT_SCENARIOS | {
     "busy-readers": lambda options: measure_congestion(options, 4, 20),
     "busy-holders": lambda options: measure_congestion(options, 20, 4),
     "shuffle": lambda options: measure_congestion(options, 24, 24),
@@ -293,7 +296,9 @@ SCENARIOS = {
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="*", help=f"default: {' '.join(SCENARIOS)}")
+    parser.add_argument(
+        "scenarios", nargs="*", default=[*DEFAULT_SCENARIOS], help=", ".join(SCENARIOS)
+    )
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--link-mbit", type=int, help="cap each process's link; one scenario only")
     parser.add_argument("--scale", type=float, default=1, help="of the object sizes")
@@ -302,7 +307,7 @@ def main():
         parser.error(f"unknown scenarios {sorted(unknown_names)}; see --help")
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    for name in options.scenarios or SCENARIOS:
+    for name in options.scenarios:
         result = SCENARIOS[name](options)
         print(json.dumps({"scenario": name, "tls": options.tls, **result}), flush=True)
 
