@@ -137,6 +137,7 @@ def _record_values(assigned_names: dict[GlobalName, bool]) -> list[GlobalName]:
             setups.monitors[key[0], name] = SetupValueMonitor(resource, [resource])
             resource_keys.append((key[0], name))
     setups.record_values(dict.fromkeys(resource_keys, False))
+    setups.group_values()
     return resource_keys
 
 

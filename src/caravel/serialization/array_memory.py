@@ -109,7 +109,7 @@ class AliasTable:
         self._arrays = list(arrays)  # Keeps their addresses in use.
         self._independent_ids: set[int] = set()
         if groups := list(find_overlapping_groups(self._arrays)):
-            self._independent_ids = _list_pandas_array_ids(pandas_objects)
+            self._independent_ids = set(map(id, list_pandas_arrays(pandas_objects)))
         for group in groups:
             members = [item for item in group if id(item) not in self._independent_ids]
             wrapped_arrays = [item for item in group if id(item) in self._independent_ids]
@@ -196,15 +196,15 @@ def _get_bounds(array: Array) -> tuple[int, int]:
     return start, start + sum(map(abs, extents)) + array.itemsize
 
 
-def _list_pandas_array_ids(pandas_objects: Iterable[object]) -> set[int]:
+def list_pandas_arrays(pandas_objects: Iterable[object]) -> list[Array]:
     """pandas copies shared memory before a write, and its pickles omit who shares it."""
-    array_ids, visited_ids, pending = set(), set(), list(pandas_objects)
+    arrays, visited_ids, pending = [], set(), list(pandas_objects)
     for value in pending:
         if isinstance(value, np.ndarray):
-            array_ids.add(id(value))
+            arrays.append(value)
         elif id(value) not in visited_ids and (
             type(value) in (dict, list, tuple) or str(type(value).__module__).startswith("pandas")
         ):
             visited_ids.add(id(value))
             pending += gc.get_referents(value)
-    return array_ids
+    return arrays

@@ -182,7 +182,7 @@ class ValuePickler(CanonicalPickler):
         self._class_tokens: dict[type, str] = {}
         self._unused_tokens: dict[str, Iterator[str]] = {}
         self.arrays: list[Any] = []  # Those that it has pickled.
-        self._pandas_objects: list[object] = []
+        self.pandas_objects: list[object] = []
 
     def find_aliases(self) -> Any:
         """Return an `AliasTable` if the value must be pickled again with it."""
@@ -190,7 +190,7 @@ class ValuePickler(CanonicalPickler):
             return None
         from caravel.serialization.array_memory import AliasTable
 
-        return AliasTable(self.arrays, self._pandas_objects) or None
+        return AliasTable(self.arrays, self.pandas_objects) or None
 
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
@@ -217,7 +217,7 @@ class ValuePickler(CanonicalPickler):
             reduction = self.aliases and self.aliases.find_reduction(value)
             return reduction or super().reducer_override(value)
         if str(value_type.__module__).startswith("pandas"):
-            self._pandas_objects.append(value)
+            self.pandas_objects.append(value)
         elif id(value) in shared_state.generators and self.marks_shared_state:
             return reduce_generator(value, SHARED_GENERATOR_KEY)
         reducer = find_stable_reducer(value_type)

@@ -20,14 +20,20 @@ from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import find_memory_owner, group_by_owner
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.live_state import resolve_instance
+from caravel.serialization.task_state.state_reducers import Call
 
 
 def reduce_aliases(
     argument_arrays: Mapping[int, Sequence[Any]],
     argument_frames: Mapping[int, Sequence[Any]],
+    buffers: Sequence[Any],
     capture: FunctionCapture,
 ) -> Iterator[tuple[int, Any, tuple[Any, ...]]]:
-    """Yield the key of an argument, one of its arrays or frames, and the reduction for that."""
+    """Yield the key of an argument, one of its arrays or frames, and the reduction for that.
+
+    `buffers` are the bytearrays and Arrow buffers of all arguments.
+    """
+    buffer_views = [np.frombuffer(item, np.uint8) for item in buffers if len(item)]
     groups = {key: group_by_owner(arrays) for key, arrays in argument_arrays.items()}
     groups_by_owner: dict[int, list[Sequence[Any]]] = {}
     for owner_id, arrays in itertools.chain.from_iterable(map(dict.items, groups.values())):
@@ -36,20 +42,30 @@ def reduce_aliases(
     wrapped_arrays: dict[int, list[Any]] = {}  # pandas itself separates two frames at a write.
     for key, frames in argument_frames.items():
         for frame in frames:
-            block_indices = []
+            block_indices, global_views = [], []
             for index, block in _list_blocks(frame):
                 owner_id = id(find_memory_owner(block))
+                # pandas copies memory that a global frame uses too, before either one's write.
+                is_linkable = owner_id in capture.plain_owner_ids
+                if is_linkable and (
+                    view := _describe_global_block(frame, index, owner_id, capture)
+                ):
+                    global_views.append(view)
+                    continue
                 candidates = itertools.chain(*groups_by_owner.get(owner_id, ())[1:])
                 if any(may_overlap(block, item) for item in candidates):
                     block_indices.append(index)
                     wrapped_arrays.setdefault(owner_id, []).append(block)
-            if block_indices:
+            if global_views:
+                arguments = SharedValue(frame), tuple(global_views), *block_indices
+                yield key, frame, (build_linked_frame, arguments)
+            elif block_indices:
                 yield key, frame, (build_read_only_frame, (SharedValue(frame), *block_indices))
     for key, own_groups in groups.items():
         for owner_id, arrays in own_groups.items():
             owner_groups = groups_by_owner[owner_id]
             others = [item for group in owner_groups if group is not arrays for item in group]
-            others += wrapped_arrays.get(owner_id, ())
+            others += *wrapped_arrays.get(owner_id, ()), *buffer_views
             for array in arrays:
                 if reduction := _reduce_global_view(array, owner_groups[0], capture):
                     yield key, array, reduction
@@ -69,6 +85,30 @@ def build_read_only_frame(frame: Any, *block_indices: int) -> Any:
         if index in block_indices:
             block.flags.writeable = False
     return frame
+
+
+def _describe_global_block(
+    frame: Any, index: int, owner_id: int, capture: FunctionCapture
+) -> tuple[int, Call, bool] | None:
+    """Return an item of `build_linked_frame`'s `views`, if the block views a global array."""
+    block = frame._mgr.blocks[index]
+    reduction = _reduce_global_view(block.values, capture.arrays_by_owner[owner_id], capture)
+    if reduction is None:
+        return None
+    return index, Call(reduction[0], *reduction[1]), block.refs.has_reference()
+
+
+def build_linked_frame(
+    frame: Any, views: Sequence[tuple[int, object, bool]], *read_only_indices: int
+) -> Any:
+    """Each of `views` has a block's index, its array, and whether pandas copies it at a write."""
+    for index, view, has_reference in views:
+        if isinstance(view, np.ndarray):  # Outside a task, the frame keeps its own copy.
+            block = frame._mgr.blocks[index]
+            block.values = view
+            if has_reference:  # It stands for the client's other frame.
+                block.refs.add_reference(block)
+    return build_read_only_frame(frame, *read_only_indices) if read_only_indices else frame
 
 
 def _reduce_global_view(array: Any, global_arrays: Sequence[Any], capture: FunctionCapture) -> Any:

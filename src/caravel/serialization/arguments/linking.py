@@ -3,22 +3,33 @@
 Each argument is first copied by itself, so that calls can share its snapshot.
 """
 
+import collections
+import contextlib
 import copy
 import operator
+import types
 import weakref
 from collections.abc import Sequence
 from typing import Any
 
-from caravel.serialization.arguments.pickler import Override, SharedValue
+from caravel.serialization.arguments.pickler import Override, SharedValue, is_buffer
 from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects, is_mutable
 from caravel.serialization.arguments.snapshots import (
     ArgumentSnapshot,
     LinkedArgument,
     snapshot_argument,
 )
+from caravel.serialization.modules.setup_registry import get_members
+from caravel.serialization.pickler import Dependency
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.global_paths import resolve_global_object
+from caravel.serialization.task_state.references import is_plain_user_class
+
+_COPYABLE_TYPES = frozenset(
+    {dict, list, set, types.SimpleNamespace}
+    | {collections.Counter, collections.OrderedDict, collections.defaultdict, collections.deque}
+)
 
 _Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
 """By the `id` of each mutable argument, that value, its copy and the copy's `object_groups`."""
@@ -35,7 +46,7 @@ def link_arguments(
     `is_current` is false if the globals may have changed since `capture`.
     """
     copies: _Copies = {}
-    has_state = has_global = False
+    has_state = has_global = has_buffers = False
     holders: _Copies = {}  # The arguments that hold an object of the function's state.
     for index, argument in enumerate(arguments):
         if type(argument) is ArgumentSnapshot:
@@ -43,8 +54,14 @@ def link_arguments(
             copies[id(values[index])] = values[index], argument, groups
             if not argument.is_repeated:
                 argument.object_groups = ()  # A node must not keep the originals alive.
-            if argument.arrays or (argument.references and capture.instance_indices):
+            if (
+                argument.arrays
+                or (argument.references and capture.instance_indices)
+                or (argument.frames and capture.plain_owner_ids)
+            ):
                 has_state = True
+            if argument.has_buffers:
+                has_buffers = True
             for object_ids in capture.global_paths.id_sets:
                 if id(values[index]) in object_ids:
                     has_global = is_current
@@ -52,19 +69,25 @@ def link_arguments(
                     holders[id(values[index])] = values[index], argument, groups
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
+    buffers = _list_buffers(copies) if has_state and has_buffers else ()
     joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
     links = _link_globals(copies, joint_values, capture) if has_global else None
     if links and joint_values and id(joint_values[0]) in links:
         joint_values = ()
     if joint_values:
-        snapshots = tuple(copies.pop(id(value))[1] for value in joint_values)
-        copies[id(joint_values)] = joint_values, _snapshot_jointly(joint_values, snapshots), ()
+        members = {id(value): copies.pop(id(value)) for value in joint_values}
+        snapshot = _snapshot_jointly(joint_values, tuple(item[1] for item in members.values()))
+        copies[id(joint_values)] = joint_values, snapshot, ()
+        if not holders.keys().isdisjoint(members):
+            holders[id(joint_values)] = joint_values, snapshot, _merge_groups(members, capture)
     overrides = {}
     for key, (_, argument, groups) in holders.items():
         is_separate = key in copies and not (links and key in links)
         if is_separate and (items := _reduce_global_objects(argument, groups, capture)):
             overrides[key] = items
-    replacements = _link_state(copies, capture, overrides) if has_state or overrides else {}
+    replacements = (
+        _link_state(copies, capture, overrides, buffers) if has_state or overrides else {}
+    )
     if joint_values:
         snapshot = replacements.get(id(joint_values)) or copies[id(joint_values)][1]
         for index, value in enumerate(joint_values):
@@ -73,6 +96,15 @@ def link_arguments(
         replacements |= links
     if replacements:
         arguments[:] = map(replacements.get, map(id, values), arguments)
+
+
+def _list_buffers(copies: _Copies) -> list[object]:
+    return [
+        item
+        for value, argument, groups in copies.values()
+        if type(argument) is ArgumentSnapshot and argument.has_buffers
+        for item in filter(is_buffer, groups[0].values() if groups else [value])
+    ]
 
 
 def _find_sharing_values(copies: _Copies) -> tuple[Any, ...]:
@@ -99,11 +131,10 @@ def _link_globals(
     """Return links for the values that are objects of the function's globals."""
     links = {}
     for key, (value, argument, _) in copies.items():
-        # Each task holds all of the globals, so a generator among them would count as shared.
         if (
             type(argument) is ArgumentSnapshot
             and any(key in object_ids for object_ids in capture.global_paths.id_sets)
-            and not (argument.references and argument.references.generators)
+            and _is_linkable(argument, capture)
             and (path := capture.global_paths.find_path(value))
         ):
             links[key] = LinkedArgument(argument, path)
@@ -116,23 +147,59 @@ def _link_globals(
 def _reduce_global_objects(
     argument: ArgumentSnapshot, groups: Sequence[Objects], capture: FunctionCapture
 ) -> list[Override]:
-    """Return overrides that load the globals' containers in `argument` as the task's own.
+    """Return overrides that load the globals' objects in `argument` as the task's own.
 
     It links all or none, so that the objects within the argument still share what they did.
     """
-    if len(groups) > 1 or (argument.references and argument.references.generators):
+    if len(groups) != 1 or not _is_linkable(argument, capture):
         return []
+    objects, id_sets = groups[0], capture.global_paths.id_sets
+    items = {key: objects[key] for object_ids in id_sets for key in objects.keys() & object_ids}
+    for item in list(items.values()):
+        if type(item) is not dict:
+            with contextlib.suppress(AttributeError, TypeError):  # It is linked with its instance.
+                items.pop(id(object.__getattribute__(item, "__dict__")), None)
     overrides: list[Override] = []
-    for object_ids in capture.global_paths.id_sets:
-        for item in map(groups[0].get, groups[0].keys() & object_ids):
-            if id(item) in capture.instance_indices or is_array(item) or not is_mutable(item):
-                continue
-            path = capture.global_paths.find_path(item) if type(item) in (dict, list, set) else None
-            if path is None:
-                return []
-            item_copy = SharedValue(item) if argument.has_part(item) else copy.copy(item)
-            overrides.append((item, (resolve_global_object, (path, item_copy))))
+    for key, item in items.items():
+        if key in capture.instance_indices or is_array(item) or not is_mutable(item):
+            continue
+        item_copy = _copy_object(item, argument)
+        if item_copy is None or (path := capture.global_paths.find_path(item)) is None:
+            return []
+        overrides.append((item, (resolve_global_object, (path, item_copy))))
     return overrides
+
+
+def _is_linkable(argument: ArgumentSnapshot, capture: FunctionCapture) -> bool:
+    # Each task holds all of the globals, so a generator among them would count as shared.
+    if argument.references and argument.references.generators:
+        return False
+    parts = argument.parts if capture.has_refused_nodes else None  # Only arguments have outputs.
+    return not (parts and any(isinstance(part, Dependency) for part in parts))
+
+
+def _copy_object(item: object, argument: ArgumentSnapshot) -> object:
+    """Return another object that loads as a copy of `item`, or None if its type has hooks."""
+    cls: type = type(item)
+    if argument.has_part(item) or any(frame() is item for frame in argument.frames):
+        return SharedValue(item)
+    if cls in _COPYABLE_TYPES:
+        return copy.copy(item)
+    if not is_plain_user_class(cls) or issubclass(cls, dict) or hasattr(cls, "__del__"):
+        return None
+    item_copy: object = object.__new__(cls)
+    object.__getattribute__(item_copy, "__dict__").update(get_members(item))
+    return item_copy
+
+
+def _merge_groups(members: _Copies, capture: FunctionCapture) -> Sequence[Objects]:
+    """Return one group with the objects of all `members`, or none if a member has unlisted ones."""
+    objects: Objects = {}
+    for key, (value, _, groups) in members.items():
+        if len(groups) > 1 or not (groups or capture.global_paths.find_path(value)):
+            return ()
+        objects |= groups[0] if groups else {key: value}
+    return [objects]
 
 
 def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> ArgumentSnapshot:
@@ -145,7 +212,10 @@ def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> Ar
 
 
 def _link_state(
-    copies: _Copies, capture: FunctionCapture, overrides: dict[int, list[Any]]
+    copies: _Copies,
+    capture: FunctionCapture,
+    overrides: dict[int, list[Any]],
+    buffers: Sequence[Any],
 ) -> dict[int, Any]:
     """Return new snapshots for the values that hold the function's objects, or others' memory."""
     instance_indices = capture.instance_indices
@@ -159,10 +229,12 @@ def _link_state(
                 arrays[key] = _dereference(argument.arrays)
             if argument.frames:
                 frames[key] = _dereference(argument.frames)
-    if len(arrays) + bool(capture.arrays_by_owner) > 1 or (arrays and frames):
+    if len(arrays) + bool(capture.arrays_by_owner or frames or buffers) > 1 or (
+        frames and capture.plain_owner_ids
+    ):
         from caravel.serialization.arguments.aliases import reduce_aliases
 
-        for key, *override in reduce_aliases(arrays, frames, capture):
+        for key, *override in reduce_aliases(arrays, frames, buffers, capture):
             overrides.setdefault(key, []).append(override)
             aliased_keys.add(key)
     for key, items in overrides.items():

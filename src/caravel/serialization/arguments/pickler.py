@@ -24,6 +24,7 @@ _VALUE_BASE_CLASSES = frozenset(
     | {("datetime", "date"), ("datetime", "timedelta"), ("builtins", "complex")}
     | {("numpy", "generic"), ("numpy", "ndarray"), ("shapely", "Geometry")}
 )
+_BUFFER_MODULE_NAMES = {"bytearray": "builtins", "Buffer": "pyarrow.lib"}  # By class name.
 
 Override = tuple[Any, tuple[Any, ...] | None]
 """An object, and the reduction to use for it. With None it is pickled as usual, but as no part."""
@@ -50,6 +51,7 @@ class ArgumentPickler(CodePickler):
         self._replacements: dict[int, Call | None] = {}
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
+        self.has_buffers = False  # Whether `is_buffer` is true for one of `objects`.
         # Each entry holds its object, so that the `id` is not reused.
         self.checked_collections: dict[int, tuple[list[Any] | None, object]] = {}
 
@@ -96,7 +98,7 @@ class ArgumentPickler(CodePickler):
         return reduction or super().reducer_override(value)
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
-        self.objects = {}
+        self.objects, self.has_buffers = {}, False
         self.dump(value)
         result = b"".join(self._chunks), self._parts
         # `clear_memo` would keep, and each time wipe, the largest table so far.
@@ -126,6 +128,8 @@ class ArgumentPickler(CodePickler):
             if self._replacements and id(value) in self._replacements:
                 return self._replacements[id(value)]
             self.objects[id(value)] = value
+            if value_type.__name__ in _BUFFER_MODULE_NAMES and is_buffer(value):
+                self.has_buffers = True
             if not self.is_shareable(value) or self._has_aliases(value):
                 return None
         index = self._part_indices.setdefault(id(value), len(self._parts))
@@ -177,6 +181,11 @@ class _PlainDataPickler(pickle.Pickler):
         if is_frozen_dataclass(cls):
             return tuple, ([getattr(value, field.name) for field in dataclasses.fields(cls)],)
         raise TypeError(f"{cls} has an identity")
+
+
+def is_buffer(value: object) -> bool:
+    """Return whether `value` is no array, but a writable array may use its memory."""
+    return _BUFFER_MODULE_NAMES.get(type(value).__name__, "") == type(value).__module__
 
 
 @functools.lru_cache

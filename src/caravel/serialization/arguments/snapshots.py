@@ -40,6 +40,7 @@ class ArgumentSnapshot:
         "data",
         "error",
         "frames",
+        "has_buffers",
         "is_repeated",
         "is_unchanged_input",
         "monitor",
@@ -57,6 +58,7 @@ class ArgumentSnapshot:
         self.parts = parts
         self.arrays: Sequence[weakref.ref[Any]] = ()  # The value itself, or those of its parts.
         self.frames: tuple[weakref.ref[Any], ...] = ()  # The same for pandas objects.
+        self.has_buffers = False  # Whether it is or holds a `bytearray` or an Arrow buffer.
         # The originals of what `data` and each part hold, while binds may use this snapshot.
         self.object_groups: Sequence[Objects] = ()
         self.containers: Objects | None = None
@@ -245,12 +247,13 @@ def _serialize_argument(
             _refuse_writable_map(array)
         snapshot = _serialize_whole_value(value, references)
         snapshot.arrays = list(map(weakref.ref, arrays))
+        snapshot.has_buffers = type(value) is bytearray
         if pickler.is_frame(value):
             snapshot.frames = (weakref.ref(value),)
     else:
         snapshot = ArgumentSnapshot(*pickler.pickle_argument(value, overrides))
         snapshot.arrays, snapshot.object_groups = pickler.arrays, [pickler.objects]
-        pickler.objects = {}
+        snapshot.has_buffers, pickler.objects = pickler.has_buffers, {}
     root_sets: list[RootSet | None] = []
     if not references.is_empty():
         snapshot.references, pickler.references = references, ReferenceCollector()

@@ -1,6 +1,7 @@
 """The setup functions of this process, and the globals that they have assigned."""
 
 import contextlib
+import itertools
 import sys
 import types
 from collections.abc import Mapping
@@ -20,6 +21,8 @@ def get_members(value: Any) -> Mapping[Any, object]:
 
 
 class ValueMonitor(Protocol):
+    part_ids: set[int]  # Of the value and of the mutable objects in it.
+
     def record_state(self) -> None: ...
 
     def is_unchanged(self) -> bool: ...
@@ -39,6 +42,8 @@ class SetupRegistry:
         self.called_names: set[GlobalName] = set()  # Of the functions, if an executor's import did.
         self.values: dict[GlobalName, object] = {}
         self.monitors: dict[GlobalName, ValueMonitor] = {}  # Of `values`, in the client only.
+        # The keys of values that share objects. If one value changes, all of them are sent.
+        self._groups: dict[GlobalName, set[GlobalName]] = {}
         # By `id`, the values that cannot be pickled. Each entry keeps that `id` in use.
         self._unpicklable_values: dict[int, tuple[GlobalName, object]] = {}
 
@@ -62,8 +67,21 @@ class SetupRegistry:
             if (entry := self._unpicklable_values.get(id(value))) is None:
                 return None
             binding = entry[0]
-        monitor = self.monitors.get(binding)
-        return binding if monitor is None or monitor.is_unchanged() else None
+        return binding if all(item.is_unchanged() for item in self.list_monitors(binding)) else None
+
+    def group_values(self) -> None:
+        """Find the monitored values that share objects, directly or through other values."""
+        groups = {key: {key} for key in self.monitors}
+        part_ids = {key: item.part_ids for key, item in self.monitors.items() if item.part_ids}
+        for first, second in itertools.combinations(part_ids, 2):
+            if not part_ids[first].isdisjoint(part_ids[second]):
+                group = groups[first] | groups[second]
+                groups |= dict.fromkeys(group, group)
+        self._groups = groups
+
+    def list_monitors(self, key: GlobalName) -> list[ValueMonitor]:
+        """Return the monitors of `key` and of the values that share objects with it."""
+        return [self.monitors[item] for item in self._groups.get(key, ())]
 
     def list_value_ids(self) -> list[int]:
         return list(map(id, self.values.values()))

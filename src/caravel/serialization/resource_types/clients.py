@@ -3,6 +3,7 @@
 A `requests.Session` and a `ThreadPoolExecutor` need no entry, as they are pickled.
 """
 
+import ctypes
 import functools
 import importlib
 import itertools
@@ -25,6 +26,23 @@ _HTTPX_ATTRIBUTE_NAMES = (
 )
 
 
+@functools.cache
+def _load_certificate_getter() -> Any:
+    """Return OpenSSL's `SSL_CTX_get0_certificate`, or None if this Python does not export it."""
+    library = ctypes.PyDLL(getattr(importlib.import_module("_ssl"), "__file__", None))
+    if (getter := getattr(library, "SSL_CTX_get0_certificate", None)) is not None:
+        getter.argtypes, getter.restype = [ctypes.c_void_p], ctypes.c_void_p
+    return getter
+
+
+def _has_certificate(context: object) -> bool:
+    """`ssl` has no accessor for it. The first field of an `SSLContext` is its `SSL_CTX` pointer."""
+    getter = _load_certificate_getter()
+    if getter is None or not issubclass(type(context), importlib.import_module("ssl").SSLContext):
+        return False
+    return bool(getter(ctypes.c_void_p.from_address(id(context) + object.__basicsize__)))
+
+
 def _read_httpx_client(client: Any) -> Settings:
     require_state(not client.is_closed, "it is closed")
     has_variable_proxies = client.trust_env and client._get_proxy_map(None, True)
@@ -35,6 +53,7 @@ def _read_httpx_client(client: Any) -> Settings:
     settings["event_hooks"] = {name: list(hooks) for name, hooks in client.event_hooks.items()}
     if type(client._transport).__name__ == "HTTPTransport":
         pool = client._transport._pool
+        require_state(not _has_certificate(pool._ssl_context), "it has a client certificate")
         settings |= {"verify": bool(pool._ssl_context.verify_mode), "http2": pool._http2}
     else:
         settings["transport"] = client._transport

@@ -22,7 +22,7 @@ from caravel.serialization.resource_types.base import is_user_callback
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.collector import StateCollector
-from caravel.serialization.task_state.global_paths import GlobalPaths
+from caravel.serialization.task_state.global_paths import GlobalPaths, ObjectPath
 from caravel.serialization.task_state.large_collections import CollectionCopy, StatePickler
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.pickle_template import (
@@ -80,7 +80,9 @@ class FunctionCapture:
         self.output_roots: RootSet | None = None  # The code that its result may refer to.
         self.instance_indices: dict[int, int] = {}
         self.arrays_by_owner: dict[int, list[Any]] = {}
+        self._pandas_objects: list[object] = []
         self.global_paths = GlobalPaths({}, [])
+        self.has_refused_nodes = False
         self.collector = StateCollector((), None)
         self.monitor: ChangeMonitor | None = None
         self._error: Exception | None = None
@@ -100,6 +102,16 @@ class FunctionCapture:
     @functools.cached_property
     def blob_id(self) -> BlobId:
         return compute_content_blob_id(self.data)
+
+    @functools.cached_property
+    def plain_owner_ids(self) -> set[int]:
+        """The keys of `arrays_by_owner` whose memory no pandas object of the state uses."""
+        if not (self._pandas_objects and self.arrays_by_owner):
+            return set(self.arrays_by_owner)
+        from caravel.serialization.array_memory import list_pandas_arrays
+
+        pandas_arrays = list_pandas_arrays(self._pandas_objects)
+        return self.arrays_by_owner.keys() - group_by_owner(pandas_arrays).keys()
 
     def is_current(self) -> bool:
         return self.monitor is not None and self.monitor.is_current()
@@ -187,8 +199,15 @@ class FunctionCapture:
         stored.unimported_names = sorted(collector.unimported_names)
         self.data = encode_function(stored)
         self.arrays_by_owner = group_by_owner(pickler.arrays)
+        self._pandas_objects = pickler.pandas_objects
         id_sets = [snapshot.mutable_ids, *(item.mutable_ids for item in self._copies)]
-        self.global_paths = GlobalPaths(collector.global_values, id_sets)
+        roots: dict[ObjectPath, object] = {
+            (index,): item
+            for index, item in enumerate(collector.instances.values())
+            if type(item) is types.CellType
+        }
+        self.global_paths = GlobalPaths(collector.global_values | roots, id_sets)
+        self.has_refused_nodes = search.has_refused_nodes
         self.output_roots = intern_roots(collector.output_roots)
         self.instance_indices = {key: index for index, key in enumerate(collector.instances)}
 
@@ -243,7 +262,7 @@ class FunctionCapture:
             snapshot.add_cache(function)
         for get_fingerprint in dict.fromkeys(collector.fingerprints):
             snapshot.add_fingerprint(get_fingerprint)
-        for monitor in filter(None, map(setups.monitors.get, collector.setup_keys)):
+        for monitor in {item for key in collector.setup_keys for item in setups.list_monitors(key)}:
             snapshot.add_fingerprint(monitor.is_unchanged)
         for value in search.resources:
             snapshot.add_fingerprint(functools.partial(describe_resource, value))

@@ -4,6 +4,7 @@ One pickle holds them all, so aliases survive. Loading it assigns them. See docs
 """
 
 import abc
+import contextlib
 import itertools
 import operator
 import pkgutil
@@ -52,6 +53,7 @@ from caravel.serialization.task_state.resource_search import (
     require_portable_type,
 )
 from caravel.serialization.task_state.resources import UnavailableValue, refuse_resource
+from caravel.serialization.task_state.snapshot import is_skipped_type
 from caravel.serialization.task_state.state_reducers import (
     Call,
     create_filled_cache,
@@ -240,7 +242,16 @@ class StateCollector(GlobalReader):
             require_portable_type(value)
         elif (replacement := self._search.replacements.get(id(value))) is not None:
             return operator.getitem, ([replacement], 0)  # Globals refer to that `Call` directly.
+        if type(value) is types.CellType:
+            self._add_cell(value)
         return super().reduce_value(value)
+
+    def _add_cell(self, cell: types.CellType) -> None:
+        """Give `cell` an index in `instances`, if an argument may share data with it."""
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            cls: type = type(cell.cell_contents)
+            if not (callable(cell.cell_contents) or is_skipped_type(cls)):
+                self.instances[id(cell)] = cell
 
     def _reduce_library_object(self, value: Any) -> Any:
         cls: Any = type(value)

@@ -1,7 +1,9 @@
-"""Paths from a function's globals to their objects, for an argument that is such an object."""
+"""Paths from a function's globals and closures to their objects, for arguments that hold those."""
 
 import collections
 import functools
+import gc
+import types
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -9,7 +11,7 @@ from caravel.serialization.task_state.live_state import ABSENT, active, resolve_
 from caravel.serialization.task_state.references import is_plain_class
 
 ObjectPath = tuple[Any, ...]
-"""A module's name, a global's name, then keys, indices and the names of attributes."""
+"""A module's name or a cell's index in `LiveState.instances`, then names, keys and indices."""
 
 _KEY_TYPES = (str, int)
 
@@ -17,7 +19,7 @@ _KEY_TYPES = (str, int)
 class GlobalPaths:
     """Searches breadth first, and only as far as its callers need."""
 
-    def __init__(self, values: Mapping[tuple[str, str], object], id_sets: list[set[int]]) -> None:
+    def __init__(self, values: Mapping[ObjectPath, object], id_sets: list[set[int]]) -> None:
         """`id_sets` have the `id` of each mutable object that the function can reach."""
         self.id_sets = id_sets
         self._paths: dict[int, ObjectPath] = {id(value): path for path, value in values.items()}
@@ -39,6 +41,8 @@ def _get_items(value: Any) -> Any:
     cls: type = type(value)
     if cls in (dict, list, tuple):
         return value
+    if cls is types.CellType:
+        return gc.get_referents(value)  # Its content, unless it is empty.
     return object.__getattribute__(value, "__dict__") if _has_only_attributes(cls) else ()
 
 
@@ -63,7 +67,8 @@ def resolve_path(path: ObjectPath) -> object:
     """Return the object of the running task's function, or outside a task `ABSENT`."""
     if active.state is None:
         return ABSENT
-    value = resolve_namespace(path[0])
+    root = path[0]
+    value = active.state.instances[root] if type(root) is int else resolve_namespace(root)
     for key in path[1:]:
         value = _get_items(value)[key]
     return value

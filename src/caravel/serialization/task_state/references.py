@@ -185,6 +185,10 @@ def is_plain_class(cls: type) -> bool:
     )
 
 
+def is_plain_user_class(cls: type) -> bool:
+    return get_module_kind(cls.__module__) in USER_KINDS and is_plain_class(cls)
+
+
 def reduce_proxy(value: object) -> Any:
     """Pickle would call the `__getattr__` of an empty instance, which often recurses endlessly."""
     cls: type = type(value)

@@ -93,6 +93,7 @@ class ResourceSearch:
         # Of unlisted types. If one is the result of a cached function, a task calls that again.
         self.unlisted_ids: set[int] = set()
         self.is_optional = False  # If so, the task may never use the values from here on.
+        self.has_refused_nodes = False  # Whether a replaced object is a node, or holds one.
         self._visited_objects: dict[int, object] = {}
 
     def search_value(self, value: Any, path: str) -> None:
@@ -156,6 +157,7 @@ class ResourceSearch:
             self._refuse_value(value, path, error)
 
     def _refuse_value(self, value: object, path: str, reason: object) -> None:
+        self.has_refused_nodes |= isinstance(reason, GraphError) or _has_node(value)
         self.resources.append(value)
         self.replacements[id(value)] = Call(
             refuse_resource,

@@ -1,15 +1,18 @@
 """Detects the client's changes inside a value that a setup function has assigned."""
 
+import enum
 import types
 from collections.abc import Callable, Iterator
+from typing import Any
 
-from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
 from caravel.serialization.task_state.native_state import PickleMonitor
-from caravel.serialization.task_state.references import is_plain_class
+from caravel.serialization.task_state.references import is_plain_user_class
 from caravel.serialization.task_state.resource_search import find_pickling_error
-from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.snapshot import StateSnapshot, is_skipped_type
+
+_CODE_TYPES = types.FunctionType, types.BuiltinFunctionType, types.ModuleType, enum.Enum
 
 
 def iterate_resources(
@@ -19,16 +22,34 @@ def iterate_resources(
     if id(value) in visited_ids or find_pickling_error(value) is None:
         return
     visited_ids.add(id(value))
-    cls: type = type(value)
-    has_members = cls in (dict, types.SimpleNamespace) or (
-        get_module_kind(cls.__module__) in USER_KINDS and is_plain_class(cls)
-    )
-    members = get_members(value) if has_members else {}
+    members = get_members(value) if _has_members(type(value)) else {}
     if members and all(type(key) is str and "." not in key for key in members):
         for key, item in members.items():
             yield from iterate_resources(f"{name}.{key}", item, visited_ids)
     else:
         yield name, value
+
+
+def _has_members(cls: type) -> bool:
+    return cls in (dict, types.SimpleNamespace) or is_plain_user_class(cls)
+
+
+def _collect_part_ids(value: object, mutable_ids: set[int]) -> set[int]:
+    """It enters no library's object, since unrelated ones share that library's constants."""
+    part_ids: set[int] = set()
+    pending: list[Any] = [value]
+    for item in pending:
+        cls: type = type(item)
+        if cls is not tuple:
+            is_code = issubclass(cls, _CODE_TYPES)
+            if is_code or id(item) in part_ids or id(item) not in mutable_ids:
+                continue
+            part_ids.add(id(item))
+        if cls in (list, tuple) or _has_members(cls):
+            children = item if cls in (list, tuple) else get_members(item).values()
+            if not all(map(is_skipped_type, set(map(type, children)))):
+                pending += children
+    return part_ids
 
 
 def _create_write_counter(resource: object) -> Callable[[], int] | None:
@@ -50,6 +71,7 @@ class SetupValueMonitor:
         """Take the present state for the one that the setup functions give each executor."""
         self._fingerprint = self._compute_fingerprint()
         self._snapshot = StateSnapshot([self._value], skipped_ids=self._resource_ids)
+        self.part_ids = _collect_part_ids(self._value, self._snapshot.mutable_ids)
         for count_writes in self._write_counters:
             self._snapshot.add_fingerprint(count_writes)
         self._is_unchanged = True
