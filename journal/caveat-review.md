@@ -75,7 +75,9 @@ CPU time per `bind` in µs, on a heavily loaded machine. The first row has no ch
 Wrong guess: that a cache of the second pickles would suffice for the model. It took 85 ms per `bind`, because no node held the first
 pickle any more, so the model never counted as unchanged. The cache's key now keeps that pickle alive.
 
-### Reproduced, and still without an error
+### Reproduced, and left without an error
+
+The [third pass](#third-pass) fixed several of these.
 
 | Program | Got, expected | Why it stays |
 |---|---|---|
@@ -127,3 +129,47 @@ runs count. It would take a record of each user's recent usage to prevent that. 
 | A loss costs about 0.3 or 2.3 s beyond recomputation | [Medians; the maxima are 1.1 and 3.8 s](immediate-restores.md) | Called medians |
 | Tasks stay put when leaders or CPUs are overloaded | [Fewer move, but overload still added a quarter](placement-under-overload.md) | Reworded |
 | One run saves at most half again as fast as one link | None found | Removed |
+
+## Third pass
+
+Each model-written program below gave a wrong value before its fix. Their tests are in `tests/programs/`.
+
+| Program | Choice | Rejected, and not built |
+|---|---|---|
+| A dataframe argument wraps a global array | Its block loads as a view of the task's array. If pandas would copy the block at a write, it still does. | A read-only frame: the write may be to the global. |
+| An array shares memory with an Arrow array or `bytearray` in the arguments | The array is read-only, as for two views. | |
+| Two setup values share a list, and one changes | Values that share an object after the setup functions form a group, and a change sends any of them. So a task that reads only the unchanged one now uploads it too. | Searching libraries' objects: unrelated ones share constants. |
+| A global dataclass, namespace, `Counter` or dataframe inside an argument | It is linked by its path, like a list. | Other libraries' objects: the fallback for readers outside the task needs a copy without hooks. |
+| A global's list inside two arguments | The arguments' joint pickle is linked. | |
+| A list in an argument and in a closure | A cell that holds data gets an index among the function's instances, and a path can start there. | |
+| An `httpx.Client` has a client certificate. A local TLS server saw the task as anonymous. | Refused. OpenSSL is asked through `ctypes`, if the build exports its symbols. | Refusing every custom `SSLContext`: one with the system's authorities works. |
+
+Wrong guess of the second review: that the closure needs one pickle for the function and its arguments.
+
+Linking also caused an error: an argument that was a global with a node in it got the global's placeholder instead of the
+node's output. Such an argument is no longer linked.
+
+CPU time per `bind` in µs: the minimum of six alternating processes, on a loaded machine. Single processes were up to 2.5 times slower.
+The function reads a global dataclass and a global array.
+
+| Argument | Before | After |
+|---|---|---|
+| A scalar | 11.3 | 10.9 |
+| A new dict | 18.5 | 18.5 |
+| A new dict with an unshared dataclass | 40.6 | 40.3 |
+| An unchanged array | 21.3 | 21.8 |
+| An unchanged dataframe | 20.7 | 20.6 |
+| A new dict with the global dataclass | 43.5 | **124.0** |
+
+A first version searched each dataframe's blocks at every `bind`, and took 27 µs. The snapshot now keeps their owners.
+In `benchmarks.graph_building`, the ranges before and after overlap in all six workloads.
+
+### What stays
+
+- Passwords: a global httpx client's `Authorization` header was found in a replica's log. One that a setup function read from a file
+  was not. A worker needs it to rebuild the client, and a refusal would hit every global connection.
+- A write to a `bytearray` under an array: it cannot be made read-only.
+- Arrow memory that a global or a dataframe shares. A global is loaded once for all calls, so one call's argument cannot make it read-only.
+- A global that is one column of a dataframe argument. A read-only block would also refuse writes to its other columns.
+- With pandas 2, a write to a slice of a global dataframe does not reach the global. With pandas 3, neither does the direct call's.
+- Objects without a path, and arguments with a large collection, as in the second review.

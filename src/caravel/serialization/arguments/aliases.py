@@ -79,6 +79,10 @@ def _list_blocks(frame: Any) -> list[tuple[int, Any]]:
     return [(index, item) for index, item in enumerate(arrays) if isinstance(item, np.ndarray)]
 
 
+def collect_owner_ids(frames: Sequence[Any]) -> set[int]:
+    return {id(find_memory_owner(block)) for frame in frames for _, block in _list_blocks(frame)}
+
+
 def build_read_only_frame(frame: Any, *block_indices: int) -> Any:
     shared_state.has_read_only_arrays = True
     for index, block in _list_blocks(frame):

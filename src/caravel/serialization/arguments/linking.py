@@ -57,7 +57,7 @@ def link_arguments(
             if (
                 argument.arrays
                 or (argument.references and capture.instance_indices)
-                or (argument.frames and capture.plain_owner_ids)
+                or (argument.frames and _wraps_global_array(argument, capture))
             ):
                 has_state = True
             if argument.has_buffers:
@@ -96,6 +96,16 @@ def link_arguments(
         replacements |= links
     if replacements:
         arguments[:] = map(replacements.get, map(id, values), arguments)
+
+
+def _wraps_global_array(argument: ArgumentSnapshot, capture: FunctionCapture) -> bool:
+    if not capture.plain_owner_ids:
+        return False
+    if argument.frame_owner_ids is None:
+        from caravel.serialization.arguments.aliases import collect_owner_ids
+
+        argument.frame_owner_ids = collect_owner_ids(_dereference(argument.frames))
+    return not argument.frame_owner_ids.isdisjoint(capture.plain_owner_ids)
 
 
 def _list_buffers(copies: _Copies) -> list[object]:
@@ -220,6 +230,7 @@ def _link_state(
     """Return new snapshots for the values that hold the function's objects, or others' memory."""
     instance_indices = capture.instance_indices
     replacements, arrays, frames, aliased_keys = {}, {}, {}, set()
+    wraps_global_array = False
     for key, (value, argument, _) in copies.items():
         if type(argument) is ArgumentSnapshot:
             instances = argument.references.instances if argument.references else {}
@@ -229,9 +240,8 @@ def _link_state(
                 arrays[key] = _dereference(argument.arrays)
             if argument.frames:
                 frames[key] = _dereference(argument.frames)
-    if len(arrays) + bool(capture.arrays_by_owner or frames or buffers) > 1 or (
-        frames and capture.plain_owner_ids
-    ):
+                wraps_global_array |= _wraps_global_array(argument, capture)
+    if len(arrays) + bool(capture.arrays_by_owner or frames or buffers) > 1 or wraps_global_array:
         from caravel.serialization.arguments.aliases import reduce_aliases
 
         for key, *override in reduce_aliases(arrays, frames, buffers, capture):

@@ -39,6 +39,7 @@ class ArgumentSnapshot:
         "containers",
         "data",
         "error",
+        "frame_owner_ids",
         "frames",
         "has_buffers",
         "is_repeated",
@@ -58,6 +59,7 @@ class ArgumentSnapshot:
         self.parts = parts
         self.arrays: Sequence[weakref.ref[Any]] = ()  # The value itself, or those of its parts.
         self.frames: tuple[weakref.ref[Any], ...] = ()  # The same for pandas objects.
+        self.frame_owner_ids: set[int] | None = None  # Of their memory, once a bind needs them.
         self.has_buffers = False  # Whether it is or holds a `bytearray` or an Arrow buffer.
         # The originals of what `data` and each part hold, while binds may use this snapshot.
         self.object_groups: Sequence[Objects] = ()
