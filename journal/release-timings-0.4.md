@@ -32,3 +32,34 @@ transfer was left to correct the estimate. Placement now uses a meter that sampl
 An estimate still does not expire, so slow direct transfers discourage moves until a task has to fetch again.
 
 Early single runs, ms, first / later, `8ebe7ea` against 0.3.0: cluster start 795, 609; bind 20,000: 394 / 345, 307 / 261; `--help` 411, 322.
+
+## The mix on capped links
+
+| Seed | Engine | Slowdown | Runs of up to 100 tasks | CPU ms per task | GB | kB moved per task | Idle slot time while tasks wait | Commit ms |
+|---|---|---|---|---|---|---|---|---|
+| 1001 | Ideal | 1.03 / 1.61 / 3.67 | | | | | | |
+| | **0.4.0** | 1.86 / 2.95 / 4.89 | 1.65 / 2.09 / 3.59 | 11.6 | 72 | 455 | 14.1% | 20 / 104 / 699 |
+| | 0.3.0 | 1.78 / 3.34 / 4.50 | 1.49 / 2.11 / 2.64 | 12.5 | 60 | 495 | 15.7% | 16 / 99 / 799 |
+| | Baseline | 1.63 / 3.46 / 5.08 | 1.37 / 1.89 / 2.22 | 10.6 | 62 | 701 | 13.6% | 8 / 48 / 117 |
+| 1002 | Ideal | 1.03 / 1.61 / 2.94 | | | | | | |
+| | **0.4.0** | 1.75 / 2.68 / 3.37 | 1.31 / 1.49 / 1.65 | 10.4 | 67 | 384 | 9.9% | 11 / 77 / 289 |
+| | 0.3.0 | 1.88 / 3.50 / 6.57 | 1.46 / 2.05 / 2.28 | 12.7 | 56 | 443 | 15.4% | 23 / 115 / 464 |
+| | Baseline | 1.52 / 2.84 / 4.92 | 1.25 / 1.42 / 1.42 | 7.7 | 48 | 439 | 8.4% | 4 / 18 / 58 |
+| 1004 | Ideal | 1.03 / 2.46 / 3.30 | | | | | | |
+| | **0.4.0** | 1.85 / 3.25 / 3.80 | 1.41 / 1.57 / 2.12 | 10.3 | 68 | 490 | 9.7% | 11 / 50 / 294 |
+| | 0.3.0 | 2.67 / 5.25 / 7.29 | 1.67 / 2.67 / 3.60 | 14.0 | 64 | 638 | 21.6% | 26 / 206 / 921 |
+| | Baseline | 1.79 / 4.08 / 7.19 | 1.28 / 1.52 / 1.82 | 9.1 | 55 | 533 | 11.3% | 4 / 23 / 75 |
+
+| On seeds 1001, 1002 and 1004 | 0.4.0 | 0.3.0 | Baseline |
+|---|---|---|---|
+| After a kill: median first restart, less recomputation, s | 0.39, 0.09, 0.13 | 0.32, 0.79, 1.02 | 0.40, 0.10, 0.20 |
+| Its maximum | 1.54, 0.75, 0.44 | 2.38, 2.21, 7.18 | 1.19, 0.80, 5.03 |
+| Median delay against the ideal of a run that lost work, s | 3.8, 3.7, 3.5 | 3.2, 4.6, 8.3 | 4.3, 3.0, 5.9 |
+| Its maximum | 10.9, 6.7, 6.2 | 10.4, 9.5, 16.4 | 8.1, 9.7, 9.1 |
+| Mean critical path: submission and queues, ms | 2,272, 2,053, 3,258 | 2,049, 2,779, 4,899 | 2,183, 1,941, 3,160 |
+| Fetches | 342, 184, 251 | 539, 179, 829 | 619, 563, 585 |
+| Commits and saving | 501, 205, 304 | 747, 567, 1,021 | 176, 120, 134 |
+| Recovery | 236, 111, 75 | 94, 172, 260 | 194, 251, 615 |
+| The client | 194, 159, 139 | 175, 287, 302 | 74, 45, 68 |
+
+In 0.4.0, 57%, 48% and 49% of the successors stayed with their committer.
