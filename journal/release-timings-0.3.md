@@ -4,7 +4,7 @@
 
 `865f314` alternated with 0.2.1 (`741dd7c`) and the baseline (`fcb3125`) on idle 32-core AMD EPYC VMs, after
 `benchmarks.touch_memory 100`. The fixes after `865f314` were not timed. All three used that commit's `benchmarks/`,
-with one import path changed for the baseline, and their own `examples/`. [docs/performance.md](../docs/performance.md)
+with one import path changed for the baseline, and their own `examples/`. [figures-0.3.0.md](figures-0.3.0.md)
 has the commands. Steal time was at most 1%, except for 4% in the baseline's first no-op run. No run failed or was wrong.
 
 ## The mix on capped links

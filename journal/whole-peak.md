@@ -17,7 +17,7 @@ runs meet no later load. The baseline, fcb3125, was not run here.
 
 ## Results
 
-[docs/performance.md](../docs/performance.md) has the slowdowns. The rest, as 0.3.0 over 150 s (0.2.1 over 50 s):
+[figures-0.3.0.md](figures-0.3.0.md) has the slowdowns. The rest, as 0.3.0 over 150 s (0.2.1 over 50 s):
 
 | | Seed 401 | Seed 402 | Seed 403 |
 |---|---|---|---|
