@@ -1,7 +1,7 @@
 """Usage: run_campaign.py [--damaged-uploads] [--failpoints] CAMPAIGN_OPTIONS
 
 Adds contract_load.py, failpoints at random times and damaged uploads to the campaign of 0.3.0,
-whose options it takes.
+whose options it takes. With `--operations`, the derived load reports the old runs that those delete.
 """
 
 import contextlib
