@@ -115,7 +115,7 @@ def run_campaign(cluster, settings, load_settings):
     deadline = time.monotonic() + 40
     while (leaks := list_leaks(cluster)) and time.monotonic() < deadline:
         time.sleep(1)
-    report = campaign.check_cluster(cluster)
+    report = campaign.check_cluster(cluster, settings.time_margin_s)
     if leaks:
         report.add_violation("leak", str(leaks))
     if process.returncode:

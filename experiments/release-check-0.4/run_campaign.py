@@ -1,9 +1,11 @@
-"""Usage: run_campaign.py [--damaged-uploads] [--failpoints] CAMPAIGN_OPTIONS
+"""Usage: run_campaign.py [--damaged-uploads] [--failpoints] [--no-worker-pauses] [--separate-faults]
+    [--features CHECK,...] CAMPAIGN_OPTIONS
 
-Adds contract_load.py, failpoints at random times and damaged uploads to the campaign of 0.3.0,
+Adds contract_load.py, feature_load.py, random failpoints and damaged uploads to the campaign of 0.3.0,
 whose options it takes. With `--operations`, the derived load reports the old runs that those delete.
 """
 
+import argparse
 import contextlib
 import functools
 import os
@@ -17,6 +19,7 @@ import time
 from pathlib import Path
 
 from failpoints import LEADER_FAILPOINTS
+from stalled_runs import inject_separate_faults
 
 from tests.faults.harness import __main__ as harness
 from tests.faults.harness import campaign, faults, patches
@@ -53,16 +56,30 @@ def stop_leader_at_failpoint(cluster, generator):
     stop_at_failpoint(LEADER_FAILPOINTS, cluster, generator)
 
 
+def skip_fault(cluster, generator):
+    time.sleep(3)
+
+
 def add_contract_load(run_campaign, cluster, settings, load_settings):
     user_files = [cluster.data_directory / f"{user}.toml" for user in ("dan", "eve", "fay")]
     for path in user_files:
         cluster.run_command("user", "issue", path.stem, "--output", path)
     arguments = [cluster.directory, settings.duration_s, settings.seed, 0, *user_files]
-    command = [sys.executable, DIRECTORY / "contract_load.py", *arguments]
-    with subprocess.Popen(list(map(str, command))) as process:
-        result = run_campaign(cluster, settings, load_settings)
+    with run_script("contract_load.py", arguments):
+        return run_campaign(cluster, settings, load_settings)
+
+
+def add_feature_load(names, run_campaign, cluster, settings, load_settings):
+    arguments = [cluster.cluster_file, cluster.directory, settings.duration_s, settings.seed]
+    with run_script("feature_load.py", [*arguments, *names]):
+        return run_campaign(cluster, settings, load_settings)
+
+
+@contextlib.contextmanager
+def run_script(name, arguments):
+    with subprocess.Popen([sys.executable, DIRECTORY / name, *map(str, arguments)]) as process:
+        yield
     exit_codes.append(process.returncode)
-    return result
 
 
 def damage_uploads(resources):
@@ -90,22 +107,32 @@ def damage_uploads(resources):
     sys.argv.append("--object-storage")
 
 
-def pop_flag(flag):
-    return flag in sys.argv and not sys.argv.remove(flag)
-
-
 if __name__ == "__main__":
     exit_codes = []
     campaign.run_campaign = functools.partial(add_contract_load, campaign.run_campaign)
     sys.path.append(str(EARLIER_DIRECTORY))
-    if pop_flag("--failpoints"):
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    for flag in ("--damaged-uploads", "--failpoints", "--no-worker-pauses", "--separate-faults"):
+        parser.add_argument(flag, action="store_true")
+    parser.add_argument("--features", type=lambda text: text.split(","))
+    flags, sys.argv[1:] = parser.parse_known_args()
+    if flags.separate_faults:
+        campaign._Schedule.run_threads = inject_separate_faults
+    if flags.features:
+        campaign.run_campaign = functools.partial(
+            add_feature_load, flags.features, campaign.run_campaign
+        )
+    if flags.no_worker_pauses:
+        faults.WORKER_FAULT_WEIGHTS = {faults.kill_worker: 1, faults.kill_half_of_workers: 1}
+        faults.STORE_FAULT_WEIGHTS = {skip_fault: 1}
+    if flags.failpoints:
         os.environ["PYTHONPATH"] += f"{os.pathsep}{DIRECTORY}"
         harness.FREQUENT_MAINTENANCE += (*WORKER_FAILPOINTS, *LEADER_FAILPOINTS)
         sys.argv.append("--frequent-maintenance")
         faults.WORKER_FAULT_WEIGHTS[stop_worker_at_failpoint] = 60
         faults.STORE_FAULT_WEIGHTS[stop_leader_at_failpoint] = 40
     with contextlib.ExitStack() as stack:
-        if pop_flag("--damaged-uploads"):
+        if flags.damaged_uploads:
             damage_uploads(stack)
         try:
             runpy.run_path(str(EARLIER_DIRECTORY / "campaign.py"), run_name="__main__")
