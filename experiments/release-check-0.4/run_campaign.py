@@ -1,8 +1,8 @@
-"""Usage: run_campaign.py [--damaged-uploads] [--failpoints] [--no-worker-pauses] [--separate-faults]
-    [--features CHECK,...] CAMPAIGN_OPTIONS
+"""Usage: run_campaign.py [--damaged-uploads] [--failpoints] [--no-worker-pauses]
+    [--separate-faults] [--features CHECK,...] CAMPAIGN_OPTIONS
 
-Adds contract_load.py, feature_load.py, random failpoints and damaged uploads to the campaign of 0.3.0,
-whose options it takes. With `--operations`, the derived load reports the old runs that those delete.
+Adds contract_load.py and feature_load.py to the campaign of 0.3.0, whose options it takes.
+With `--operations`, the derived load reports the old runs that those delete.
 """
 
 import argparse
