@@ -1,9 +1,66 @@
 # Independent check of 0.4.0
 
-By a model that wrote none of the system. No recorded history lost data or gave a wrong result. Of the [four findings](#findings),
-one could leave a task's file half written in a completed run. Another is a known limit that remains open.
+By models that wrote none of the system. No recorded history lost data or gave a wrong result. Of the [ten findings](#findings), one
+made a retry hang forever, and four were wrong values from unusual code, without a fault. Findings 4, 9 and 10 remain partly open.
 
-FINAL_SECTION
+## Repeated check
+
+Runs and executions are those of the harness's load. The next three columns count the checked results of the [other loads](#method).
+Seeds start at 4,500,001. Each campaign had 6 or 8 cores of a shared machine, so the durations are not benchmarks.
+
+| | Commit | Faults | Runs | Executions | Derived | Contract | Features | Taken over / restored | Longest run |
+|---|---|---|---|---|---|---|---|---|---|
+| 27 failpoints, partitions | bb3216a | 90 | 998 | 19,287 | 437 | 258 | 324 | 146 / 90 | 13 s |
+| Fan-outs on 80 workers, 11 failpoints, partitions | bb3216a | 40 | 299 | 5,661 | 470 | 324 | 83 | 128 / 2 | 9 s |
+| Separate faults, 22 failpoints, partitions | bb3216a | 73 | 951 | 19,038 | 607 | 417 | 606 | 100 / 146 | 9 s |
+| Wide joins, partitions, 100 MB limit | bb3216a | 30 | 121 | 19,369 | 368 | 246 | | 164 / 283 | 7 s |
+| 5 busy replicas, 25 ms syncs, partitions | bb3216a | 30 | 492 | 9,499 | 199 | 105 | | 18 / 22 | 10 s |
+| 684 damaged uploads | bb3216a | 35 | 439 | 9,211 | 132 | 201 | | 6 / 8 | 11 s |
+| With 24 operator procedures | bb3216a | 20 | 633 | 12,061 | 483 | 324 | | 6 / 2 | 6 s |
+| Files, with kills, drains and executor faults | bb3216a | 71 | 449 | 8,261 | 456 | 312 | 398 | 20 / 2 | 5 s |
+| Files, with 131 kills of workers and no other worker fault | bb3216a | 229 | 283 | 5,148 | 432 | 342 | 443 | 98 / 70 | 4 s |
+| Drains only | bb3216a | | 342 | 7,059 | 241 | 144 | 32 | 0 / 0 | 13 s |
+| `fuzz_retries.py` | bb3216a | 0 | | | 1,593 | | | | |
+| 8 VMs | bb3216a | 9 | 1,508 | 29,561 | 502 | 423 | 633 | 54 / 66 | 24 s |
+| 8 VMs, object storage | bb3216a | 4 | 738 | 14,429 | 235 | 231 | 327 | 30 / 66 | 24 s |
+
+There were two reports. **One run on the VMs exceeded its time bound** (finding 10). With operator procedures, the derived load could not
+read 73 old runs again, each of which is in the record of a `delete --older-than`.
+
+### Separate machines
+
+Three store machines and a spare had one core each, and three machines of two cores had 9 workers. There were 2 shards, with encryption.
+A power loss discarded unsynced writes, and the check removed the continuity markers, as a reboot does. The faults were about 20 s apart,
+and their times were added to the record, so that the time bound applied.
+
+| Outputs | Faults, in order |
+|---|---|
+| On store disks | Power loss of all stores. A partition. Power loss of a worker machine. Power loss of all stores, with one disk erased. A one-way partition of the workers. A store machine replaced, and later started again. A partition with that machine and a member on one side. Power loss of all but the client. A paused worker machine. |
+| In SeaweedFS | Power loss of all stores. Workers cut off from the bucket. Power loss of all workers. Power loss of all stores, one of which is replaced on the stalled shards. |
+
+Three earlier attempts ran on 56fd0e2:
+
+1. The check had not synced its copies of `cluster.toml`, so no replica started after the first power loss. deployment.md now says to sync.
+2. The clients' records were not collected, so P1 to P5 went unchecked. One run was still unfinished a minute after the load.
+3. The same seed, with 9 faults, stalled a run again: finding 5. The harness's 1,410 runs had no violation.
+
+### Simulator
+
+| Commit | First seed | Seeds of each of `raft`, `system`, `dynamic` and `limited` | Failed |
+|---|---|---|---|
+| 8ebe7ea | 4,400,000 and 4,410,000 | 400 and 1,500 | 0 |
+| a34e5cd | 4,420,000 | 3,000 | 0 |
+| bb3216a | 4,500,000 | 5,000 | 0 |
+| bb3216a | 4,510,000 | 5,000, of the first two only | 0 |
+
+Of earlier seeds, one figure survives: `limited` failed on 1 of 7,200 (finding 4).
+
+### Time bounds without enough CPU
+
+`harness peak` with its defaults reported 3 of 706 runs, the worst at 12.5 s against 10.5 s. It shared 18 cores with other work, at a load
+average above 100. The mix sustained 1,137 of 1,799 tasks/s, and the median commit round trip was 150 ms. The three runs began after the
+last fault, lost no task and kept committing. On bb3216a with 14 cores of its own it sustained 1,476 tasks/s, and none of 856 runs was
+reported; the longest took 9.7 s. The bound assumes spare capacity, which neither had.
 
 ## Promises
 
@@ -11,13 +68,16 @@ FINAL_SECTION
 |---|---|---|
 | P1 to P4, idempotency keys, no retry spent on a lost worker | reliability.md | Every history |
 | P5 | reliability.md | The histories with partitions, and the simulator |
-| Once faults stop, a run ends within 10 s plus 3 times its work | reliability.md | Every campaign. The simulator has a bound of its own. |
-| A confirmed run survives power loss, and erased, outdated or corrupt disks | reliability.md | Separate VMs, and the campaigns |
+| Once faults stop, a run ends within 10 s plus 3 times its work | reliability.md | The repeated check, except finding 10. The simulator has a bound of its own. |
+| A confirmed run survives power loss, and erased, outdated or corrupt disks | reliability.md | The VMs for power loss and erased disks, and the campaigns |
 | A replaced machine completes no majority | deployment.md | The campaigns, the VMs and the simulator. See finding 4. |
 | Without a fault, and during drains, a function executes once | reliability.md | The histories with drains only |
 | A fault between a log entry and its reply loses no task | architecture.md | Leaders and workers killed or paused at 12 failpoints |
 | Only an unread output is replaced, and one returned graph per task executes | reliability.md, dynamic-graphs.md | Outputs carry the nonces of their ancestors. |
 | A run does not complete while a restore that has started is unfinished | side-effects.md | By reading, and a unit test. See finding 1. |
+| `write_atomically` shows only whole files. Without a paused or partitioned worker, a completed run's direct writes are whole. | side-effects.md | The feature load |
+| Each task starts from its state at `bind`. A setup function runs once per executor. | code-and-values.md | The feature load. See findings 6 to 9. |
+| Dask collections and `task.map` give their direct results | dask.md, api.md | The feature load |
 | `reuse` and `retry` never mix two values of a task, and a source run can be deleted | reuse.md | The derived load |
 | A seeded run equals `run_sequential`, also in returned graphs, takeovers and restores. Its tasks' draws differ. | random-numbers.md | The contract load |
 | At most `max_concurrency` committed executions of a function overlap, returned graphs included | api.md | The contract load, and the scenario `limited` |
@@ -33,9 +93,13 @@ FINAL_SECTION
 
 - `contract_load.py`: three users connect again and again, with equal function names and other globals. They submit seeded and
   limited graphs, delete some runs, and compare their usage with their own count.
-- `run_campaign.py` runs that beside the harness's load and the derived load. `--failpoints` adds the harness's nine worker
+- `feature_load.py`: files, `caravel.setup`, Dask arrays, frames and bags, fan-outs of up to 400 tasks, and sweeps over a global with
+  `task.map` and a pure function. In an instrumented copy, 9 of 10 fan-outs sent their root with the delegations.
+- `fuzz_retries.py`: the derived load with short tasks and no faults. Before the fix of finding 5 it reports 7 violations in 200 s.
+- `stalled_runs.py`: with `--separate-faults`, every run must end before the next faults, which could otherwise end a stall.
+- `run_campaign.py` runs the first two beside the harness's load and the derived load. `--failpoints` adds the harness's nine worker
   failpoints, and three of the leader: before its reply to a claim or delegation, to a commit, and before it offers a restore.
-- `run_loads.sh` runs the three loads on any cluster.
+- `run_loads.sh` runs the harness's, the derived and the contract load on any cluster.
 
 The check can fail. Each of these bugs was seeded in a copy, and reported by a campaign of 12 s without faults:
 
@@ -47,10 +111,12 @@ The check can fail. Each of these bugs was seeded in a copy, and reported by a c
 | A user's clients share executors | A task has the executor of another client. |
 | An upload has no checksum, and its ETag is ignored | With damaged uploads, 3 runs had not ended after 150 s. |
 
+It can also miss: with the fix of finding 1 reverted, 448 runs under frequent kills left no partial file.
+
 ## Histories before the last fixes
 
-Runs and executions are those of the harness's load. "Derived" and "Contract" count the checked results of the other two. The machine
-had a load average of about 45 on 32 cores, so the durations measure nothing.
+The machine was overloaded, so the durations measure nothing. The raw records of the first eight rows are lost, and **their time bound
+was never checked**: the script did not pass the margin to the checker. The later rows pass it.
 
 | | Commit | Faults | Runs | Executions | Derived | Contract | Taken over / restored | Longest run |
 |---|---|---|---|---|---|---|---|---|
@@ -62,45 +128,49 @@ had a load average of about 45 on 32 cores, so the durations measure nothing.
 | Drains only | 59feee3 | | 352 | 7,456 | 183 | 120 | 0 / 0 | 8 s |
 | With 20 operator procedures | 59feee3 | 20 | 619 | 12,861 | 330 | 195 | 39 / 14 | 10 s |
 | 5 busy replicas, 25 ms syncs, partitions | 59feee3 | 40 | 427 | 8,978 | 199 | 102 | 84 / 56 | 24 s |
+| Fan-outs on 80 workers, partitions | 56fd0e2 | 24 | 239 | 4,711 | 265 | 162 | 28 / 16 | 14 s |
+| Features, no paused worker | 56fd0e2 | Up to 70 | 240 | 4,445 | 147 | 51 | 11 / 7 | 50 s |
+| Features, failpoints, partitions | 56fd0e2 | 50 | 394 | 7,092 | 218 | 105 | 376 / 90 | 38 s |
+| Separate faults, with more pauses and full restarts | 3a2c5e0 | 61 | 402 | 7,332 | 1,662 | 261 | 42 / 143 | 19 s |
+| Separate faults, features, failpoints | 4ace560 | 58 | 733 | 13,664 | 660 | 354 | 73 / 179 | 43 s |
+| 9 replaced machines, partitions | a34e5cd | 120 | 1,123 | 21,133 | 682 | 306 | 176 / 534 | 22 s |
 
-Three reports came from the check itself:
+Four reports came from the check itself:
 
+- In the last row, new clients of the contract load found no leader. Every address in their files had been replaced, a documented limit.
 - With `--operations`, the derived load could not read 44 old runs again. Each is in the record of a `delete --older-than`.
 - The first proxy damaged the first upload after any 0.33 s of silence, and so nearly every retry. Submissions then took up to
   40 s. It now damages at most a quarter of the uploads.
 - A trial of `run_loads.sh` on 8 slots exceeded the time bound in 22 of 42 runs without a fault. Seven users shared those slots,
   and the bound assumes that a run gets one.
 
-SIMULATOR_SECTION
-
 ## Findings
 
 | | Finding | Outcome |
 |---|---|---|
-| 1 | **A regression from 0.3.0.** A restore that had started became cancellable once its worker was lost or suspected. If no task needed it any more, the run completed, and nothing rewrote a file that the restore had truncated. Found by reading; no history checks side effects. | Fixed in dbfd26c. |
+| 1 | **A regression from 0.3.0.** A restore that had started became cancellable once its worker was lost or suspected. If no task needed it any more, the run completed, and nothing rewrote a file that the restore had truncated. Found by reading. | Fixed in dbfd26c. |
 | 2 | Killing the root template during a request logged a traceback. It was finding 8 of 0.3.0. | Fixed in f522198. |
 | 3 | `system` seed 4,100,266 ended 16.5 s after its faults, and the bound was 15.7 s. The run waited the documented 12 s for the holder of an output whose restore gave other bytes. | The bound lacked that term, and f8f640f adds it. |
-| 4 | Three retired machines can elect a leader of their old membership. | **Open**, and documented. See below. |
+| 4 | Three retired machines can elect a leader of their old membership. | Fenced in 1cbb83a, except for **one open, documented history**. See below. |
+| 5 | **A retry hung forever, also in 0.3.0.** After a `DigestMismatch` in a run with `reuse`, the retry needed the value of a reused returned graph, which no task can restore. It failed again, or waited for a fetch of size 0. It needs no fault, only a rare graph. | Fixed in 97ed26e. |
+| 6 | **A wrong value.** After `band = BANDS.pop(); BANDS.add(band)` on a global set, the executor's next task popped another item. | Fixed in 3a2c5e0. |
+| 7 | **A wrong value, from 9943942.** A derived capture kept the old result of a `copyreg` reducer that read the swept global. | Fixed in 3a2c5e0. |
+| 8 | **Wrong values.** A sweep over an item of a setup value gave `[3, 2, 3]` for `[1, 2, 3]` in `run_sequential`. Two setup values could also stop sharing a list. | Refused since 4ace560, and fixed in edd0ce4. |
+| 9 | **A wrong value.** A global `SimpleNamespace` or `OrderedDict` that holds a list is copied if it is inside another argument. A task's write through that argument then misses the global. | **Open.** |
+| 10 | After a power loss of all nodes, a run took 19.0 s to fail with a permitted `DigestMismatch`, and its bound was 10.5 s. The election took 4 s. The new leader had not seen the holder exit, so the documented wait of 12 s applied. | **Open.** As in finding 3, the harness's bound lacks that term. It is unchanged. |
+
+The first guesses about finding 5 were wrong. A lost message after a fault was suspected, but 61 separate faults stalled nothing. A large
+literal then seemed necessary, but the reproducer hung in some trials with and without one.
 
 ### Retired machines that elect a leader
 
-`dynamic` seed 64 at 8997964, and `limited` seed 4,102,316 at 806779b, report two leaders in a term. Both have this history:
+`dynamic` seed 64 at 8997964, and `limited` seed 4,102,316 at 806779b, report two leaders in a term. In both, three retired machines run
+together: one with an outdated disk, one emptied, and one that never learned of its removal. They cannot tell this from a power loss
+with one empty disk, after which a shard must restart.
 
-1. A member returns with an outdated disk, and is retired before it has caught up.
-2. A second member of that membership is emptied, and retired before it has caught up.
-3. The third is retired and never learns of it.
-4. All three run, and reach each other.
-
-They cannot tell this from a power failure with one empty disk, after which a shard must restart. In seed 64 the old shard then
-commits entries and serves. A client whose cluster file names one of its machines could miss a saved run, or save one that is
-lost; this was not reproduced with a real client. In the other seed it did not serve within 10 s.
-
-**No client gets a wrong answer within the tolerance that reliability.md now states,** since it forbids step 4 after two such losses.
-A replacement is logged by both other members, so an old membership revives only if two of its three have lost that entry. Two
-empty disks are refused as a damaged majority, so one loss must be an outdated disk.
-
-That is still a narrower promise than 0.3.0's docs made: each history has at most one damaged member at a time. The simulator's
-faults do not exclude it either, so a few seeds in 10,000 fail in this way.
+[retired-members.md](retired-members.md) has the fence. It leaves the history in which all three have old cluster files, and no current
+replica reaches them. A client with an equally old file could then miss a saved run, or save one that is lost. reliability.md states
+that limit. The fence changes the two seeds' histories, so its evidence is that entry's scripted tests.
 
 ## Changed tests
 
@@ -126,11 +196,16 @@ Every hunk under `tests/` that removes a line since 89e159e was read. No seed ch
 | `test_write_to_a_view...[parts]` uses a view | As strict. The earlier case now asserts the right value. |
 | `programs/*.txt`, `test_shipped_code.py`, `test_reuse.py`, Dask's writers | They follow the new contract. Each refusal that went became a value, and each value that went became a refusal with its cause. |
 | Urgency keys, renames, exit codes of `caravel shard`, phases of the critical path, the file of history version 2 | As strict |
+| `test_fold_spills_nothing` has 400 outputs of 2 MiB instead of 80 of 10 MiB | **Looser.** The total and the limit are equal, so it still detects unbounded production. A worker may now hold 64 outputs instead of 12. |
+| `test_output_within_its_estimate...` has 16 MiB instead of 8 | As strict: the same assertions, and three more cases |
+| The simulator omits a damaged replica's vote delay until two addresses are retired | As strict: it allows more races than the product has. Its faults are unchanged. |
+| Raft's unit tests have a new reply field and `retired_addresses`. The seeded bug `retired_quorum` also disables the fence. | As strict |
+| One case of `shared_objects.txt` needs pandas 3 | Accepted. Earlier versions do not copy a slice before a write. |
 | The default of `harness peak` is 128 workers instead of 1,000 | Lighter, at the same rate per worker. No test uses it. |
 
 ## Reviewed changes
 
-Reading found no defect but finding 1.
+Reading, and the trials named here, found findings 1 and 6 to 9.
 
 | Change | What was examined |
 |---|---|
@@ -139,10 +214,14 @@ Reading found no defect but finding 1.
 | Restores (5935777, 917f39d, 56caa5c, 022b227, db46c7e) | An output is replaceable only while no successor has been ready. A blocked restore always awaits a live one. The state that no snapshot holds changes no record. |
 | Clients' spawners (635d49d, de34c37) | A spawner is named by a 128-bit digest of the whole executor key, and refuses a request or code with another. A template's spawner reads no code. As security.md says, this keeps clients apart, but does not isolate hostile tasks. |
 | History version 5 (ca57672) | The migration and each batch of counting are one transaction. A deletion counts an uncounted run first. |
-| Pure calls (16309e5) | Only consecutive calls of one function skip the resets. Its globals are immutable, and its arguments are loaded anew. |
+| Pure calls (16309e5, 0c2d140) | 18 functions, most of which write to their state, were each called 300 times in one executor. One differed: finding 6. |
+| Derived captures (9943942) | 11 ways to read a swept global, with 150 random assignments each, and `reuse` of a sweep. Only finding 7 differed. |
+| Inputs and parts of delegations (f71cb80, 2881d1f, 7556657) | A copy is stored under its verified digest, so a stale one is never read. Fan-outs with a random root read one value under faults. |
+| Arrays without a pickler (9d556ae) | 3,192 combinations of type, shape and layout give the pickler's bytes. |
+| The fence (1cbb83a) | It only refuses votes and leaders, and a leader with every committed entry passes it. |
+| Shared objects in arguments (edd0ce4) | Of 300 random cases, 84 differ from a direct call, against 205 before, and none newly. Without the types of finding 9, none differs. |
 
 ## Not covered
 
-Recorded histories at 1,000 workers or at peak load, object storage on separate VMs or on another service, the side effects of tasks
-under random faults, the values of `slot_s`, `wait_s` and `stored_size`, Dask collections and `caravel.setup` under random
-faults, clock skew, and a soak. Stores of earlier releases were not opened in this check.
+Recorded histories at 1,000 workers or at peak load, fan-outs and damaged uploads on separate VMs, a storage service other than SeaweedFS,
+the values of `slot_s`, `wait_s` and `stored_size`, clock skew, and a soak. Stores of earlier releases were not opened in this check.
