@@ -3,7 +3,7 @@
 ## Method
 
 `bb3216a` alternated with 0.3.0 (`89e159e`), 0.2.1 (`741dd7c`) and the baseline (`fcb3125`) on idle 32-core AMD EPYC VMs, after
-`benchmarks.touch_memory 80`. The fixes after `bb3216a` were not timed. The earlier versions ran 0.3.0's harness with today's workloads.
+`benchmarks.touch_memory 80`. Of the later fixes, only graph building was timed, once, at `3ef52ba`: 6,000 tasks took as long as before. The earlier versions ran 0.3.0's harness with today's workloads.
 [docs/performance.md](../docs/performance.md) has the commands. No change was tuned on these seeds. Seeds 1001, 1002 and 1004 offer 78 to 82%
 of the slots on capped links, where 1003 offers 68%. Seed 1005 was chosen for its 80% in the other mixes, before any result. Steal time was at most 3% unless stated.
 No result was wrong. Three figures with slashes are p50 / p90 / p99. Each p99 is the slowest of fewer than 100 runs.
@@ -26,13 +26,15 @@ No result was wrong. Three figures with slashes are p50 / p90 / p99. Each p99 is
 | The join there, ms | 73 | 81 | 69 | |
 | Full payloads, once: p50; small runs' p99; GB | 1.66; 1.86; 58 | 1.62; 1.61; 60 | 1.77; 1.81; 46 | |
 | CPU-bound mix, once: p50 / p99 | 2.02 / 5.58 | 1.90 / 5.50 | | |
+| The slowest of one user's backlog of wide runs | 6.8-7.1 | 6.2-6.4 | 4.7-5.5 | |
 | `bind` with Dask and pandas imported, µs | 17, 30, 30 | 13, 22, 14 | | |
 | 3,000 tasks that pass dataclasses, ms | 358, 555, 565 | 356, 454, 374 | | |
 | `caravel status` of 5,000 tasks, ms | 474, 610, 647 | 348, 388, 516 | | |
 | Import of the client, ms | 215, 306, 298 | 195, 288, 219 | | |
 | Start of a local cluster, ms | 795, 907, 844 | 609, 872, 811 | | |
 
-The first run of a bag, of tasks that print and of a 1 MB result also took 3 to 65 ms longer in each pair. The causes for the join and for `bind` were not found.
+The first run of a bag, of tasks that print and of a 1 MB result also took 3 to 65 ms longer in each pair. The join's cause was not found.
+In a process by itself, `bind` took 13 to 20 µs in both versions, so most of its difference is unexplained too.
 [On a busy host](#on-a-busy-host), more figures were worse, and could not be repeated.
 
 ## The mix on capped links
@@ -150,6 +152,17 @@ An earlier pair had 136,200 no-ops/s against 0.3.0's 87,600, and single runs of 
 | | **0.4.0** | 2.02 / 3.20 / 5.58 | 2.02 / 2.39 / 2.39 | 422 | 7 | 1.6% |
 | | 0.3.0 | 1.90 / 2.91 / 5.50 | 1.88 / 2.51 / 2.51 | 424 | 7 | 2.7% |
 
+## A backlog
+
+`--scenario backlog` on 48 workers and 12 cores of a shared machine, so only a guide. 0.4.0 is `3ef52ba`. There are 19 runs, and the ideal is 1.05 / 5.21 / 5.47.
+
+| | 0.4.0 | 0.3.0 | 0.2.1 |
+|---|---|---|---|
+| Other users' small runs, p50 | 1.07, 1.08, 1.07 | 1.10, 1.10, 1.11 | 1.14, 1.11, 1.10 |
+| Their p99 | 1.16, 1.18, 1.14 | 1.20, 1.22, 1.19 | 1.20, 1.19, 1.26 |
+| p99 of all runs | 7.02, 7.14, 6.83 | 6.30, 6.39, 6.23 | 5.53, 4.68, 4.79 |
+| Idle slot time while tasks wait, % | 1.8, 1.9, 1.9 | 3.9, 3.1, 2.7 | 1.3, 0.9, 1.0 |
+
 ## The public interfaces
 
 Ordinary calls that no change was tuned to, on 4 workers x 8 slots. Cells are ms, as first call/median of the later ones, for three clusters.
@@ -217,7 +230,7 @@ The last VM lost much of its CPU time to other tenants for six minutes. Each fig
 
 That mix got 8 cores on average. At [7 ms per task](density.md) it needs 48, so it would also miss on an idle host.
 The performance page therefore takes these benchmarks from earlier commits on idle hosts: [fan-outs](wide-fan-outs.md#results) (`ae290a3`),
-[the backlog](placement-under-overload.md) (`68157ea`), [density](density.md) (`31260f5`) and [executor starts](executor-start.md).
+[density](density.md) (`31260f5`) and [executor starts](executor-start.md).
 
 ## A regression that the timings found: repeated broadcasts
 
