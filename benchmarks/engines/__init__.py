@@ -62,6 +62,13 @@ def add_engine_arguments(parser: argparse.ArgumentParser, workers: int, slots: i
         help="give each node a network namespace with a link of this rate in each direction; "
         "run the command through benchmarks/isolated",
     )
+    parser.add_argument(
+        "--slow-link-mbit",
+        type=int,
+        nargs="+",
+        default=[],
+        help="the link rates of the first workers; Caravel only, with --link-mbit",
+    )
     parser.add_argument("--store-hosts", type=int, default=3, help="Caravel only, with --link-mbit")
     parser.add_argument(
         "--object-storage", help="Caravel only, with --link-mbit: a file as for `caravel init`"

@@ -162,7 +162,9 @@ class CappedCluster(SingleMachineCluster):
         cluster_directory = f"{self._directory.name}/.caravel"
         super().__init__(f"{cluster_directory}/cluster.toml")
         os.environ["CARAVEL_CLUSTER"] = self.address
-        hosts = create_hosts(options.store_hosts, options.workers, options.link_mbit)
+        hosts = create_hosts(
+            options.store_hosts, options.workers, options.link_mbit, options.slow_link_mbit
+        )
         store_hosts = itertools.cycle(hosts[: options.store_hosts])
         shards = [
             list(itertools.islice(store_hosts, REPLICA_COUNT)) for _ in range(options.shards or 1)

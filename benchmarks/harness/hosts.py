@@ -6,6 +6,7 @@ Payloads times S on links of S x 10,000 Mbit/s load the network as full payloads
 import socket
 import subprocess
 import sys
+from collections.abc import Sequence
 from typing import NamedTuple
 
 CLIENT_ADDRESS = "192.168.0.1"  # Of the bridge, whose own port has no cap.
@@ -30,8 +31,13 @@ def require_isolated_network() -> None:
         sys.exit(f"found {interfaces=}; run this command through benchmarks/isolated")
 
 
-def create_hosts(server_count: int, worker_count: int, link_mbit: int | None) -> list[Host]:
-    """Return the hosts of the replicas or the scheduler, followed by those of the workers."""
+def create_hosts(
+    server_count: int, worker_count: int, link_mbit: int | None, slow_link_mbits: Sequence[int] = ()
+) -> list[Host]:
+    """Return the hosts of the replicas or the scheduler, followed by those of the workers.
+
+    `slow_link_mbits` replaces `link_mbit` for the first workers.
+    """
     if link_mbit is None:
         return [Host("127.0.0.1")] * (server_count + worker_count)
     require_isolated_network()
@@ -41,11 +47,13 @@ def create_hosts(server_count: int, worker_count: int, link_mbit: int | None) ->
         ip link add bridge0 address 02:00:00:00:00:01 mtu {MTU} type bridge
         ip address add {CLIENT_ADDRESS}/16 dev bridge0
         ip link set bridge0 up"""
-    queue_discipline = f"root tbf rate {link_mbit}mbit burst 256k latency 5ms"
+    rates_mbit = {server_count + index: rate for index, rate in enumerate(slow_link_mbits)}
     hosts = []
     for index, role in enumerate(["server"] * server_count + ["worker"] * worker_count):
         address, name = f"192.168.{1 + index // 250}.{1 + index % 250}", f"{role}{index}"
         hosts.append(Host(address, name))
+        rate_mbit = rates_mbit.get(index, link_mbit)
+        queue_discipline = f"root tbf rate {rate_mbit}mbit burst 256k latency 5ms"
         script += f"""
             ip netns add {name}
             ip link add name {name} mtu {MTU} type veth peer name eth0 mtu {MTU} netns {name}

@@ -33,6 +33,7 @@ from caravel.store.commands import AddRun, Batch, ClientCommand
 from caravel.store.leader.sessions import WorkerGroup
 from caravel.store.leader.worker_gateway import WorkerGateway
 from caravel.store.state import ShardState
+from caravel.transport.flow_control.link_meter import LinkMeter
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S
 from caravel.worker.scheduling.loads import measure_load
 from caravel.worker.scheduling.scheduler import Scheduler
@@ -54,14 +55,25 @@ UPLOAD_S = 0.02
 CHUNK_S = 0.008
 SLOT_COUNT = 8
 LINK_RATE_FACTOR = 1
+SLOW_WORKER_COUNT = 0
+SLOW_LINK_DIVISOR = 6
+SLOW_DURATION_S = math.inf  # Then the slow links have the full rate.
 HAS_EXACT_LOADS = False  # Leaders read current loads, which bounds the gain of better reports.
 HAS_EXACT_KEYS = False  # Workers read the current keys of their queued runs every 0.1 s.
+VARIANT_PACKAGES = (
+    "worker.scheduling",
+    "store.leader.hints",
+    "store.leader",
+    "protocol",
+    "transport.flow_control",
+)
 
 # Name: workers, shards, tasks/s per worker, seconds, payload scale, Mbit/s.
 CASES = {
     "mix": (128, 6, 15, 20, 0.056, 520),
     "wide-mix": (256, 3, 15, 40, 0.056, 520),
     "peak": (128, 12, 16, 20, 0.056, 520),
+    "long-peak": (128, 12, 15, 80, 0.056, 520),
     "whole-peak": (1000, 12, 16, 16, 0.056, 520),
     "light-mix": (128, 8, 8, 20, 0.056, 520),
     "overload": (128, 4, 22, 20, 0.056, 520),
@@ -79,7 +91,7 @@ def apply_variant(variant):
             for module in list(sys.modules.values()):
                 if constant in vars(module):
                     setattr(module, constant, ast.literal_eval(value))
-        for package in "worker.scheduling", "store.leader.hints", "store.leader", "protocol":
+        for package in VARIANT_PACKAGES:
             if module_name and importlib.util.find_spec(f"caravel.{package}.{module_name}"):
                 module = importlib.import_module(f"caravel.{package}.{module_name}")
                 assert hasattr(module, constant), name
@@ -182,10 +194,10 @@ def exchange_backlogs(shards):
 class Copy:
     """One worker's copy of an output. Copies form a binary relay tree in request order."""
 
-    def __init__(self, worker, transfer_s, deadline_s):
+    def __init__(self, worker, size, deadline_s):
         self.worker, self.deadline_s = worker, deadline_s
-        self.chunk_count = math.ceil(transfer_s / CHUNK_S)
-        self.chunk_s = transfer_s / self.chunk_count
+        self.chunk_count = math.ceil(size / worker.full_link_rate / CHUNK_S)
+        self.chunk_size = size / self.chunk_count
         self.sent_count = self.received_count = 0
         self.source, self.waiters = None, []
 
@@ -193,7 +205,8 @@ class Copy:
 class Worker:
     def __init__(self, worker_id, options, shards, tasks, copies):
         self.worker_id, self.tasks, self.copies = worker_id, tasks, copies
-        self.link_rate = options.link_mbit * 125_000 * LINK_RATE_FACTOR
+        self.link_rate = self.full_link_rate = options.link_mbit * 125_000 * LINK_RATE_FACTOR
+        self.meter, self.direct_copies = LinkMeter(), set()
         self.uploads, self.is_sending, self.ingress_idle_at = [], False, 0.0
         self.spawner_idle_at = 0.0  # Executors start one at a time.
         self.connected_ids, self.run_ids, self.connections = set(), set(), []
@@ -226,6 +239,9 @@ class Worker:
     def get_link_rate(self):
         return self.link_rate
 
+    def estimate_recent_link_rate(self):
+        return self.meter.estimate_recent_rate(clock.now)
+
     def send_to_store(self, shard_index, message):
         self.connections[shard_index].send(message)
 
@@ -235,7 +251,10 @@ class Worker:
             copy.deadline_s = min(copy.deadline_s, deadline_s)
             return copy
         source = list(copies.values())[(len(copies) - 1) // 2]
-        copy = copies[self] = Copy(self, output.size / self.link_rate, deadline_s)
+        copy = copies[self] = Copy(self, output.size, deadline_s)
+        if source.source is None:
+            self.direct_copies.add(copy)
+            self.meter.record_state(clock.now, is_busy=True)
         copy.source, delay_s = source, 0.0
         counts["kB"] += output.size / 1000
         counts["fetches"] += 1
@@ -263,12 +282,18 @@ class Worker:
             if copy.sent_count == copy.chunk_count:
                 self.uploads.remove(copy)
             reader = copy.worker
-            reader.ingress_idle_at = max(reader.ingress_idle_at, clock.now) + copy.chunk_s
-            clock.call_later(reader.ingress_idle_at - clock.now, reader.receive_chunk, copy)
-            clock.call_later(copy.chunk_s, self.send_chunk)
+            send_s, receive_s = copy.chunk_size / self.link_rate, copy.chunk_size / reader.link_rate
+            reader.ingress_idle_at = max(reader.ingress_idle_at, clock.now) + receive_s
+            delay_s = max(reader.ingress_idle_at - clock.now, send_s)
+            clock.call_later(delay_s, reader.receive_chunk, copy)
+            clock.call_later(send_s, self.send_chunk)
 
     def receive_chunk(self, copy):
         copy.received_count += 1
+        self.meter.delivered_size += copy.chunk_size
+        if copy.received_count == copy.chunk_count:
+            self.direct_copies.discard(copy)
+        self.meter.record_state(clock.now, is_busy=bool(self.direct_copies))
         for worker in (self, copy.source.worker):
             if worker.uploads and not worker.is_sending:
                 worker.send_chunk()
@@ -308,7 +333,7 @@ class Worker:
         clock.call_later(task.duration_s + delay_s, self.finish_task, spec, task)
 
     def finish_task(self, spec, task):
-        copy = Copy(self, task.output_size / self.link_rate, 0)
+        copy = Copy(self, task.output_size, 0)
         copy.received_count = copy.chunk_count
         self.copies[spec.run_id, task.index] = {self: copy}
         output = TaskOutput(bytes(16), task.output_size, None, clock.now, task.duration_s)
@@ -416,6 +441,13 @@ def refresh_keys(workers, shards):
                 state.update_run(hints.get_summary())
 
 
+def count_slow_sessions(shard, slow_ids):
+    for worker_id, session in shard.gateway.registry.sessions.items():
+        kind = "slow" if worker_id in slow_ids else "fast"
+        counts[f"{kind}_checks"] += 1
+        counts[f"{kind}_exclusions"] += session.has_slow_link()
+
+
 def simulate_case(case, variant, seed):
     gc.disable()
     apply_variant(variant)
@@ -444,6 +476,12 @@ def simulate_case(case, variant, seed):
     workers = [
         Worker(f"worker:{index}/a", options, shards, tasks, copies) for index in range(worker_count)
     ]
+    slow_workers = workers[:SLOW_WORKER_COUNT]
+    for worker in slow_workers:
+        worker.link_rate /= SLOW_LINK_DIVISOR
+        clock.call_later(SLOW_DURATION_S, setattr, worker, "link_rate", worker.full_link_rate)
+    slow_ids = {worker.worker_id for worker in slow_workers}
+    clock.repeat(0.5, partial(count_slow_sessions, shards[0], slow_ids))
     if HAS_EXACT_KEYS:
         clock.repeat(0.1, partial(refresh_keys, workers, shards))
     if HAS_EXACT_LOADS:
@@ -507,6 +545,10 @@ def print_report(label, results, is_verbose):
         ),
         f"mean={statistics.mean(row[0] for row in rows):.3f}",
         *(f"{name}={totals[name] / totals['tasks']:.4g}" for name in names),
+        *(
+            f"{kind}_excluded={totals[f'{kind}_exclusions'] / (totals[f'{kind}_checks'] or 1):.2%}"
+            for kind in ("slow", "fast")
+        ),
         label,
         flush=True,
     )

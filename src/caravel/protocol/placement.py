@@ -101,6 +101,7 @@ class Load(Message):
     reservations_s: list[float] = []
     age_s: float = 0.0  # Since the leader received the report.
     move_request: MoveRequest | None = None
+    link_rate: int = 0  # Bytes per second of its recent fetches, or 0 if it has had too few.
 
     def is_idle(self) -> bool:
         return not self.slot_times_s[-1] and not self.backlogs

@@ -21,6 +21,9 @@ logger = logging.getLogger(__name__)
 
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
+# A link is slow below this share of its group's median rate. See journal/slow-machines.md.
+SLOW_LINK_RATE_SHARE = 1 / 3
+MAX_SLOW_WORKER_SHARE = 0.1  # Bounds the capacity that a group leaves unused.
 
 
 def get_minor_version(python_version: str) -> str:
@@ -62,12 +65,15 @@ class WorkerSession:
     def is_idle(self) -> bool:
         return self.load.is_idle()
 
+    def has_slow_link(self) -> bool:
+        return 0 < self.load.link_rate < self.group.min_link_rate
+
     def set_load(self, load: Load) -> None:
         self.load, self.load_at = load, time.monotonic()
         if self.incoming.slot_count:
             self._extend_load(self.incoming)
         self.group.spare_sessions.pop(self, None)
-        if self.is_available and load.has_spare_slots(1):
+        if self.is_available and load.has_spare_slots(1) and not self.has_slow_link():
             self.group.spare_sessions[self] = None
 
     def add_incoming_backlog(self, backlog: Backlog) -> None:
@@ -143,6 +149,18 @@ class WorkerGroup:
         self.spare_sessions = OrderedDict[WorkerSession, None]()
         # (slot_count, memory_limit) of every worker that has connected to this leader.
         self.known_capacities: set[tuple[int, int]] = set()
+        self.min_link_rate = 0.0  # A worker that reports a lower rate has a slow link.
+
+    def update_min_link_rate(self) -> None:
+        rates = sorted(filter(None, [session.load.link_rate for session in self.sessions])) or [0]
+        self.min_link_rate = min(
+            SLOW_LINK_RATE_SHARE * rates[len(rates) // 2],
+            rates[int(MAX_SLOW_WORKER_SHARE * len(rates))],
+        )
+
+    def sample_fast_sessions(self, count: int) -> list[WorkerSession]:
+        """Return a sample of `count` workers, less those with a slow link."""
+        return [session for session in self.sample_sessions(count) if not session.has_slow_link()]
 
     def sample_sessions(self, count: int) -> list[WorkerSession]:
         sessions = self.sessions
@@ -171,9 +189,9 @@ class WorkerGroup:
         return list(itertools.islice(capable_sessions, count))
 
     def choose_session(self) -> WorkerSession:
-        """Return the more recently heard of two random workers."""
+        """Of two random workers, prefer one without a slow link, then the more recently heard."""
         sessions = random.choices(self.sessions, k=2)
-        return min(sessions, key=lambda session: session.silent_tick_count)
+        return min(sessions, key=lambda item: (item.has_slow_link(), item.silent_tick_count))
 
 
 class WorkerRegistry:
@@ -192,6 +210,11 @@ class WorkerRegistry:
         if (version := plan.python_version) is None and groups:
             return max(groups.values(), key=lambda group: group.slot_count)
         return groups.get(version or "") or WorkerGroup()
+
+    def update_min_link_rates(self) -> None:
+        for groups in self.groups.values():
+            for group in groups.values():
+                group.update_min_link_rate()
 
     def count_pool_slots(self, record: RunRecord) -> int:
         slot_count = self.find_group(record.header.pool, record.plan).slot_count

@@ -28,12 +28,12 @@ class WaitingWorkers:
     def handle_load(self, session: WorkerSession) -> None:
         was_waiting = self._sequence_numbers.pop(session, None) is not None
         heap = self._heaps[session.group]
-        if heap and session.is_available:
+        if heap and session.is_available and not session.has_slow_link():
             self._answer_first_request(heap, session)
         if request := session.load.move_request:
             peers = session.group.list_spare_sessions(LOAD_SAMPLE_SIZE)
             if not was_waiting:  # Later reports of these peers are compared as they arrive.
-                peers += session.group.sample_sessions(LOAD_SAMPLE_SIZE)
+                peers += session.group.sample_fast_sessions(LOAD_SAMPLE_SIZE)
             if not self._send_peers(session, request, peers):
                 self._add_request(heap, session, request)
 

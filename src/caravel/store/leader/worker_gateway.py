@@ -63,6 +63,7 @@ RETURN_INTERVAL_TICK_COUNT = 5
 MAX_RETURN_TICK_COUNT = 100
 # On an overloaded shard, the claim of an offer is probably among the queued commands.
 OVERLOAD_OFFER_DELAY_S = 4.0
+LINK_COMPARISON_TICK_COUNT = 10
 
 
 def _is_in_wide_stage(spec: TaskSpec) -> bool:
@@ -194,6 +195,8 @@ class WorkerGateway:
         self._tick_count += 1
         self._writes.flush_replies()
         self._close_silent_connections()
+        if self._tick_count % LINK_COMPARISON_TICK_COUNT == 0:
+            self.registry.update_min_link_rates()
         if self._tick_count > self._last_return_tick:
             self.registry.previous_worker_count = 0
             self._release_absent_workers()
@@ -272,7 +275,8 @@ class WorkerGateway:
             case HandOver():
                 self.send_messages([(message.recipient, message)])
             case CollectInputs():
-                if hints := self.hints.get_run_hints(message.run_id):
+                hints = self.hints.get_run_hints(message.run_id)
+                if hints and not session.has_slow_link():
                     self.send_messages(hints.joins.add_collector(message.task_index, worker_id))
             case RunningTasks():
                 self.running_tasks.handle_reply(message)

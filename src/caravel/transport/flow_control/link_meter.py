@@ -1,6 +1,7 @@
 """Estimates the rate and the latency of a link from its transfers."""
 
 from collections import deque
+from collections.abc import Collection
 
 from caravel.protocol.limits import MIB
 
@@ -12,6 +13,13 @@ _SAMPLE_INTERVAL_S = 0.2
 _MIN_SAMPLE_SIZE = 1 * MIB
 # Busy sources make most samples worse than the link, and bursts make a few better.
 _QUANTILE = 0.2
+# A worker with a slow link gets no tasks, and so no samples. It is tried again once they expire.
+RECENT_SAMPLE_AGE_S = 30.0
+MIN_RECENT_SAMPLE_COUNT = 4
+
+
+def _estimate_rate(rates: Collection[float]) -> float:
+    return sorted(rates, reverse=True)[int(_QUANTILE * len(rates))]
 
 
 class LinkMeter:
@@ -20,6 +28,7 @@ class LinkMeter:
         self.latency_s = 0.0  # The median time from a request to the start of its answer.
         self.delivered_size = 0
         self._rates: deque[float] = deque(maxlen=_SAMPLE_COUNT)
+        self._sample_times: deque[float] = deque(maxlen=_SAMPLE_COUNT)  # Of `_rates`.
         self._latencies_s: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._sample_start: tuple[float, int] | None = None
 
@@ -29,6 +38,12 @@ class LinkMeter:
 
     def has_rate_sample(self) -> bool:
         return bool(self._rates)
+
+    def estimate_recent_rate(self, now: float) -> float:
+        """Return the rate of the last `RECENT_SAMPLE_AGE_S`, or 0 if it has too few samples."""
+        samples = zip(self._sample_times, self._rates, strict=True)
+        rates = [rate for sampled_at, rate in samples if now - sampled_at < RECENT_SAMPLE_AGE_S]
+        return _estimate_rate(rates) if len(rates) >= MIN_RECENT_SAMPLE_COUNT else 0.0
 
     def discard_sample(self) -> None:
         self._sample_start = None
@@ -43,5 +58,6 @@ class LinkMeter:
                 return
             if size >= _MIN_SAMPLE_SIZE and duration_s > 0:
                 self._rates.append(size / duration_s)
-                self.rate = sorted(self._rates, reverse=True)[int(_QUANTILE * len(self._rates))]
+                self._sample_times.append(now)
+                self.rate = _estimate_rate(self._rates)
         self._sample_start = (now, self.delivered_size) if is_busy else None

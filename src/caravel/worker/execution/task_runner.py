@@ -216,6 +216,9 @@ class TaskRunner:
     def get_link_rate(self) -> float:
         return self.data_plane.fetcher.direct_meter.rate
 
+    def estimate_recent_link_rate(self) -> float:
+        return self.data_plane.fetcher.estimate_recent_link_rate()
+
     def get_metrics(self) -> dict[str, float]:
         return {
             **self._pool.get_metrics(),

@@ -47,6 +47,7 @@ def measure_load(state: WorkerState, now: float) -> Load:
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size,
         _list_reservations(state, now) if state.finished_tasks else [],
+        link_rate=state.recent_link_rate,
     )
 
 

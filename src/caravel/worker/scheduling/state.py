@@ -57,6 +57,7 @@ class WorkerState:
         self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # In index order.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
+        self.recent_link_rate = 0  # See `Load.link_rate`.
         self.is_draining = False
         self.suspended_shard_indices: set[int] = set()
         self._sequence_numbers = itertools.count()

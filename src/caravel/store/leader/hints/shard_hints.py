@@ -187,7 +187,7 @@ class ShardHints:
     ) -> list[WorkerSession]:
         """Return random workers, those of `holder_ids`, and some that meet each need."""
         peers = session.group.list_spare_sessions(limits.LOAD_SAMPLE_SIZE)
-        peers += session.group.sample_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
+        peers += session.group.sample_fast_sessions(limits.LOAD_SAMPLE_SIZE + task_count)
         peers += self._list_holders(session, holder_ids)
         for need in sorted({(item.cpu_count, item.memory_size) for item in needs}):
             peers += session.group.sample_capable_sessions(
