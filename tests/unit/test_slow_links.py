@@ -85,6 +85,12 @@ def test_queued_tasks_do_not_move_to_a_slow_worker(link_rate):
     assert (PeerLoads in map(type, cluster.messages[OWNER_ID])) == (link_rate == FAST_RATE)
 
 
+def test_small_group_keeps_a_worker_whose_rate_falls_between_comparisons():
+    cluster = Cluster([FAST_RATE] * 9)
+    cluster.report_idle_load(SLOW_RATE)
+    assert SLOW_ID in cluster.list_offered_peers()
+
+
 def test_slow_worker_does_not_collect_a_wide_join():
     cluster = Cluster()
     joins = cluster.gateway.hints.get_run_hints(RUN_ID).joins

@@ -152,11 +152,11 @@ class WorkerGroup:
         self.min_link_rate = 0.0  # A worker that reports a lower rate has a slow link.
 
     def update_min_link_rate(self) -> None:
-        rates = sorted(filter(None, [session.load.link_rate for session in self.sessions])) or [0]
-        self.min_link_rate = min(
-            SLOW_LINK_RATE_SHARE * rates[len(rates) // 2],
-            rates[int(MAX_SLOW_WORKER_SHARE * len(rates))],
-        )
+        rates = sorted(filter(None, [session.load.link_rate for session in self.sessions]))
+        self.min_link_rate = 0.0
+        if max_slow_count := int(MAX_SLOW_WORKER_SHARE * len(rates)):
+            median_rate = rates[len(rates) // 2]
+            self.min_link_rate = min(SLOW_LINK_RATE_SHARE * median_rate, rates[max_slow_count])
 
     def sample_fast_sessions(self, count: int) -> list[WorkerSession]:
         """Return a sample of `count` workers, less those with a slow link."""
