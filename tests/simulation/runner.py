@@ -162,7 +162,7 @@ class SimulatedRunner:
         self._store.discard_object((run_id, task_index, digest))
 
     def estimate_recent_link_rate(self):
-        return self.get_link_rate()
+        return int(self.get_link_rate())
 
     def get_link_rate(self):
         return LINK_RATE

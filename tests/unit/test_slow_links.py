@@ -129,7 +129,7 @@ def test_recent_rate_needs_several_samples_and_ignores_expired_ones():
 
 
 def test_load_has_the_link_rate_of_the_last_tick():
-    runner = Mock(estimate_recent_link_rate=lambda: SLOW_RATE + 0.5, get_memory_size=lambda: 0)
+    runner = Mock(estimate_recent_link_rate=lambda: SLOW_RATE, get_memory_size=lambda: 0)
     scheduler = Scheduler(SLOW_ID, 8, GIB, Mock(get_time=lambda: 0.0), runner)
     scheduler.handle_tick()
     assert measure_load(scheduler.state, 0.0).link_rate == SLOW_RATE

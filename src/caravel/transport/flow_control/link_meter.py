@@ -39,11 +39,11 @@ class LinkMeter:
     def has_rate_sample(self) -> bool:
         return bool(self._rates)
 
-    def estimate_recent_rate(self, now: float) -> float:
+    def estimate_recent_rate(self, now: float) -> int:
         """Return the rate of the last `RECENT_SAMPLE_AGE_S`, or 0 if it has too few samples."""
         samples = zip(self._sample_times, self._rates, strict=True)
         rates = [rate for sampled_at, rate in samples if now - sampled_at < RECENT_SAMPLE_AGE_S]
-        return _estimate_rate(rates) if len(rates) >= MIN_RECENT_SAMPLE_COUNT else 0.0
+        return int(_estimate_rate(rates)) if len(rates) >= MIN_RECENT_SAMPLE_COUNT else 0
 
     def discard_sample(self) -> None:
         self._sample_start = None

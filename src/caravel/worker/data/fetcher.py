@@ -149,7 +149,7 @@ class Fetcher:
         self._finished_waiters.clear()
         self._outbox.clear()
 
-    def estimate_recent_link_rate(self) -> float:
+    def estimate_recent_link_rate(self) -> int:
         return self.direct_meter.estimate_recent_rate(self._clock.get_time())
 
     def get_fetch(self, key: ObjectKey) -> ObjectFetch | None:

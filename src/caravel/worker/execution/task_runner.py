@@ -216,7 +216,7 @@ class TaskRunner:
     def get_link_rate(self) -> float:
         return self.data_plane.fetcher.direct_meter.rate
 
-    def estimate_recent_link_rate(self) -> float:
+    def estimate_recent_link_rate(self) -> int:
         return self.data_plane.fetcher.estimate_recent_link_rate()
 
     def get_metrics(self) -> dict[str, float]:

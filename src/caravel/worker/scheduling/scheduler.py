@@ -103,7 +103,7 @@ class Scheduler:
         self._advance()
 
     def handle_tick(self) -> None:
-        self.state.recent_link_rate = int(self._runner.estimate_recent_link_rate())
+        self.state.recent_link_rate = self._runner.estimate_recent_link_rate()
         self.dispatcher.expire_states()
         self.dispatcher.restores.probe_holders()
         self._heartbeats.send_due_heartbeats()
