@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 # A worker with tasks sends something more often, so samples leave it out after this silence.
 MAX_SAMPLED_SILENCE_TICK_COUNT = 13
 # A link is slow below this share of its group's median rate. See journal/slow-machines.md.
-SLOW_LINK_RATE_SHARE = 1 / 3
+SLOW_LINK_RATE_SHARE = 0.25
 MAX_SLOW_WORKER_SHARE = 0.1  # Bounds the capacity that a group leaves unused.
 
 
