@@ -9,6 +9,7 @@ entry's name.
 - [placement-under-overload](placement-under-overload.md): Moves, reservations and fairness on a busy cluster.
 - [claims-inside-commits](claims-inside-commits.md): Workers that claim tasks, against owners that push them.
 - [critical-path-waits](critical-path-waits.md): Why critical tasks wait at the peak, and 30 rules that did not help.
+- [slow-machines](slow-machines.md): Leaving workers with slow links out of placement.
 - [wide-fan-outs](wide-fan-outs.md): A fan-out of 5,000 and a join of 2,000 on an idle cluster.
 - [placement-in-seconds](placement-in-seconds.md): One cost function, the queue order and the worker's state machine. *Partly superseded* by placement-under-overload.
 - [relayed-delegation](relayed-delegation.md): Moving tasks through the shard leader.
@@ -115,6 +116,7 @@ entry's name.
 - [release-timings-0.3](release-timings-0.3.md): 0.3.0 against 0.2.1 and the baseline.
 - [whole-peak](whole-peak.md): The whole peak load at once, in 0.3.0. *Superseded* by whole-peak-0.4.
 - [realistic-benchmarks](realistic-benchmarks.md): The mix, and capped links.
+- [figures-0.3.0](figures-0.3.0.md): The performance page of 0.3.0.
 - [figures-0.2.1](figures-0.2.1.md): The performance page of 0.2.1.
 - [peers](peers.md): Configuring Dask and Ray.
 - [scale-out](scale-out.md): 4,000 workers, before 0.3.0.

@@ -71,10 +71,26 @@ The machine was oversubscribed, so these figures are only a guide. The first two
 Three trials of 25 s had equal links and a threshold of 1/3. At 500 and at 100 Mbit/s, no worker was excluded. On 4 shared cores at 10,000 Mbit/s, the final rates
 ranged from 84 to 488 MB/s around a median of 191. One worker was excluded in 1 of 37 comparisons, when only 5 had a rate. The minimum of 10 rates came from that.
 
+## Results on separate machines
+
+128 workers on 32 VMs with links of 74 to 381 MB/s, and 3 shards, with kills: `--rate 1920 --max-run-size 1000 --scale 0.056 --duration 40`.
+The cap is 35 MB/s on one VM. Each row is one measurement, in this order.
+
+| Seed (ideal) | Cap | Rule | p50 / p90 / p99 | Maximum | Fetches on the mean critical path, ms |
+|---|---|---|---|---|---|
+| 711 (1.01 / 1.45 / 2.92) | No | Yes | **1.48** / 2.23 / 3.28 | 3.9 | 182 |
+| | No | No | 1.40 / 2.02 / 3.24 | 3.5 | 109 |
+| | Yes | Yes | 1.53 / 2.25 / **3.50** | 3.8 | 216 |
+| | Yes | No | 1.56 / 2.80 / **4.90** | 8.1 | 675 |
+| 712 (1.01 / 1.48 / 2.15) | Yes | Yes | 1.57 / 2.24 / 3.04 | 3.5 | 207 |
+
+The rule removes most of the tail that the cap adds. **Without the cap, its p50 was worse by 0.08.** That row was the first load on new VMs, which
+was [as much slower before](whole-peak-0.4.md#256-workers), but a cost of the rule is not excluded. The machine time ended during seed 712 without the rule.
+
 ## Limits
 
 - **Detection takes seconds, and repeats every 30 s.** Work placed meanwhile stays, so the slowest run is not reliably faster.
 - **A reader of a slow holder can look slow.** That excluded up to 2% of the model's worker time, and two more of 32 workers for much of the trial with a p50 of 1.93.
 - Only the inbound rate is measured. A link that is slow only outbound is missed, and so is a slow CPU that does not slow fetches.
 - A slow worker's slots are unused even if tasks without data queue elsewhere.
-- The rule has not run on several machines.
+- The rule has not run on more than 128 real workers.

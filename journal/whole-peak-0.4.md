@@ -73,6 +73,8 @@ commits last also owns the join. VM 209 had 46 MB/s, and 29% steal time in a sam
 Of each seed's 20 slowest runs, 16, 14 and 5 had their longest delay on those four VMs of 250. VM 155 was not among the twelve slowest
 links at the start, so a test at a worker's start would not find such machines. On seed 701 the shards suspected a worker 8 times.
 
+Placement has since learned to [avoid slow links](slow-machines.md). No machine time was left to measure that at this size.
+
 An earlier commit (06cfab2), on other VMs whose slowest link had 141 MB/s, had 1.43 / 2.87 on the first 40 s of seed 403, against an
 ideal of 1.03 / 1.96. Its mean path had 0.12 s of fetches. Both the code and the VMs differ, but on 256 workers the later code is no slower (below).
 
