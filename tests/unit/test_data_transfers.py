@@ -13,6 +13,7 @@ import pytest
 from caravel.protocol.identifiers import build_output_blob_id, generate_worker_id
 from caravel.protocol.limits import KIB, MIB
 from caravel.protocol.transfer_limits import MAX_STORED_OUTPUT_READ_COUNT, MIN_DIRECT_READER_COUNT
+from caravel.transport.flow_control import link_budget
 from caravel.worker.data import file_download, sender, sources, wire
 from caravel.worker.data.buffers import Buffer
 from tests.data_support import RUN_ID, build_key, read_object, run_in_event_loop, start_nodes
@@ -95,7 +96,11 @@ async def test_wide_join_of_small_objects_shares_a_connection(tmp_path, host):
 
 @pytest.mark.parametrize("holder_count", [1, 6])
 @run_in_event_loop
-async def test_urgent_input_overtakes_the_inputs_of_a_large_run(tmp_path, holder_count):
+async def test_urgent_input_overtakes_the_inputs_of_a_large_run(
+    tmp_path, monkeypatch, holder_count
+):
+    # Otherwise any pause of this process looks like an idle link, and admits more transfers.
+    monkeypatch.setattr(link_budget, "MAX_WINDOW_COUNT", 1)
     async with start_nodes(tmp_path, 1 + holder_count) as (reader, *holders):
         urgent, *references = [
             await holders[index % holder_count].add_output(index, MIB) for index in range(121)
