@@ -1,12 +1,12 @@
 # Independent check of 0.4.0
 
-By models that wrote none of the system. No recorded history lost data or gave a wrong result. Of the [ten findings](#findings), one
-made a retry hang forever, and four were wrong values from unusual code, without a fault. Findings 4, 9 and 10 remain partly open.
+By models that wrote none of the system. No recorded history gave a wrong result. Of the [eleven findings](#findings), two made a run
+hang forever, and four were wrong values from unusual code, without a fault. Findings 4, 9, 10 and 11 remain open.
 
 ## Repeated check
 
 Runs and executions are those of the harness's load. The next three columns count the checked results of the [other loads](#method).
-Seeds start at 4,500,001. Each campaign had 6 or 8 cores of a shared machine, so the durations are not benchmarks.
+Each row has a new seed. A campaign had 6 or 8 cores of a shared machine on bb3216a, and 4 or 5 on f89e91c, so durations are not benchmarks.
 
 | | Commit | Faults | Runs | Executions | Derived | Contract | Features | Taken over / restored | Longest run |
 |---|---|---|---|---|---|---|---|---|---|
@@ -23,9 +23,15 @@ Seeds start at 4,500,001. Each campaign had 6 or 8 cores of a shared machine, so
 | `fuzz_retries.py` | bb3216a | 0 | | | 1,593 | | | | |
 | 8 VMs | bb3216a | 9 | 1,508 | 29,561 | 502 | 423 | 633 | 54 / 66 | 24 s |
 | 8 VMs, object storage | bb3216a | 4 | 738 | 14,429 | 235 | 231 | 327 | 30 / 66 | 24 s |
+| 14 failpoints, partitions | f89e91c | 65 | 383 | 7,614 | 129 | 60 | 115 | 179 / 152 | 27 s |
+| Fan-outs on 80 workers, 7 failpoints, partitions | f89e91c | 25 | 198 | 4,199 | 165 | 90 | 27 | 2 / 0 | 11 s |
+| Separate faults, 7 failpoints, partitions: **10 runs over their time bound** | f89e91c | 24 | 441 | 9,093 | 271 | 147 | 215 | 5 / 4 | 25 s |
+| 233 damaged uploads: **one run hung** (finding 11) | f89e91c | 28 | 228 | 5,507 | 48 | 45 | | 20 / 16 | 29 s |
+| With 12 operator procedures | f89e91c | 20 | 429 | 9,342 | 193 | 114 | | 5 / 6 | 12 s |
+| `fuzz_retries.py` | f89e91c | 0 | | | 721 | | | | |
 
-There were two reports. **One run on the VMs exceeded its time bound** (finding 10). With operator procedures, the derived load could not
-read 73 old runs again, each of which is in the record of a `delete --older-than`.
+**One run on the VMs exceeded its time bound** (finding 10). With operator procedures, the derived load could not
+read 73 and 36 old runs again, each of which is in the record of a `delete --older-than`.
 
 ### Separate machines
 
@@ -52,6 +58,7 @@ Three earlier attempts ran on 56fd0e2:
 | a34e5cd | 4,420,000 | 3,000 | 0 |
 | bb3216a | 4,500,000 | 5,000 | 0 |
 | bb3216a | 4,510,000 | 5,000, of the first two only | 0 |
+| f89e91c | 4,700,000 | 1,500 | 0 |
 
 Of earlier seeds, one figure survives: `limited` failed on 1 of 7,200 (finding 4).
 
@@ -61,6 +68,10 @@ Of earlier seeds, one figure survives: `limited` failed on 1 of 7,200 (finding 4
 average above 100. The mix sustained 1,137 of 1,799 tasks/s, and the median commit round trip was 150 ms. The three runs began after the
 last fault, lost no task and kept committing. On bb3216a with 14 cores of its own it sustained 1,476 tasks/s, and none of 856 runs was
 reported; the longest took 9.7 s. The bound assumes spare capacity, which neither had.
+
+The 10 late runs on f89e91c took up to 4.4 s too long, as far as the report lists them. Each began during one of two Dask runs that
+started on new executors and took 34 s instead of about 4, on 5 saturated cores. To test that cause, the seed ran again on 12 cores:
+its first 24 faults gave no report, and the longest run took 6 s. That supports the explanation, and does not replace the failed row.
 
 ## Promises
 
@@ -156,8 +167,9 @@ Four reports came from the check itself:
 | 6 | **A wrong value.** After `band = BANDS.pop(); BANDS.add(band)` on a global set, the executor's next task popped another item. | Fixed in 3a2c5e0. |
 | 7 | **A wrong value, from 9943942.** A derived capture kept the old result of a `copyreg` reducer that read the swept global. | Fixed in 3a2c5e0. |
 | 8 | **Wrong values.** A sweep over an item of a setup value gave `[3, 2, 3]` for `[1, 2, 3]` in `run_sequential`. Two setup values could also stop sharing a list. | Refused since 4ace560, and fixed in edd0ce4. |
-| 9 | **A wrong value.** A global `SimpleNamespace` or `OrderedDict` that holds a list is copied if it is inside another argument. A task's write through that argument then misses the global. | **Open.** |
+| 9 | **A wrong value.** A global `SimpleNamespace` or `OrderedDict` that holds a list is copied if it is inside another argument. A task's write through that argument then misses the global. | **Open**, and documented. |
 | 10 | After a power loss of all nodes, a run took 19.0 s to fail with a permitted `DigestMismatch`, and its bound was 10.5 s. The election took 4 s. The new leader had not seen the holder exit, so the documented wait of 12 s applied. | **Open.** As in finding 3, the harness's bound lacks that term. It is unchanged. |
+| 11 | **A saved blob became unreadable, with object storage.** A replica was killed before it could delete a damaged multipart upload. The retry stored an intact object beside it, but every read took the greatest key, which was the damaged one's. `damaged_duplicate.py` reproduces it. | **Open.** |
 
 The first guesses about finding 5 were wrong. A lost message after a fault was suspected, but 61 separate faults stalled nothing. A large
 literal then seemed necessary, but the reproducer hung in some trials with and without one.
@@ -201,6 +213,7 @@ Every hunk under `tests/` that removes a line since 89e159e was read. No seed ch
 | The simulator omits a damaged replica's vote delay until two addresses are retired | As strict: it allows more races than the product has. Its faults are unchanged. |
 | Raft's unit tests have a new reply field and `retired_addresses`. The seeded bug `retired_quorum` also disables the fence. | As strict |
 | One case of `shared_objects.txt` needs pandas 3 | Accepted. Earlier versions do not copy a slice before a write. |
+| `test_urgent_input_overtakes...` fixes `MAX_WINDOW_COUNT` at 1 | **Narrower.** The bound is equal, but it no longer covers a budget that has grown. |
 | The default of `harness peak` is 128 workers instead of 1,000 | Lighter, at the same rate per worker. No test uses it. |
 
 ## Reviewed changes
@@ -220,8 +233,10 @@ Reading, and the trials named here, found findings 1 and 6 to 9.
 | Arrays without a pickler (9d556ae) | 3,192 combinations of type, shape and layout give the pickler's bytes. |
 | The fence (1cbb83a) | It only refuses votes and leaders, and a leader with every committed entry passes it. |
 | Shared objects in arguments (edd0ce4) | Of 300 random cases, 84 differ from a direct call, against 205 before, and none newly. Without the types of finding 9, none differs. |
+| Slow links (d969fc0) | By reading only: it changes placement samples, for about a tenth of a pool at most. No history has a slow link. |
 
 ## Not covered
 
 Recorded histories at 1,000 workers or at peak load, fan-outs and damaged uploads on separate VMs, a storage service other than SeaweedFS,
 the values of `slot_s`, `wait_s` and `stored_size`, clock skew, and a soak. Stores of earlier releases were not opened in this check.
+The VMs were not repeated after bb3216a.
