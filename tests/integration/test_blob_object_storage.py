@@ -62,6 +62,21 @@ async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server):
         await wait_until_async(lambda: not s3_server.list_keys(shard.config.cluster_id))
 
 
+@pytest.mark.parametrize("size", [100, 8 * MIB])
+@run_in_event_loop
+async def test_damaged_uploads_do_not_hide_the_intact_object(tmp_path, s3_server, size):
+    blob_id, data = generate_blob(size)
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        await shard.save_blobs({blob_id: data})
+        bucket = open_bucket(s3_server.config, f"{shard.config.cluster_id}/0")
+        [key] = s3_server.list_keys(shard.config.cluster_id)
+        damaged_data = bytearray(data)
+        damaged_data[size // 2] ^= 1
+        for name in ("0." + "0" * 16, "0." + "f" * 16, "7." + "f" * 16):
+            await bucket.put_async(f"{key.rpartition('/')[0]}/{name}", bytes(damaged_data))
+        assert await asyncio.gather(*map(shard.read_blob, [blob_id] * 4)) == [data] * 4
+
+
 @run_in_event_loop
 async def test_late_deletion_by_a_lagging_replica_keeps_a_new_upload(tmp_path, s3_server):
     blob_id, data = generate_blob(MIB)

@@ -61,6 +61,7 @@ class _StoredObject(NamedTuple):
     gc_epoch: int
     key: str
     size: int
+    etag: str
 
 
 @contextlib.contextmanager
@@ -113,6 +114,16 @@ async def _verify_object(bucket: S3Store, key: str, blob_id: BlobId) -> None:
         verifier.add_chunk(memoryview(chunk))
     if not verifier.is_intact():
         raise BlobTransferError(f"the upload of {key=} was damaged on its way to the bucket")
+
+
+async def _find_intact_object(
+    bucket: S3Store, blob_id: BlobId, stored_objects: Sequence[_StoredObject]
+) -> _StoredObject:
+    for stored_object in stored_objects:
+        with contextlib.suppress(BlobTransferError, FileNotFoundError):
+            await _verify_object(bucket, stored_object.key, blob_id)
+            return stored_object
+    raise BlobTransferError(f"every object of blob_id={blob_id.hex()} is damaged")
 
 
 async def _delete_duplicates(bucket: S3Store, key: str, etag: str) -> None:
@@ -236,6 +247,9 @@ class ObjectStorage:
         self._ledger = ledger
         self._host = host
         self._recent_objects: OrderedDict[BlobId, _StoredObject] = OrderedDict()
+        self._selections: OrderedDict[tuple[_StoredObject, ...], asyncio.Task[_StoredObject]] = (
+            OrderedDict()
+        )
         self._uploads: set[asyncio.Task[Exception | None]] = set()
 
     async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
@@ -273,10 +287,10 @@ class ObjectStorage:
         with _translate_errors():
             # Each read looks its object up once, so a key that was deleted is not used again.
             stored_object = self._recent_objects.get(blob_id) if offset else None
-            stored_object = stored_object or await self._find_newest_object(blob_id)
+            stored_object = stored_object or await self._find_readable_object(blob_id)
             if stored_object is None:
                 return None
-            _, key, blob_size = stored_object
+            key, blob_size = stored_object.key, stored_object.size
             if offset >= blob_size:
                 return Chunk(blob_size, memoryview(b""))
             end = min(blob_size, offset + size)
@@ -304,17 +318,34 @@ class ObjectStorage:
     def _build_key(self, blob_id: BlobId) -> str:
         return f"{_build_key_prefix(blob_id)}/{self._ledger.gc_epoch}"
 
-    async def _find_newest_object(self, blob_id: BlobId) -> _StoredObject | None:
-        stored_object = max(await self._list_objects(blob_id), default=None)
-        if stored_object is not None and stored_object.size > BLOB_CHUNK_SIZE:
+    async def _find_readable_object(self, blob_id: BlobId) -> _StoredObject | None:
+        stored_objects = tuple(sorted(await self._list_objects(blob_id), reverse=True))
+        if not stored_objects:
+            return None
+        stored_object = await self._select_object(blob_id, stored_objects)
+        if stored_object.size > BLOB_CHUNK_SIZE:
             self._recent_objects[blob_id] = stored_object
             if len(self._recent_objects) > MAX_CACHED_OBJECT_KEY_COUNT:
                 self._recent_objects.popitem(last=False)
         return stored_object
 
+    async def _select_object(
+        self, blob_id: BlobId, stored_objects: tuple[_StoredObject, ...]
+    ) -> _StoredObject:
+        """Skip the damaged uploads that a killed replica left beside the intact one."""
+        if len({stored_object.etag for stored_object in stored_objects}) == 1:
+            return stored_objects[0]
+        task = self._selections.get(stored_objects)
+        if task is None or (task.done() and task.exception()):
+            task = asyncio.create_task(_find_intact_object(self._bucket, blob_id, stored_objects))
+            self._selections[stored_objects] = task
+            if len(self._selections) > MAX_CACHED_OBJECT_KEY_COUNT:
+                self._selections.popitem(last=False)
+        return await asyncio.shield(task)  # A large blob can outlast its reader's timeout.
+
     async def _list_objects(self, blob_id: BlobId) -> list[_StoredObject]:
         return [
-            _StoredObject(int(epoch_text), metadata["path"], metadata["size"])
+            _StoredObject(int(epoch_text), metadata["path"], metadata["size"], _get_etag(metadata))
             for metadata in await self._bucket.list(_build_key_prefix(blob_id)).collect_async()
             if (epoch_text := PurePosixPath(metadata["path"]).stem).isdecimal()
         ]
