@@ -1,12 +1,12 @@
 # Independent check of 0.4.0
 
 By models that wrote none of the system. No recorded history gave a wrong result. Of the [eleven findings](#findings), two made a run
-hang forever, and four were wrong values from unusual code, without a fault. Findings 4, 9, 10 and 11 remain open.
+hang forever, and four were wrong values from unusual code, without a fault. Findings 4, 9 and 10 remain open. The last fix is e7d22e5.
 
 ## Repeated check
 
 Runs and executions are those of the harness's load. The next three columns count the checked results of the [other loads](#method).
-Each row has a new seed. A campaign had 6 or 8 cores of a shared machine on bb3216a, and 4 or 5 on f89e91c, so durations are not benchmarks.
+Seeds are new unless stated. A campaign had 6 or 8 cores of a shared machine, but 4 or 5 on f89e91c, so durations are not benchmarks.
 
 | | Commit | Faults | Runs | Executions | Derived | Contract | Features | Taken over / restored | Longest run |
 |---|---|---|---|---|---|---|---|---|---|
@@ -29,6 +29,8 @@ Each row has a new seed. A campaign had 6 or 8 cores of a shared machine on bb32
 | 233 damaged uploads: **one run hung** (finding 11) | f89e91c | 28 | 228 | 5,507 | 48 | 45 | | 20 / 16 | 29 s |
 | With 12 operator procedures | f89e91c | 20 | 429 | 9,342 | 193 | 114 | | 5 / 6 | 12 s |
 | `fuzz_retries.py` | f89e91c | 0 | | | 721 | | | | |
+| 524 damaged uploads, with the seed that hung | e7d22e5 | 28 | 350 | 8,479 | 115 | 159 | | 1 / 0 | 16 s |
+| 523 damaged uploads | e7d22e5 | 45 | 356 | 7,084 | 97 | 144 | | 28 / 48 | 17 s |
 
 **One run on the VMs exceeded its time bound** (finding 10). With operator procedures, the derived load could not
 read 73 and 36 old runs again, each of which is in the record of a `delete --older-than`.
@@ -59,6 +61,7 @@ Three earlier attempts ran on 56fd0e2:
 | bb3216a | 4,500,000 | 5,000 | 0 |
 | bb3216a | 4,510,000 | 5,000, of the first two only | 0 |
 | f89e91c | 4,700,000 | 1,500 | 0 |
+| e7d22e5 | 4,800,000 | 600 | 0 |
 
 Of earlier seeds, one figure survives: `limited` failed on 1 of 7,200 (finding 4).
 
@@ -169,7 +172,7 @@ Four reports came from the check itself:
 | 8 | **Wrong values.** A sweep over an item of a setup value gave `[3, 2, 3]` for `[1, 2, 3]` in `run_sequential`. Two setup values could also stop sharing a list. | Refused since 4ace560, and fixed in edd0ce4. |
 | 9 | **A wrong value.** A global `SimpleNamespace` or `OrderedDict` that holds a list is copied if it is inside another argument. A task's write through that argument then misses the global. | **Open**, and documented. |
 | 10 | After a power loss of all nodes, a run took 19.0 s to fail with a permitted `DigestMismatch`, and its bound was 10.5 s. The election took 4 s. The new leader had not seen the holder exit, so the documented wait of 12 s applied. | **Open.** As in finding 3, the harness's bound lacks that term. It is unchanged. |
-| 11 | **A saved blob became unreadable, with object storage.** A replica was killed before it could delete a damaged multipart upload. The retry stored an intact object beside it, but every read took the greatest key, which was the damaged one's. `damaged_duplicate.py` reproduces it. | **Open.** |
+| 11 | **A saved blob became unreadable, with object storage.** A replica was killed before it could delete a damaged multipart upload. The retry stored an intact object beside it, but every read took the greatest key, which was the damaged one's. `damaged_duplicate.py` reproduces it. | Fixed in e7d22e5, with which that script passes. The fix needs objects with different bytes to have different ETags. |
 
 The first guesses about finding 5 were wrong. A lost message after a fault was suspected, but 61 separate faults stalled nothing. A large
 literal then seemed necessary, but the reproducer hung in some trials with and without one.
