@@ -2,9 +2,7 @@
 
 from collections.abc import Iterable
 
-import xxhash
-
-from caravel.protocol.identifiers import RunId
+from caravel.protocol.identifiers import RunId, compute_digest
 from caravel.protocol.tasks import OutputReference
 from caravel.protocol.worker_messages import InputCopy
 from caravel.worker.data.buffers import Buffer
@@ -162,7 +160,7 @@ class ObjectStore:
         if self.get_object(key) is not None:
             return True
         return (
-            xxhash.xxh3_128_digest(copy.data) == copy.digest
+            compute_digest(copy.data) == copy.digest
             and self.add_bytes(key, copy.data, is_primary=False)
             and self.mark_fetched(key, reader_count=2, is_awaited=False)
         )
