@@ -11,6 +11,8 @@ from caravel.transport.flow_control.link_meter import LinkMeter
 
 # Each grant wakes its sender, so a transfer gets a new one only after this part of a window.
 _GRANTS_PER_WINDOW = 3
+# Flows whose due times differ by less may keep sharing a budget that admits them all.
+_MIN_URGENT_LEAD_S = 1.0
 
 
 class InboundFlow(Protocol):
@@ -96,5 +98,7 @@ class GrantWindow(Generic[FlowT]):
             if not index and head_index < len(heads):
                 heapq.heappush(candidates, (heads[head_index], 0, size))
                 head_index += 1
-        self.budget.record_demand(total_size - free_size, bool(candidates) and free_size <= 0)
+        is_exhausted = bool(candidates) and free_size <= 0
+        lead_s = selected[-1].due_at - selected[0].due_at if selected else 0.0
+        self.budget.record_demand(total_size - free_size, is_exhausted, lead_s > _MIN_URGENT_LEAD_S)
         return selected

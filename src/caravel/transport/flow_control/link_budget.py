@@ -23,6 +23,7 @@ class LinkBudget:
         self.window_s = _WINDOW_MARGIN_S
         self.window_size = MIN_WINDOW_SIZE
         self.is_exhausted = False  # Another window would admit another transfer.
+        self._has_urgent_flow = False  # Fewer windows would give it more of the link.
         self._meter = meter
         self._window_count = 1
         self._interval_start = 0.0, 0
@@ -33,15 +34,18 @@ class LinkBudget:
         size = int(self.window_s * (meter.rate if meter.has_rate_sample() else _UNMEASURED_RATE))
         self.window_size = max(min(size, MAX_WINDOW_SIZE), MIN_WINDOW_SIZE)
         start_time, start_size = self._interval_start
-        if not self.is_exhausted:
+        if not (self.is_exhausted or self._has_urgent_flow):
             self._interval_start = now, meter.delivered_size
         elif now - start_time >= self.window_s:
             rate = (meter.delivered_size - start_size) / (now - start_time)
-            step = 1 if rate < _MIN_UTILIZATION * meter.rate else -1 - self._window_count // 4
+            is_idle = rate < _MIN_UTILIZATION * meter.rate
+            step = int(self.is_exhausted) if is_idle else -1 - self._window_count // 4
             self._window_count = min(max(self._window_count + step, 1), MAX_WINDOW_COUNT)
             self._interval_start = now, meter.delivered_size
         return self._window_count * self.window_size
 
-    def record_demand(self, used_size: int, is_exhausted: bool) -> None:
-        self.is_exhausted = is_exhausted
+    def record_demand(
+        self, used_size: int, is_exhausted: bool, has_urgent_flow: bool = False
+    ) -> None:
+        self.is_exhausted, self._has_urgent_flow = is_exhausted, has_urgent_flow
         self._window_count = min(self._window_count, used_size // self.window_size + 1)
