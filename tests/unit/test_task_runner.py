@@ -168,3 +168,20 @@ def test_output_within_its_estimate_needs_no_request_and_no_extra_memory(
         harness.runner.data_plane.store.memory.try_allocate(16 * MIB).release()
 
     run_scenario(check_output, 16 * MIB)
+
+
+def test_concurrent_outputs_of_equal_size_leave_no_gap_in_the_arena(run_scenario):
+    async def check_arena(harness):
+        reference = await harness.produce_output(harness.build_spec(lambda: bytes(MIB)))
+        for _ in range(4):
+            spec = harness.build_spec(lambda: time.sleep(0.05) or bytes(MIB))
+            spec.estimate = TaskEstimate(output_size=reference.size)
+            await harness.start_task(spec)
+        for _ in range(4):
+            assert (await harness.events.get())[0] == "success"
+        used_size = harness.runner.get_memory_size()
+        next_extent = harness.runner.data_plane.store.memory.try_allocate(1)
+        assert next_extent.offset == used_size
+        next_extent.release()
+
+    run_scenario(check_arena, 64 * MIB)

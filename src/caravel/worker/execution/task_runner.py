@@ -26,6 +26,7 @@ from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, Tas
 from caravel.store.blobs.client import BlobClient
 from caravel.transport.credentials import Credentials
 from caravel.transport.listener import Listener
+from caravel.worker.data.arena import round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.plane import DataPlane
 from caravel.worker.execution.blob_cache import BlobCache
@@ -44,12 +45,9 @@ from caravel.worker.scheduling.runner import RunnerListener
 
 # No task waits for the outputs of a draining worker, so they rank with a large run's inputs.
 HAND_OVER_URGENCY_KEY = 8.0
-# Outputs vary around their mean size. The unused part is never touched, so it needs no pages.
-_PREALLOCATION_FACTOR = 2
-# A larger extent has no such margin, so that it fits where an equal output has been freed.
-_MAX_PADDED_EXTENT_SIZE = 8 * MIB
 # A longer task would hold a larger extent only to save a negligible `AllocateOutput` round trip.
 _MAX_LARGE_PREALLOCATION_DURATION_S = 0.02
+_MAX_SMALL_PREALLOCATION_SIZE = 4 * MIB
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 
@@ -140,11 +138,12 @@ class TaskRunner:
             self._pool.submit_execution(execution)
 
     def _preallocate_output(self, execution: PinnedExecution) -> None:
+        """The extent has no margin: truncating it would leave a gap that no equal extent fits."""
         memory, estimate = self._store.memory, execution.spec.estimate
-        if (size := int(estimate.output_size * _PREALLOCATION_FACTOR)) > _MAX_PADDED_EXTENT_SIZE:
-            if estimate.duration_s > _MAX_LARGE_PREALLOCATION_DURATION_S:
-                return
-            size = round(estimate.output_size)
+        size = round_to_pages(round(estimate.output_size))
+        is_long = estimate.duration_s > _MAX_LARGE_PREALLOCATION_DURATION_S
+        if is_long and size > _MAX_SMALL_PREALLOCATION_SIZE:
+            return
         if memory.has_unused_memory(size) and (buffer := memory.try_allocate(size)):
             execution.output_buffer, execution.destination = buffer, get_file_range(buffer)
 
