@@ -1,9 +1,12 @@
 """The arena, and the object store's eviction and spilling."""
 
+import asyncio
 import os
 import subprocess
 import sys
+import threading
 from pathlib import Path
+from unittest.mock import Mock, call
 
 import pytest
 from hypothesis import given, strategies
@@ -53,6 +56,22 @@ async def test_idle_pages_return_to_the_kernel_and_live_ones_stay(tmp_path, monk
         assert compute_digest(read_object(node.store, keys[1])) == keys[1][2]
         node.plane.release_run(RUN_ID)
         await wait_until_async(lambda: node.store.arena.get_resident_size() == 0)
+
+
+@run_in_event_loop
+async def test_ranges_in_one_huge_page_wait_for_one_population(tmp_path):
+    async with start_nodes(tmp_path, 1) as (node,):
+        node_arena, is_released = node.plane.store.arena, threading.Event()
+        populate_range = Mock(side_effect=lambda offset, size: offset or is_released.wait(60))
+        node_arena.mapping.populate_range = populate_range
+        futures = [node_arena.populate_range(0, MIB), node_arena.populate_range(MIB, 2 * MIB)]
+        await node_arena.populate_range(3 * MIB, MIB)
+        assert not any(future.done() for future in futures)
+        is_released.set()
+        await asyncio.gather(*futures)
+        assert sorted(populate_range.call_args_list) == [call(0, 2 * MIB), call(2 * MIB, 2 * MIB)]
+        await node_arena.populate_range(0, MIB)  # The page may have been trimmed meanwhile.
+        assert populate_range.call_count == 3
 
 
 @run_in_event_loop

@@ -23,6 +23,10 @@ def round_to_pages(size: int) -> int:
     return (max(size, 1) + mmap.PAGESIZE - 1) & -mmap.PAGESIZE
 
 
+def _list_regions(offset: int, size: int) -> range:
+    return range(offset // _REGION_SIZE, (offset + size - 1) // _REGION_SIZE + 1)
+
+
 class ExtentAllocator:
     """Best-fit allocation of ranges in `[0, capacity)`. Adjacent free ranges are merged."""
 
@@ -88,6 +92,7 @@ class Arena:
         self.view = self.mapping.view
         self._allocator = ExtentAllocator(capacity)
         self._threads = ThreadPoolExecutor(_POPULATE_THREAD_COUNT, "caravel-pages")
+        self._populations: dict[int, asyncio.Future[None]] = {}  # By region, while in progress.
         self._tick_count = 0
         self._trim_ticks: dict[int, int] = {}  # When to trim each region that had an extent freed.
         self._trim_timer: asyncio.Handle | None = None
@@ -99,7 +104,7 @@ class Arena:
     def free(self, offset: int, size: int) -> None:
         size = round_to_pages(size)
         self._allocator.free(offset, size)
-        for region in range(offset // _REGION_SIZE, (offset + size - 1) // _REGION_SIZE + 1):
+        for region in _list_regions(offset, size):
             self._trim_ticks[region] = self._tick_count + _TRIM_DELAY_TICK_COUNT
         if self._trim_timer is None:
             self._start_interval()
@@ -112,10 +117,21 @@ class Arena:
         offsets = self.mapping.list_missing_huge_pages(start, end - start)
         return max(offsets[0], start) if offsets else end
 
-    def populate_range(self, offset: int, size: int) -> asyncio.Future[None]:
-        """Allocate the pages of a range outside the event loop."""
-        loop = asyncio.get_running_loop()
-        return loop.run_in_executor(self._threads, self.mapping.populate_range, offset, size)
+    def populate_range(self, offset: int, size: int) -> asyncio.Future[list[None]]:
+        """Allocate the pages of a range outside the event loop.
+
+        Ranges that share a huge page wait for one thread. A second thread would return at once,
+        and the event loop's first write would then block until the page is zeroed.
+        """
+        regions = _list_regions(offset, size)
+        if new_regions := [region for region in regions if region not in self._populations]:
+            start, end = new_regions[0] * _REGION_SIZE, (new_regions[-1] + 1) * _REGION_SIZE
+            future = asyncio.get_running_loop().run_in_executor(
+                self._threads, self.mapping.populate_range, start, end - start
+            )
+            self._populations.update(dict.fromkeys(new_regions, future))
+            future.add_done_callback(lambda _: list(map(self._populations.pop, new_regions)))
+        return asyncio.gather(*{self._populations[region] for region in regions})
 
     def get_resident_size(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512
