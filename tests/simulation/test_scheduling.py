@@ -176,6 +176,24 @@ def test_short_producer_of_a_small_input_collects_no_large_input(start_system):
     assert measure_remote_input_size(system, get_record, shape) < 30 * MIB
 
 
+def test_successive_wide_joins_share_a_collector_and_concurrent_ones_do_not(start_system):
+    system = start_system()
+
+    def run_joins(join_count):
+        shape = [*build_fan_in(48), [48]]
+        getters = [
+            submit_run(system, shape, 0.1, "user", output_size=MIB) for _ in range(join_count)
+        ]
+        for get_record in getters:
+            measure_duration_s(system, get_record)
+        return {get_record().outputs[48].holder for get_record in getters}
+
+    [collector] = run_joins(1)
+    assert collector is not None
+    assert [run_joins(1) for _ in range(6)] == [{collector}] * 6
+    assert len(run_joins(2)) == 2
+
+
 def test_queued_roots_move_instead_of_the_readers_of_local_outputs(start_system):
     shape = [inputs for index in range(200) for inputs in ([], [3 * index], [3 * index])]
     system, durations_s = start_system(), dict.fromkeys(range(50), 0.4)

@@ -52,6 +52,8 @@ class InputRequests:
             task.inputs_due_at, task.transfer_s = state.link_idle_at, transfer_s * bool(outputs)
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
             state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
+        if spec.collector == state.worker_id:  # The collection ends with these transfers.
+            self._next_collection_at = min(self._next_collection_at, state.link_idle_at)
 
     def fetch_lost_inputs(self, shard_index: int, holder_ids: list[WorkerId]) -> None:
         """Try each output of the released holders now, so that its restore overlaps the wait."""

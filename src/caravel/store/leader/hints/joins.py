@@ -1,5 +1,9 @@
 """Tells workers about the committed inputs of joins, so that those move before the last commits."""
 
+import math
+import time
+from collections import deque
+
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.tasks import OutputReference, TaskSpec
 from caravel.protocol.worker_messages import JoinInputsCommitted, StoreToWorker, WideJoinOpened
@@ -10,7 +14,7 @@ MAX_NARROW_JOIN_INPUT_COUNT = 16
 # The readers of an output with more do not fit on one worker.
 MAX_SIBLING_READER_COUNT = 16
 MAX_WIDE_JOINS_PER_INPUT = 4
-REOPEN_INPUT_COUNT = 4  # A wide join without a collector is announced again after this many inputs.
+REOPEN_INTERVAL_S = 0.1  # A wide join without a collector is announced again after this time.
 
 Outbox = list[tuple[WorkerId, StoreToWorker]]
 
@@ -19,7 +23,7 @@ class JoinNotices:
     def __init__(self, run: ActiveRun) -> None:
         self.collectors: dict[int, WorkerId] = {}  # By wide join: the first worker that asked.
         self._run = run
-        self._opened_indices: set[int] = set()
+        self._reopen_times: dict[int, float] = {}  # By announced wide join.
 
     def annotate_spec(self, spec: TaskSpec) -> None:
         """Set the fields of `spec` that describe the joins before and after the task."""
@@ -40,7 +44,13 @@ class JoinNotices:
             elif pending_count and not spec.successor_probability:
                 spec.successor_probability = 1 / pending_count
 
-    def announce_output(self, output: OutputReference, holder: WorkerId, outbox: Outbox) -> None:
+    def announce_output(
+        self,
+        output: OutputReference,
+        holder: WorkerId,
+        idle_collectors: deque[WorkerId],
+        outbox: Outbox,
+    ) -> None:
         run = self._run
         successors = run.get_successors(output.task_index)
         for successor in successors if len(successors) <= MAX_SIBLING_READER_COUNT else ():
@@ -52,14 +62,28 @@ class JoinNotices:
             elif collector := self.collectors.get(successor):
                 if collector != holder:
                     outbox.append((collector, JoinInputsCommitted(run.run_id, [output])))
-            elif (
-                successor not in self._opened_indices or pending_count % REOPEN_INPUT_COUNT == 0
-            ) and len(successors) <= MAX_WIDE_JOINS_PER_INPUT:
-                self._opened_indices.add(successor)
-                outbox.append((holder, WideJoinOpened(run.run_id, successor)))
+            elif len(successors) <= MAX_WIDE_JOINS_PER_INPUT and (
+                (now := time.monotonic()) >= self._reopen_times.get(successor, -math.inf)
+            ):
+                recipient = self._take_idle_collector(successor, idle_collectors) or holder
+                self._reopen_times[successor] = now + REOPEN_INTERVAL_S
+                outbox.append((recipient, WideJoinOpened(run.run_id, successor)))
+
+    def _take_idle_collector(
+        self, join_index: int, idle_collectors: deque[WorkerId]
+    ) -> WorkerId | None:
+        """Return the latest one that owns an input. Its arena has the pages of its last join."""
+        if join_index in self._reopen_times or not idle_collectors:
+            return None
+        assignments = map(self._run.record.assignments.get, self._run.get_inputs(join_index))
+        owners = {assignment.owner for assignment in assignments if assignment}
+        collector = next(filter(owners.__contains__, reversed(idle_collectors)), None)
+        if collector is not None:
+            idle_collectors.remove(collector)
+        return collector
 
     def add_collector(self, task_index: int, worker_id: WorkerId) -> Outbox:
-        if task_index not in self._opened_indices or task_index in self.collectors:
+        if task_index not in self._reopen_times or task_index in self.collectors:
             return []
         self.collectors[task_index] = worker_id
         return [
@@ -70,7 +94,7 @@ class JoinNotices:
         for task_index, collector in list(self.collectors.items()):
             if collector == worker_id:
                 del self.collectors[task_index]
-                self._opened_indices.remove(task_index)
+                del self._reopen_times[task_index]
 
     def _notify_last_input(self, join_index: int, outbox: Outbox) -> None:
         record = self._run.record

@@ -2,6 +2,7 @@
 
 import functools
 import operator
+from collections import deque
 
 from xxhash import xxh3_64_intdigest
 
@@ -24,6 +25,7 @@ INITIAL_ESTIMATE = TaskEstimate(duration_s=0.3)
 _get_holder = operator.attrgetter("holder")
 MIN_FAN_OUT_READER_COUNT = 32
 MAX_SPREAD_TASKS_PER_WORKER = 4  # A larger offer reaches most workers anyway.
+MAX_IDLE_COLLECTOR_COUNT = 8
 
 
 class ShardHints:
@@ -33,6 +35,7 @@ class ShardHints:
         self._registry = registry
         self._runs: dict[RunId, RunHints] = {}
         self._priors: dict[BlobId, TaskEstimate] = {}  # By function, with one sample per run.
+        self._idle_collectors: deque[WorkerId] = deque(maxlen=MAX_IDLE_COLLECTOR_COUNT)
 
     def get_run_hints(self, run_id: RunId) -> RunHints | None:
         """Return None for a finished run."""
@@ -55,6 +58,7 @@ class ShardHints:
         if hints := self._runs.pop(run_id, None):
             header = hints.run.record.header
             self.backlogs.remove_run(header.user, header.pool, hints.work_s)
+            self._idle_collectors.extend(dict.fromkeys(hints.joins.collectors.values()))
 
     def remove_worker(self, worker_id: WorkerId) -> Outbox:
         """Return the requests to adopt the released worker's outputs."""
@@ -78,7 +82,7 @@ class ShardHints:
             prior = self._priors.setdefault(template.function_blob_id, TaskEstimate())
             prior.add_sample(commit.duration_s, output.size)
         if output.holder:
-            hints.joins.announce_output(output, output.holder, outbox)
+            hints.joins.announce_output(output, output.holder, self._idle_collectors, outbox)
 
     def annotate_result(
         self, hints: RunHints, result: CommandResult, session: WorkerSession
