@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+import functools
 import os
+from typing import Any
 
 import pytest
 
 import caravel
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
 from caravel.graph.compiler import compile_outputs
-from caravel.protocol.identifiers import build_output_blob_id
+from caravel.protocol.client_messages import ListRuns, WatchRun
+from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
+from caravel.protocol.run_data_messages import ListFailures, WatchOutputs
 from caravel.store.blobs.client import BlobClient
 from caravel.store.read_tokens import create_read_token
 from caravel.transport.credentials import issue_credentials
@@ -115,3 +119,32 @@ def test_blob_id_or_another_users_token_does_not_grant_a_read(cluster, owner, re
     for blob_id in (output_id, literal_id):
         with pytest.raises(caravel.CaravelError, match="no valid read_token"):
             asyncio.run(read_blob(load_cluster_config(reader_file).credentials, blob_id, 2))
+
+
+def test_shared_run_withholds_exceptions_and_class_definitions(owner, reader_file):
+    token = os.urandom(16).hex()
+
+    class Settings:
+        password = token
+
+    def fetch_scene():
+        error = OSError("the server refused the request")
+        error.request_headers = {"Authorization": Settings.password}
+        raise error
+
+    nodes = [caravel.task(fetch_scene, retries=0).bind(), caravel.task(abs).bind(-3)]
+    run = owner.submit(nodes, shared=True, finish_branches=True)
+    assert run.wait() == "failed"
+
+    async def count_tokens(client):
+        requests = WatchRun(run.id, 0.0, True), WatchOutputs(run.id, 0, 0.0)
+        requests += ListFailures(run.id, 0, 1), ListRuns(100, "private-owner")
+        call = functools.partial(client._async_client.router.call, get_shard_index(run.id))
+        return [repr(await call(request, Any, 60)).count(token) for request in requests]
+
+    assert owner._run_coroutine(count_tokens(owner)) == [2, 2, 1, 1]
+    with caravel.connect(reader_file) as reader:
+        assert reader._run_coroutine(count_tokens(reader)) == [0, 0, 0, 0]
+        assert reader.get_run(run.id).get_partial_result() == [None, 3]
+        with pytest.raises(caravel.RunFailedError, match="OSError: the server refused"):
+            reader.get_run(run.id).result()

@@ -14,9 +14,7 @@ from caravel.graph.environments import build_environment
 from caravel.graph.functions import FunctionTable
 from caravel.graph.keyed import convert_keyed_graph, return_value
 from caravel.graph.metadata import (
-    RunMetadata,
     compress_task_keys,
-    encode_metadata,
     list_leaves,
     map_leaves,
 )
@@ -33,6 +31,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.protocol.run_metadata import RunMetadata, encode_metadata
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.classes import register_class
 from caravel.serialization.context.capture import get_extended_context, override_variables

@@ -10,24 +10,9 @@ from typing import Any
 import msgspec
 
 from caravel.protocol.errors import SerializationError
-from caravel.protocol.structs import Record
-from caravel.protocol.versions import remove_format_version
+from caravel.protocol.run_metadata import decode_metadata
 from caravel.serialization.classes import import_classes, resolve_global_class
 from caravel.serialization.values import deserialize_value
-
-_FORMAT_VERSION = 1
-
-
-class RunMetadata(Record):
-    result_shape: bytes  # The submitted outputs, with a task index in place of each node.
-    class_tokens: list[str]
-    class_definitions: bytes
-    compressed_task_keys: bytes | None
-    local_class_names: list[str] = []  # Each is "module:qualified_name".
-
-
-def encode_metadata(metadata: RunMetadata) -> bytes:
-    return bytes([_FORMAT_VERSION]) + msgspec.msgpack.encode(metadata)
 
 
 def compress_task_keys(task_keys: list[str]) -> bytes:
@@ -36,20 +21,20 @@ def compress_task_keys(task_keys: list[str]) -> bytes:
 
 def get_task_keys(metadata: bytes) -> list[str] | None:
     """Return the key of each task, or None if the graph had no keys."""
-    data = _decode_metadata(metadata).compressed_task_keys
+    data = decode_metadata(metadata).compressed_task_keys
     return None if data is None else msgspec.msgpack.decode(zlib.decompress(data), type=list[str])
 
 
 def import_run_classes(metadata: bytes) -> None:
     """Define the classes that the run's outputs may refer to. Call this before loading those."""
-    decoded = _decode_metadata(metadata)
+    decoded = decode_metadata(metadata)
     import_classes(decoded.class_tokens, decoded.class_definitions)
 
 
 def list_run_classes(metadata: bytes) -> list[type]:
     """Return the user's classes that the run's outputs may refer to, as far as they load here."""
     import_run_classes(metadata)
-    decoded, classes = _decode_metadata(metadata), []
+    decoded, classes = decode_metadata(metadata), []
     for token in decoded.class_tokens:
         with contextlib.suppress(SerializationError, ImportError, AttributeError):
             classes.append(resolve_global_class(token))
@@ -61,7 +46,7 @@ def list_run_classes(metadata: bytes) -> list[type]:
 
 def load_result_shape(metadata: bytes) -> Any:
     """Return the submitted outputs, with a task index in place of each node."""
-    return deserialize_value(_decode_metadata(metadata).result_shape)
+    return deserialize_value(decode_metadata(metadata).result_shape)
 
 
 def build_result(metadata: bytes, values: Sequence[Any]) -> Any:
@@ -109,8 +94,3 @@ def iterate_leaves(
         return
     for key, item in structure.items() if isinstance(structure, dict) else enumerate(structure):
         yield from iterate_leaves(item, (*path, key))
-
-
-def _decode_metadata(metadata: bytes) -> RunMetadata:
-    data = remove_format_version(metadata, _FORMAT_VERSION, "the run's metadata")
-    return msgspec.msgpack.decode(data, type=RunMetadata)

@@ -56,7 +56,7 @@ class Plan(Record):
     output_indices: bytes  # Distinct. Every task is an output or an ancestor of one.
     inline_blobs: dict[BlobId, bytes]
     stored_blob_ids: list[BlobId]  # Every referenced blob that is not in `inline_blobs`.
-    metadata: bytes  # Opaque outside the client: the result shape and the task keys.
+    metadata: bytes  # An encoded `RunMetadata`.
     python_version: str | None = None  # Set by the leader. Older stored plans have none.
     random_seeds: bytes = b""  # See `serialization.random_seeds`. Empty before 0.4.0.
 

@@ -182,7 +182,8 @@ def resolve_class(token: str) -> type:
     cls = _classes_by_token.get(token)
     if cls is None:
         raise SerializationError(
-            f"class {token!r} is not defined; read the result in a process that defines it"
+            f"class {token!r} is not defined; read the result in a process that defines it "
+            "(another user's shared run does not provide its classes)"
         )
     return cls
 

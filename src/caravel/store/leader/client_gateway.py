@@ -22,7 +22,12 @@ from caravel.protocol.usage_messages import CountHeldSlots, ListUsage
 from caravel.protocol.worker_messages import DrainRequest
 from caravel.raft.node import RaftNode
 from caravel.store.leader.batcher import CommandBatcher
-from caravel.store.leader.permissions import may_read_code, require_admin, require_owner
+from caravel.store.leader.permissions import (
+    may_read_code,
+    redact_code,
+    require_admin,
+    require_owner,
+)
 from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.usage_queries import UsageQueries
@@ -125,7 +130,8 @@ class ClientGateway:
             case messages.SubmitRun():
                 return await self._submissions.submit_run(principal, body, issue_token)
             case messages.WatchRun():
-                return await self.queries.watch_run(principal, body)
+                result = await self.queries.watch_run(principal, body)
+                return redact_code(principal, result.info.user, result)
             case messages.ListRuns():
                 return await self.queries.list_runs(principal, body)
             case ListUsage():
@@ -143,9 +149,12 @@ class ClientGateway:
             case FollowLogs(run_id, start):
                 return await self._follow_logs(principal, run_id, start)
             case WatchOutputs():
-                return await self.queries.watch_outputs(principal, body)
+                result = await self.queries.watch_outputs(principal, body)
+                return redact_code(principal, result.info.user, result)
             case ListFailures(run_id, start, stop):
-                return list_failures(*await self.queries.read_graph(principal, run_id), start, stop)
+                record, graph = await self.queries.read_graph(principal, run_id)
+                page = list_failures(record, graph, start, stop)
+                return redact_code(principal, record.header.user, page)
             case ListTaskCalls(run_id, task_indices):
                 record, graph = await self.queries.read_graph(principal, run_id)
                 has_code = may_read_code(principal, record.header.user)

@@ -1,8 +1,15 @@
 """Who may do what. Only its owner and admins may read a run that is not shared."""
 
-from caravel.protocol.client_messages import RunInfo
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from caravel.protocol.client_messages import FailurePage, RunFailure, RunInfo, RunResult
 from caravel.protocol.errors import PermissionDeniedError
+from caravel.protocol.run_metadata import decode_metadata, encode_metadata
 from caravel.transport.credentials import Principal
+
+ReplyT = TypeVar("ReplyT", RunInfo, RunResult, FailurePage)
 
 
 def require_admin(principal: Principal, action: str) -> None:
@@ -26,7 +33,7 @@ def require_reader(principal: Principal, owner: str, is_shared: bool) -> None:
 def redact_run_info(principal: Principal, info: RunInfo) -> RunInfo:
     """Return `info`, or for another user's private run only the columns of `caravel runs`."""
     if _may_read(principal, info.user, info.is_shared):
-        return info
+        return redact_code(principal, info.user, info)
     # The public fields are listed, so that a new field is private.
     return RunInfo(
         id=info.id,
@@ -49,6 +56,27 @@ def redact_run_info(principal: Principal, info: RunInfo) -> RunInfo:
 def may_read_code(principal: Principal, owner: str) -> bool:
     """Sharing a run does not share its code, variables and arguments."""
     return _may_read(principal, owner, is_shared=False)
+
+
+def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
+    """Remove for other users the pickles that can hold the owner's credentials.
+
+    A class definition has its attributes and its methods' globals. An HTTP error has its request.
+    """
+    if may_read_code(principal, owner):
+        return reply
+    if isinstance(reply, FailurePage):
+        return replace(reply, failures=list(map(_remove_exception, reply.failures)))
+    if isinstance(reply, RunInfo):
+        return replace(reply, failure=reply.failure and _remove_exception(reply.failure))
+    metadata = reply.metadata and encode_metadata(
+        replace(decode_metadata(reply.metadata), class_tokens=[], class_definitions=b"")
+    )
+    return replace(reply, info=redact_code(principal, owner, reply.info), metadata=metadata)
+
+
+def _remove_exception(item: RunFailure) -> RunFailure:
+    return replace(item, failure=replace(item.failure, pickled_exception=None))
 
 
 def _may_read(principal: Principal, owner: str, is_shared: bool) -> bool:

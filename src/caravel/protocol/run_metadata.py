@@ -1,0 +1,25 @@
+"""The stored form of `Plan.metadata`."""
+
+import msgspec
+
+from caravel.protocol.structs import Record
+from caravel.protocol.versions import remove_format_version
+
+_FORMAT_VERSION = 1
+
+
+class RunMetadata(Record):
+    result_shape: bytes  # The submitted outputs, with a task index in place of each node.
+    class_tokens: list[str]
+    class_definitions: bytes
+    compressed_task_keys: bytes | None
+    local_class_names: list[str] = []  # Each is "module:qualified_name".
+
+
+def encode_metadata(metadata: RunMetadata) -> bytes:
+    return bytes([_FORMAT_VERSION]) + msgspec.msgpack.encode(metadata)
+
+
+def decode_metadata(metadata: bytes) -> RunMetadata:
+    data = remove_format_version(metadata, _FORMAT_VERSION, "the run's metadata")
+    return msgspec.msgpack.decode(data, type=RunMetadata)
