@@ -235,3 +235,32 @@ def test_changed_global_of_a_numba_function_is_refused(cluster_file, tmp_path):
         assert_refused("GAIN has changed since an earlier bind", lambda: kernel())
     """
     run_program(cluster_file, tmp_path, program)
+
+
+def test_numba_global_that_changed_before_the_first_bind_is_refused(cluster_file, tmp_path):
+    pytest.importorskip("numba")
+    program = """
+        import numba, numpy as np, settings
+        SCALE, TABLE, WEIGHTS = 1, np.zeros(2), np.ones(2)
+        @numba.njit
+        def add_weights(count): return WEIGHTS[0] + add_weights(count - 1) if count else 0.0
+        get_offset = numba.njit(lambda: 1)
+        read_table = numba.njit(lambda index: TABLE[index])
+        kernels = {
+            "SCALE": numba.njit(lambda value: value * SCALE),
+            "TABLE": numba.njit(lambda index: read_table(index)),
+            "settings.GAIN": numba.vectorize(lambda value: value * settings.GAIN),
+            "get_offset": numba.njit(lambda value: value + get_offset()),
+        }
+        for kernel in (*kernels.values(), add_weights): kernel(1)
+        SCALE = TABLE[1] = settings.GAIN = 10
+        get_offset, WEIGHTS = numba.njit(lambda: 2), np.ones(2)
+        for name, kernel in kernels.items():
+            assert_refused(f"{name} has changed since the client compiled it", lambda: kernel(1))
+        compare_call(lambda: add_weights(3))
+        SCALE, kernel = 1, kernels["SCALE"]
+        assert compare_call(lambda: kernel(3)) == 3
+        --- settings.py
+        GAIN = 2
+    """
+    run_program(cluster_file, tmp_path, program)

@@ -37,7 +37,10 @@ from caravel.serialization.reducers import (
 )
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.class_refusals import describe_class_error, is_msgspec_struct
-from caravel.serialization.task_state.frozen_globals import require_unchanged_globals
+from caravel.serialization.task_state.frozen_globals import (
+    NUMBA_CLASS_NAMES,
+    require_unchanged_globals,
+)
 from caravel.serialization.task_state.global_reader import GlobalReader, is_user_root
 from caravel.serialization.task_state.live_state import get_class_namespace
 from caravel.serialization.task_state.references import (
@@ -257,7 +260,7 @@ class StateCollector(GlobalReader):
         cls: Any = type(value)
         if (reducer := find_state_reducer(cls)) is not None:
             return reducer(value)
-        if cls.__name__ == "CPUDispatcher":
+        if cls.__name__ in NUMBA_CLASS_NAMES:
             require_unchanged_globals(value)
         if (
             cls in TYPE_PARAMETER_CLASSES

@@ -1,32 +1,144 @@
-"""Refuses a change to a global that Numba may have compiled into a function."""
+"""Refuses a Numba function whose compiled code has another value of a global than the client."""
 
+import collections
+import contextlib
+import re
 import sys
+import types
+import warnings
 import weakref
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.modules.code_paths import scan_function
-from caravel.serialization.modules.locations import get_namespace
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 from caravel.serialization.values import compute_segments_digest, serialize_value
 
-_first_digests = weakref.WeakKeyDictionary[object, dict[tuple[str, ...], bytes]]()
+NUMBA_CLASS_NAMES = frozenset({"CPUDispatcher", "DUFunc", "GUFunc"})
+_MUTUAL_RECURSION_SYMBOL = ".numba.unresolved"
+# An instruction or a constant, except those that hold the ID of a compilation.
+_INSTRUCTION = re.compile(r"^(?: |@(?!\.const\.pickle|.*missing Environment)).*", re.M)
+# In LLVM's text, these differ between equal compilations: symbols, metadata IDs and comments.
+_GENERATED_TEXT = re.compile(r'(\bc"[^"]*")|[@$]"[^"]*"|[@!#$][\w.$-]+|;.*')
+
+_first_digests = weakref.WeakKeyDictionary[object, dict[str, bytes]]()
+_verified_libraries = weakref.WeakSet[object]()
 
 
-def require_unchanged_globals(dispatcher: Any) -> None:
-    """Each executor, like the client, would keep the value that its first call saw."""
+def require_unchanged_globals(numba_function: Any) -> None:
+    """The client and each executor keep the values that their own compilation saw."""
+    pending = [numba_function]  # Numba itself pickles the functions that this one calls.
+    for item in pending:
+        builder = getattr(item, "gufunc_builder", None)
+        dispatcher = builder.nb_func if builder else getattr(item, "_dispatcher", item)
+        constants = _read_constants(dispatcher.py_func)
+        _verify_constants(dispatcher, constants)
+        pending += [value for value in filter(callable, constants.values()) if value not in pending]
+
+
+def _verify_constants(dispatcher: Any, constants: dict[str, Any]) -> None:
     function = dispatcher.py_func
-    digests = _first_digests.setdefault(function, {})
-    numpy = sys.modules["numpy"]
+    digests = _first_digests.get(function, {})
+    new_digests = {
+        name: compute_segments_digest(serialize_value(value))
+        for name, value in constants.items()
+        if not callable(value)
+    }
+    for name, digest in new_digests.items():
+        if digests.get(name, digest) != digest:
+            raise _build_error(function, name, "an earlier bind")
+    for overload in list(dispatcher.overloads.values()):
+        if overload.library not in _verified_libraries:
+            names = sorted(constants.keys() - _find_unchanged_names(overload, constants))
+            if names and _is_outdated(dispatcher, overload):
+                raise _build_error(function, " or ".join(names), "the client compiled it")
+            _verified_libraries.add(overload.library)
+    _first_digests[function] = digests | new_digests
+
+
+def _build_error(function: types.FunctionType, name: str, event: str) -> SerializationError:
+    return SerializationError(
+        f"{name} has changed since {event}, but Numba compiles its first value into "
+        f"{function.__name__}; pass it as an argument, or define that function again, "
+        "without its files from cache=True"
+    )
+
+
+def _read_constants(function: types.FunctionType) -> dict[str, Any]:
+    """Return by dotted name the user's data and Numba functions that `function` reads."""
+    values = {}
     for _, names in scan_function(function, "").paths:
-        value = function.__globals__.get(names[0]) if names else None
-        for name in names[1:]:
-            value = get_namespace(value).get(name, value)
-        if type(value) in SCALAR_TYPES or isinstance(value, tuple | numpy.ndarray | numpy.generic):
-            digest = compute_segments_digest(serialize_value(value))
-            if digests.setdefault(names, digest) != digest:
-                raise SerializationError(
-                    f"{'.'.join(names)} has changed since an earlier bind, but Numba compiles its "
-                    f"first value into {function.__name__}; pass it as an argument, or define "
-                    "that function again"
-                )
+        namespace = function.__globals__
+        for length, name in enumerate(names, 1):
+            value = values[".".join(names[:length])] = namespace.get(name, NotImplemented)
+            namespace = get_namespace(value)
+            if not namespace or get_module_kind(namespace.get("__name__")) not in USER_KINDS:
+                break
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            values[name] = cell.cell_contents
+    numpy = sys.modules["numpy"]
+    return {
+        name: value
+        for name, value in values.items()
+        if type(value) in SCALAR_TYPES
+        or isinstance(value, tuple | numpy.ndarray | numpy.generic)
+        or type(value).__name__ in NUMBA_CLASS_NAMES
+    }
+
+
+def _find_unchanged_names(overload: Any, constants: dict[str, Any]) -> set[str]:
+    """Numba's IR has the compiled objects, but no module's attribute and no array's old content."""
+    ir = sys.modules["numba.core.ir"]
+    blocks = getattr(overload.type_annotation, "blocks", {})  # An overload from a file has none.
+    sources = [item.value for block in blocks.values() for item in block.find_insts(ir.Assign)]
+    return {
+        source.name
+        for source in sources
+        if isinstance(source, ir.Global | ir.FreeVar)
+        and constants.get(source.name) is source.value
+        and _is_immutable(source.value)
+    }
+
+
+def _is_immutable(value: object) -> bool:
+    if isinstance(value, tuple):
+        return all(map(_is_immutable, value))
+    return not isinstance(value, sys.modules["numpy"].ndarray)
+
+
+def _is_outdated(dispatcher: Any, overload: Any) -> bool:
+    """A difference from a new compilation counts only if a second one reproduces it."""
+    if _MUTUAL_RECURSION_SYMBOL in _get_llvm_text(overload):  # A copy is no part of that cycle.
+        return False
+    first = _compile_copy(dispatcher, overload)  # It keeps the addresses in its code in use.
+    if (instructions := _count_instructions(first)) == _count_instructions(overload):
+        return False
+    return instructions == _count_instructions(_compile_copy(dispatcher, overload))
+
+
+def _compile_copy(dispatcher: Any, overload: Any) -> Any:
+    """Return the equivalent of `overload` for the present globals. A recursion calls the copy."""
+    original = dispatcher.py_func
+    namespace = original.__globals__.copy()
+    cells = tuple(types.CellType(cell.cell_contents) for cell in original.__closure__ or ())
+    function = types.FunctionType(original.__code__, namespace, None, original.__defaults__, cells)
+    copy = type(dispatcher)(function, dispatcher.locals, dispatcher.targetoptions)
+    namespace |= {name: copy for name, value in namespace.items() if value is dispatcher}
+    for cell in cells:
+        if cell.cell_contents is dispatcher:
+            cell.cell_contents = copy
+    with warnings.catch_warnings(action="ignore"):
+        copy.compile(overload.signature)
+    return copy.overloads.get(overload.signature) or copy.overloads[overload.signature.args]
+
+
+def _get_llvm_text(overload: Any) -> str:
+    """Unlike `inspect_llvm`, this also reads code from a cache file."""
+    return str(overload.library._get_module_for_linking())
+
+
+def _count_instructions(overload: Any) -> collections.Counter[str]:
+    lines = _INSTRUCTION.findall(_get_llvm_text(overload))
+    return collections.Counter(_GENERATED_TEXT.sub(r"\1", line) for line in lines)
