@@ -27,6 +27,8 @@ class ValueMonitor(Protocol):
 
     def is_unchanged(self) -> bool: ...
 
+    def describe_resource_change(self) -> str | None: ...
+
 
 class SetupRegistry:
     """In an executor, it has the client's entries, so that a task can bind and submit."""
@@ -68,6 +70,13 @@ class SetupRegistry:
                 return None
             binding = entry[0]
         return binding if all(item.is_unchanged() for item in self.list_monitors(binding)) else None
+
+    def describe_resource_change(self, resource: object) -> str | None:
+        """Return how the client has changed `resource`, if a setup function created it."""
+        entry = self._unpicklable_values.get(id(resource))
+        if entry is None or self.values[entry[0]] is not resource or entry[0] not in self.monitors:
+            return None
+        return self.monitors[entry[0]].describe_resource_change()
 
     def group_values(self) -> None:
         """Find the monitored values that share objects, directly or through other values."""

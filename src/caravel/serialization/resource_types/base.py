@@ -1,5 +1,6 @@
 """The description of a type that a worker can rebuild."""
 
+import contextvars
 import pkgutil
 import types
 from collections.abc import Callable
@@ -10,14 +11,15 @@ from caravel.serialization.context.user_code import is_user_file
 Settings = dict[str, Any]
 """The keyword arguments of `create`. Those of an unchanged object must compare equal."""
 
+_collected_reasons = contextvars.ContextVar[list[str]]("collected_reasons")
+
 
 class ResourceStateError(Exception):
     """The object has state that its settings cannot express. The message says which."""
 
 
 class UncommittedWritesError(ResourceStateError):
-    def __init__(self) -> None:
-        super().__init__("it has an uncommitted transaction; commit it first")
+    """Only this connection sees the writes of its transaction."""
 
 
 class ResourceType(NamedTuple):
@@ -32,6 +34,21 @@ class ResourceType(NamedTuple):
     is_copied: Callable[[Any], bool] = lambda _: False  # Whether to pickle this object instead.
     # Returns a function that counts the writes to data which only this process has, if it has any.
     create_write_counter: Callable[[Any], Callable[[], int] | None] = lambda _: None
+    # Selects the settings that ordinary use leaves unchanged. None if the user can change no other.
+    select_configuration: Callable[[Settings], Settings] | None = lambda settings: settings
+
+    def read_configuration(self, value: object) -> tuple[Settings, list[str]] | None:
+        """Also return the reasons against rebuilding `value`. None if it cannot be read."""
+        if self.select_configuration is None:
+            return None
+        reasons: list[str] = []
+        token = _collected_reasons.set(reasons)
+        try:
+            return self.select_configuration(self.read_settings(value)), reasons
+        except Exception:  # It is closed, or belongs to another thread.
+            return None
+        finally:
+            _collected_reasons.reset(token)
 
 
 def defer_import(name: str) -> Callable[..., Any]:
@@ -39,9 +56,19 @@ def defer_import(name: str) -> Callable[..., Any]:
     return lambda **settings: pkgutil.resolve_name(name)(**settings)
 
 
-def require_state(condition: object, reason: str) -> None:
+def require_state(
+    condition: object, reason: str, error_class: type[Exception] = ResourceStateError
+) -> None:
+    """Inside `read_configuration`, record `reason` instead of raising it."""
     if not condition:
-        raise ResourceStateError(reason)
+        if (reasons := _collected_reasons.get(None)) is None:
+            raise error_class(reason)
+        reasons.append(reason)
+
+
+def require_committed_writes(is_committed: bool) -> None:
+    reason = "it has an uncommitted transaction; commit it first"
+    require_state(is_committed, reason, UncommittedWritesError)
 
 
 def is_user_callback(value: object) -> bool:

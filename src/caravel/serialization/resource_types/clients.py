@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from caravel.serialization.resource_types.base import (
+    ResourceStateError,
     ResourceType,
     Settings,
     defer_import,
@@ -44,7 +45,8 @@ def _has_certificate(context: object) -> bool:
 
 
 def _read_httpx_client(client: Any) -> Settings:
-    require_state(not client.is_closed, "it is closed")
+    if client.is_closed:
+        raise ResourceStateError("it is closed")
     has_variable_proxies = client.trust_env and client._get_proxy_map(None, True)
     require_state(has_variable_proxies or not client._mounts, "it has its own proxies or mounts")
     settings = {name: getattr(client, name) for name in _HTTPX_ATTRIBUTE_NAMES}
@@ -58,6 +60,13 @@ def _read_httpx_client(client: Any) -> Settings:
     else:
         settings["transport"] = client._transport
     return {"options": settings, "cookies": list(client.cookies.jar)}
+
+
+def _select_httpx_configuration(settings: Settings) -> Settings:
+    """A cookie from a response has a domain."""
+    cookies = {item.name: item.value for item in settings["cookies"] if not item.domain}
+    options: Settings = settings["options"]
+    return options | {"cookies": cookies, "timeout": options["timeout"].as_dict()}
 
 
 def _create_httpx_client(options: Settings, cookies: list[object]) -> Any:
@@ -162,20 +171,29 @@ def _create_aws_resource(client: Any, class_name: str, identifiers: list[object]
 
 
 def _read_process_executor(pool: Any) -> Settings:
-    require_state(not pool._shutdown_thread, "it is shut down")
+    if pool._shutdown_thread:
+        raise ResourceStateError("it is shut down")
     names = "max_workers", "mp_context", "initializer", "initargs"
     return {name: getattr(pool, f"_{name}") for name in names}
 
 
 def _read_pool(pool: Any) -> Settings:
-    require_state(pool._state == "RUN", "it is closed")
+    if pool._state != "RUN":
+        raise ResourceStateError("it is closed")
     return {name: getattr(pool, f"_{name}") for name in ("processes", "initializer", "initargs")}
 
 
 RESOURCE_TYPES = {
-    "httpx.Client": ResourceType(_read_httpx_client, _create_httpx_client, is_lazy=True),
+    "httpx.Client": ResourceType(
+        _read_httpx_client,
+        _create_httpx_client,
+        is_lazy=True,
+        select_configuration=_select_httpx_configuration,
+    ),
     "urllib3.PoolManager": ResourceType(_read_pool_manager, defer_import("urllib3:PoolManager")),
-    "boto3.Session": ResourceType(_read_aws_session, defer_import("boto3:Session"), is_lazy=True),
+    "boto3.Session": ResourceType(
+        _read_aws_session, defer_import("boto3:Session"), is_lazy=True, select_configuration=None
+    ),
     "botocore.BaseClient": ResourceType(_read_aws_client, _create_aws_client, is_lazy=True),
     "boto3.ServiceResource": ResourceType(_read_aws_resource, _create_aws_resource, is_lazy=True),
     "concurrent.ProcessPoolExecutor": ResourceType(

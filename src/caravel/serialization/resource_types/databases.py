@@ -8,9 +8,9 @@ from caravel.serialization.resource_types import sqlite
 from caravel.serialization.resource_types.base import (
     ResourceType,
     Settings,
-    UncommittedWritesError,
     defer_import,
     is_user_callback,
+    require_committed_writes,
     require_state,
 )
 
@@ -42,8 +42,7 @@ def _read_postgres_connection(connection: Any) -> Settings:
         has_writes, has_temporary_tables, variables = cursor.fetchone()
     if was_idle:
         connection.rollback()
-    if has_writes:
-        raise UncommittedWritesError
+    require_committed_writes(not has_writes)
     require_state(not has_temporary_tables, "it has temporary tables")
     names = [name for name in _POSTGRES_ATTRIBUTE_NAMES if hasattr(connection, name)]
     return {

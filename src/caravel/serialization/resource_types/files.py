@@ -8,6 +8,7 @@ import os
 from typing import Any
 
 from caravel.serialization.resource_types.base import (
+    ResourceStateError,
     ResourceType,
     Settings,
     defer_import,
@@ -24,7 +25,8 @@ def _resolve_path(path: object, descriptor: int) -> str:
     is_same_file = os.path.isfile(absolute_path) and os.path.samestat(
         os.stat(absolute_path), os.fstat(descriptor)
     )
-    require_state(is_same_file, f"its file is no longer at {absolute_path!r}")
+    if not is_same_file:
+        raise ResourceStateError(f"its file is no longer at {absolute_path!r}")
     return absolute_path
 
 
@@ -104,7 +106,8 @@ def _read_netcdf_dataset(dataset: Any) -> Settings:
     # The dataset does not record its mode.
     open_files = importlib.import_module("psutil").Process().open_files()
     modes = {getattr(item, "mode", "r") for item in open_files if item.path == path}
-    require_state(modes, f"its file is not at {path!r}")
+    if not modes:
+        raise ResourceStateError(f"its file is not at {path!r}")
     require_state(modes == {"r"}, _WRITING_REASON)
     return {"path": path, "flags": _read_variable_flags(dataset)}
 
@@ -136,8 +139,8 @@ def _read_netcdf_variable(variable: Any) -> Settings:
     return {"group": variable.group(), "name": variable.name}
 
 
-_FILE_TYPE = ResourceType(_read_file, _open_file)
-_HDF5_ITEM_TYPE = ResourceType(_read_hdf5_item, _open_hdf5_item)
+_FILE_TYPE = ResourceType(_read_file, _open_file, select_configuration=None)
+_HDF5_ITEM_TYPE = ResourceType(_read_hdf5_item, _open_hdf5_item, select_configuration=None)
 RESOURCE_TYPES = {
     **dict.fromkeys(("_io.FileIO", "_io.BufferedReader", "_io.TextIOWrapper"), _FILE_TYPE),
     **dict.fromkeys(("_io.BufferedWriter", "_io.BufferedRandom"), _FILE_TYPE),
@@ -145,8 +148,12 @@ RESOURCE_TYPES = {
     "numpy.memmap": ResourceType(
         _read_memory_map, defer_import("numpy:memmap"), is_copied=_is_copied_memory_map
     ),
-    "rasterio.DatasetReader": ResourceType(_read_raster, defer_import("rasterio:open")),
-    "h5py.File": ResourceType(_read_hdf5_file, defer_import("h5py:File")),
+    "rasterio.DatasetReader": ResourceType(
+        _read_raster, defer_import("rasterio:open"), select_configuration=None
+    ),
+    "h5py.File": ResourceType(
+        _read_hdf5_file, defer_import("h5py:File"), select_configuration=None
+    ),
     **dict.fromkeys(("h5py.Dataset", "h5py.Group"), _HDF5_ITEM_TYPE),
     "netCDF4.Dataset": ResourceType(_read_netcdf_dataset, _open_netcdf_dataset),
     "netCDF4.Variable": ResourceType(_read_netcdf_variable, lambda group, name: group[name]),

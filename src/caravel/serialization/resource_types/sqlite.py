@@ -12,7 +12,7 @@ from caravel.protocol.errors import SerializationError
 from caravel.serialization.resource_types.base import (
     ResourceType,
     Settings,
-    UncommittedWritesError,
+    require_committed_writes,
     require_state,
 )
 
@@ -79,8 +79,7 @@ def _build_uri(header: _ConnectionHeader, name: str, path: str) -> str:
 
 
 def _read_connection(connection: Any) -> Settings:
-    if connection.in_transaction:
-        raise UncommittedWritesError
+    require_committed_writes(not connection.in_transaction)
     header, uris = _ConnectionHeader.from_address(id(connection)), {}
     for _, name, path in _execute_query(connection, "PRAGMA database_list"):
         query = 'SELECT 1 FROM "{}".sqlite_master LIMIT 1'.format(name.replace('"', '""'))
@@ -167,5 +166,7 @@ RESOURCE_TYPES = {
         has_transactions=True,
         create_write_counter=_create_write_counter,
     ),
-    "sqlite3.Cursor": ResourceType(_read_cursor, _create_cursor),
+    "sqlite3.Cursor": ResourceType(
+        _read_cursor, _create_cursor, select_configuration=lambda item: item | {"has_query": False}
+    ),
 }

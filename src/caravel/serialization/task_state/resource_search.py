@@ -43,6 +43,7 @@ from caravel.serialization.task_state.state_reducers import (
 )
 
 FUNCTION_PATH = "function"
+_REMEDY = "create it inside the task, or in a function with @caravel.setup"
 _ADDRESS = re.compile(r" at 0x\w+")  # It would differ between equal programs.
 _ATTRIBUTE_NAMES: dict[type, tuple[str, ...]] = {
     types.FunctionType: ("__closure__", "__defaults__", "__kwdefaults__"),
@@ -127,6 +128,10 @@ class ResourceSearch:
         return find_pickling_error(value, is_replaced)
 
     def _add_resource(self, value: object, path: str) -> None:
+        if change := setups.describe_resource_change(value):
+            # Rebuilding it would send the credentials that the setup function keeps out of the run.
+            reason = f"the client changed it after the setup function that created it: {change}"
+            return self._refuse_value(value, path, reason, "make the change in that function")
         cls: type = type(target := unwrap_resource(value))
         if (type_name := find_type_name(cls)) is None:
             return self._refuse_value(value, path, "its session cannot be rebuilt")
@@ -156,14 +161,15 @@ class ResourceSearch:
             self.unlisted_ids.add(id(value))
             self._refuse_value(value, path, error)
 
-    def _refuse_value(self, value: object, path: str, reason: object) -> None:
+    def _refuse_value(
+        self, value: object, path: str, reason: object, remedy: str = _REMEDY
+    ) -> None:
         self.has_refused_nodes |= isinstance(reason, GraphError) or _has_node(value)
         self.resources.append(value)
         self.replacements[id(value)] = Call(
             refuse_resource,
             f"{path} is a {type(value).__name__} that cannot be sent to workers "
-            f"({_ADDRESS.sub('', str(reason))}); create it inside the task, or in a function "
-            "with @caravel.setup",
+            f"({_ADDRESS.sub('', str(reason))}); {remedy}",
         )
 
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, NoReturn
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.resource_types.base import Settings, UncommittedWritesError
 from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
 from caravel.serialization.task_state.live_state import LiveState, get_active_state
@@ -26,7 +27,9 @@ def describe_resource(value: Any) -> object:
     """Return a value that changes whenever the result of sending `value` does."""
     cls: type = type(value := unwrap_resource(value))
     type_name = find_type_name(cls)
-    return type_name and _describe_state(type_name, value)
+    return type_name and (
+        setups.describe_resource_change(value) or _describe_state(type_name, value)
+    )
 
 
 def _describe_state(type_name: str, value: object) -> Settings | str:

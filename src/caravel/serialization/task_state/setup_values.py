@@ -1,11 +1,13 @@
 """Detects the client's changes inside a value that a setup function has assigned."""
 
 import enum
+import functools
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from caravel.serialization.modules.setup_registry import get_members
+from caravel.serialization.resource_types.base import ResourceType
 from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.references import is_plain_user_class
@@ -52,31 +54,54 @@ def _collect_part_ids(value: object, mutable_ids: set[int]) -> set[int]:
     return part_ids
 
 
-def _create_write_counter(resource: object) -> Callable[[], int] | None:
-    cls: type = type(resource)
-    type_name = find_type_name(cls)
-    return RESOURCE_TYPES[type_name].create_write_counter(resource) if type_name else None
+class _ResourceMonitor:
+    """Each use changes a connection, so only its configuration and write count are compared."""
+
+    def __init__(self, resource: object, resource_type: ResourceType) -> None:
+        self._read_configuration = functools.partial(resource_type.read_configuration, resource)
+        self._configuration = self._read_configuration()
+        self._count_writes = resource_type.create_write_counter(resource) or int
+        self._write_count = self._count_writes()
+
+    def describe_change(self) -> str | None:
+        """The text has no setting's value, which may be a password."""
+        if self._count_writes() != self._write_count:
+            return "it has new writes to tables in memory"
+        if self._configuration is None or (configuration := self._read_configuration()) is None:
+            return None
+        (old_settings, old_reasons), (settings, reasons) = self._configuration, configuration
+        changes = [reason for reason in reasons if reason not in old_reasons]
+        if names := [name for name, item in settings.items() if [item] != [old_settings.get(name)]]:
+            changes.append(f"it differs in its {', '.join(names)}")
+        return next(iter(changes), None)
 
 
 class SetupValueMonitor:
     def __init__(self, value: object, resources: list[object]) -> None:
-        """Each use changes a connection, so only the write counts of `resources` are compared."""
         self._value = value
-        self._resource_ids = list(map(id, resources))
-        self._write_counters = list(filter(None, map(_create_write_counter, resources)))
+        self._resources = resources
         self._pickle_monitor = None if resources else PickleMonitor(value)
         self.record_state()
 
     def record_state(self) -> None:
         """Take the present state for the one that the setup functions give each executor."""
         self._fingerprint = self._compute_fingerprint()
-        self._snapshot = StateSnapshot([self._value], skipped_ids=self._resource_ids)
+        self._snapshot = StateSnapshot([self._value], skipped_ids=list(map(id, self._resources)))
         self.part_ids = _collect_part_ids(self._value, self._snapshot.mutable_ids)
-        for count_writes in self._write_counters:
-            self._snapshot.add_fingerprint(count_writes)
+        self._resource_monitors = [
+            _ResourceMonitor(resource, RESOURCE_TYPES[type_name])
+            for resource in self._resources
+            if (type_name := find_type_name(type(resource)))  # type: ignore[arg-type]
+        ]
         self._is_unchanged = True
 
+    def describe_resource_change(self) -> str | None:
+        changes = map(_ResourceMonitor.describe_change, self._resource_monitors)
+        return next(filter(None, changes), None)
+
     def is_unchanged(self) -> bool:
+        if self._resource_monitors and self.describe_resource_change():
+            return False
         if self._snapshot.is_current():
             return self._is_unchanged
         if self._fingerprint is None:
