@@ -25,7 +25,8 @@ HELD_RESOURCE_METRICS = ["objects", "object_memory_bytes", "spill_file_bytes", "
 
 
 @caravel.task
-def create_array(size, value):
+def create_array(size, value, duration_s=0):
+    time.sleep(duration_s)
     return np.full(size // 8, value, np.int64)
 
 
@@ -242,12 +243,13 @@ def test_literals_that_fit_in_memory_are_read_once_in_any_task_order():
         assert sum_metric(cluster, "evicted_bytes_total") == 0
 
 
-def test_fold_spills_nothing():
-    # Slow tasks may exceed `OutputBudget` by four outputs per slot. Those must fit too.
-    size, count = 2 * MIB, 400
-    total = create_array.bind(size, 0)
+@pytest.mark.parametrize(
+    ("size", "count", "duration_s"), [(10 * MIB, 80, 0), (2 * MIB, 400, 0), (10 * MIB, 80, 0.5)]
+)
+def test_fold_spills_nothing(size, count, duration_s):
+    total = create_array.bind(size, 0, duration_s)
     for index in range(1, count):
-        total = add_arrays.bind([total, create_array.bind(size, index)])
+        total = add_arrays.bind([total, create_array.bind(size, index, duration_s)])
     with start_cluster(workers=3, slots=2, memory_limit=128 * MIB) as (cluster, client):
         result = client.submit(sum_elements.bind([total])).result(TIMEOUT_S)
         assert result == sum(range(count)) * size // 8

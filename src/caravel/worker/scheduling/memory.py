@@ -11,6 +11,8 @@ BUDGET_SHARE = 0.4
 # Of the budget. A run may use this much whatever the other runs hold.
 MIN_RUN_SHARE = 0.125
 MAX_SPILLED_OUTPUTS_PER_SLOT = 4
+# A slot stays busy with one output in progress and one that waits for its consumer.
+PIPELINED_OUTPUTS_PER_SLOT = 2
 
 
 def _is_deferrable(task: LocalTask) -> bool:
@@ -63,10 +65,14 @@ class OutputBudget:
             MIN_RUN_SHARE * self.budget_size,
             2 * run.required_size,  # Outputs are not spread evenly.
         )
-        # Idle slots cost more than a spill that the disk completes while the tasks run.
+        # Idle slots cost more than a spill that the disk completes while the tasks run. But a run
+        # that fills the budget and every slot's pipeline by itself is limited by its consumers.
+        concurrent_size = self._slot_count * estimate.output_size
         allowed_size += min(
             SPILL_BYTES_PER_S * estimate.duration_s,
-            MAX_SPILLED_OUTPUTS_PER_SLOT * self._slot_count * estimate.output_size,
+            MAX_SPILLED_OUTPUTS_PER_SLOT * concurrent_size,
+            max(self.budget_size, PIPELINED_OUTPUTS_PER_SLOT * concurrent_size, allowed_size)
+            - allowed_size,
         )
         if run.stored_size + growth_size <= allowed_size:
             return True
