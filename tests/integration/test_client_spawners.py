@@ -19,7 +19,7 @@ import caravel
 from caravel.protocol import limits
 
 TIMEOUT_S = 120
-START_COUNT = 8
+START_COUNT = limits.CLIENT_SPAWNER_START_COUNT + 5
 
 
 @pytest.fixture(scope="module")

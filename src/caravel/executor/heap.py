@@ -65,10 +65,8 @@ def release_free_pages() -> None:
     _malloc_trim(ctypes.c_size_t(0))
 
 
-def collapse_heap() -> int:
-    """Copy the heap into huge pages, whose page tables are cheaper to fork. Return its size."""
-    with open("/proc/self/statm", "rb") as file:
-        size = measure_anonymous_size(file.fileno())
+def collapse_heap() -> None:
+    """Copy the heap into huge pages, whose page tables are cheaper to fork."""
     with open("/proc/self/maps", "rb") as file:
         mappings = [line.split() for line in file]
     for addresses, permissions, _, _, _, *path in mappings:
@@ -77,7 +75,11 @@ def collapse_heap() -> int:
             start += -start % HUGE_PAGE_SIZE
             for address in range(start, stop - HUGE_PAGE_SIZE + 1, HUGE_PAGE_SIZE):
                 madvise(address, HUGE_PAGE_SIZE, MADV_COLLAPSE)  # A failure leaves base pages.
-    return size
+
+
+def measure_process_size() -> int:
+    with open("/proc/self/statm", "rb", buffering=0) as file:
+        return measure_anonymous_size(file.fileno())
 
 
 def measure_anonymous_size(statm_descriptor: int) -> int:

@@ -33,6 +33,7 @@ class ExecutorGreeting(Record):
     exit_socket_path: str  # Its parent reports its exit code here.
     has_function: bool = False
     code_socket_path: str = ""  # If set, the client's spawner asks for a `LoadFunction` there.
+    spawner_share_size: int = 0  # The memory of a client's spawner, divided by its child count.
 
 
 class Leaks(enum.IntEnum):

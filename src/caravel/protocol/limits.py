@@ -179,14 +179,19 @@ MAX_CONCURRENT_BLOB_READS = 4
 MIN_EXECUTOR_GROWTH_LIMIT = 256 * MIB
 MAX_EXECUTOR_GROWTH_LIMIT = 512 * MIB
 # A worker with more executors than slots ends the idle ones, oldest first, beyond these limits.
+# They include the executors that were started early, and each one's share of its client's spawner.
 MAX_IDLE_EXECUTOR_COUNT = 64
 IDLE_EXECUTOR_MEMORY_FRACTION = 1 / 8  # Of the worker's memory limit.
 MIN_EXECUTOR_SIZE = 4 * MIB  # The pages that a fork copies, and its page tables.
 EXECUTOR_IDLE_TIMEOUT_S = 60.0
 # A spawner exits when it has had no child for this long. That of a template is slower to replace.
-SPAWNER_IDLE_TIMEOUT_S = 30.0
+SPAWNER_IDLE_TIMEOUT_S = 1.0
 TEMPLATE_SPAWNER_IDLE_TIMEOUT_S = 120.0
-MACHINE_MEMORY_PER_CLIENT_SPAWNER = 256 * MIB  # Each has about 8 MiB of its own.
+CLIENT_SPAWNER_SIZE = 6 * MIB
+MACHINE_MEMORY_PER_CLIENT_SPAWNER = 256 * MIB
+# A client's spawner costs about as much CPU time as six of its executors save, and most clients
+# start no more executors on a machine than a worker has slots. See journal/idle-memory.md.
+CLIENT_SPAWNER_START_COUNT = 12
 MAX_SPAWNER_FUNCTION_COUNT = 64
 MAX_PRELOADED_FUNCTION_SIZE = 64 * KIB  # A larger one is loaded only for a task that has a slot.
 MAX_CACHED_ENVIRONMENT_COUNT = 256  # Those whose module names and variables a worker keeps.

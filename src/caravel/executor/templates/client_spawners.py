@@ -6,9 +6,8 @@ import socket
 
 from caravel.executor.templates.sockets import open_listener
 from caravel.executor.templates.spawn_requests import get_client_socket_path
+from caravel.protocol.limits import CLIENT_SPAWNER_START_COUNT
 
-# A client's spawner costs about as much CPU time as two of its executors save.
-_MIN_START_COUNT = 3
 # After a spawner has failed to load the client's code, the next one probably fails too.
 _RETRY_START_COUNT = 256
 _MAX_COUNTED_CLIENT_COUNT = 4096
@@ -32,7 +31,7 @@ class ClientSpawners:
         if len(self._start_counts) >= _MAX_COUNTED_CLIENT_COUNT:
             self._start_counts.clear()
         count = self._start_counts[client_digest] = self._start_counts.get(client_digest, 0) + 1
-        if count < _MIN_START_COUNT or len(self.client_digests) >= self._max_count:
+        if count < CLIENT_SPAWNER_START_COUNT or len(self.client_digests) >= self._max_count:
             return None
         try:
             return open_listener(self._get_path(client_digest))

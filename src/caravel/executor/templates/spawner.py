@@ -22,6 +22,7 @@ from caravel.executor.child_processes import configure_multiprocessing
 from caravel.executor.heap import (
     collapse_heap,
     configure_allocator,
+    measure_process_size,
     occupy_free_blocks,
     release_free_pages,
 )
@@ -46,6 +47,12 @@ from caravel.protocol.template_messages import ExecutorSettings, TemplateReady, 
 _MAX_SPAWNER_COUNT = 8
 _CORES_PER_SPAWNER = 2
 _MAX_BACKLOG_CPU_S = 0.015
+# Each clone delays the backlog by a fork, so a burst of one worker's slots gains nothing from one.
+_MIN_BACKLOG_COUNT = 8
+# Huge pages are a second copy of the template's heap, and save little per fork of a smaller one.
+# That is copied only once a spawner has forked this many executors.
+_MIN_COLLAPSED_HEAP_SIZE = 48 * limits.MIB
+_COLLAPSE_FORK_COUNT = 512
 _MAX_EXIT_CODE_COUNT = 4096
 _QUERY_TIMEOUT_S = 1.0
 _FIRST_CODE_TIMEOUT_S = 0.1
@@ -65,6 +72,7 @@ class Spawner:
         self, spawn_listener: socket.socket, owner: socket.socket, executor: PreparedExecutor
     ) -> None:
         self._executor = executor
+        self._has_huge_pages = False
         self._socket_path: str = spawn_listener.getsockname()
         self._directory = scratch_directories.parent_directory = os.path.dirname(self._socket_path)
         self._max_client_count = get_memory_capacity() // limits.MACHINE_MEMORY_PER_CLIENT_SPAWNER
@@ -87,7 +95,10 @@ class Spawner:
         self._backlog_poller = select.poll()
         self._backlog_poller.register(spawn_listener, select.POLLIN)
         self._clone_budget = self._max_clone_count
-        self._clone_time: float | None = None
+        self._clone_pids: set[int] = set()
+        self._fork_count = 0
+        self._backlog_count = 0  # Of the consecutive requests behind which another has waited.
+        self._clone_time = 0.0
         self._child_pids: set[int] = set()
         self._exit_codes: dict[int, int] = {}
         self._client_spawners = ClientSpawners(self._socket_path, self._max_client_count)
@@ -127,6 +138,11 @@ class Spawner:
             os.unlink(self._control_path)
         os._exit(self._client_code is not None and not self._client_code.is_forkable)
 
+    def use_huge_pages(self) -> None:
+        if not self._has_huge_pages:
+            self._has_huge_pages = True
+            collapse_heap()
+
     def _stop_spawning(self, _: int) -> None:
         self._own_end.close()
         for connection in (self._spawn_listener, self._owner):
@@ -145,11 +161,13 @@ class Spawner:
                 self._spawn_executor(descriptor, code.has_function(function_id), code_path)
         finally:
             os.close(descriptor)
-        if self._clone_budget <= 0 or not self._backlog_poller.poll(0):
-            self._clone_time = None
-        elif self._clone_time is None:
+        if len(self._clone_pids) >= self._clone_budget or not self._backlog_poller.poll(0):
+            self._backlog_count = 0
+            return
+        self._backlog_count += 1
+        if self._backlog_count == 1:
             self._clone_time = time.process_time() + _MAX_BACKLOG_CPU_S
-        elif time.process_time() >= self._clone_time:
+        elif self._backlog_count >= _MIN_BACKLOG_COUNT and time.process_time() >= self._clone_time:
             self._fork_clones()
 
     def _serve_any_client(self, descriptor: int, client_digest: bytes) -> None:
@@ -191,14 +209,19 @@ class Spawner:
         os.setpgid(pid, pid)
         # The worker answers while the executor starts.
         greeting = ExecutorGreeting(pid, self._control_path, has_function, code_path)
+        if self._client_code is not None:
+            greeting.spawner_share_size = limits.CLIENT_SPAWNER_SIZE // len(self._child_pids)
         os.write(descriptor, _encode_message(greeting))
+        self._fork_count += 1
+        if self._fork_count == _COLLAPSE_FORK_COUNT:
+            self.use_huge_pages()
 
     def _fork_clones(self) -> None:
         """Clones have no clones, because each further ancestor makes a fork more expensive."""
-        while self._clone_budget > 0 and self._backlog_poller.poll(0):
-            self._clone_budget -= 1
+        while len(self._clone_pids) < self._clone_budget and self._backlog_poller.poll(0):
             if pid := os.fork():
                 self._child_pids.add(pid)
+                self._clone_pids.add(pid)
             else:
                 self._restart_process(self._spawn_listener, self._owner)
                 self._clone_budget = 0
@@ -261,6 +284,7 @@ class Spawner:
             os.kill(pid, signal.SIGKILL)
             os.killpg(pid, signal.SIGKILL)
         self._child_pids.discard(pid)
+        self._clone_pids.discard(pid)
         scratch_directories.remove_directories(pid)
         exit_code = self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
         self._client_spawners.handle_exit(pid, exit_code)
@@ -288,5 +312,7 @@ def run_spawner(
     merge_library_mappings()
     # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
     release_free_pages()
-    registry_connection.sendall(encode_line(TemplateReady(frozenset(), None, collapse_heap())))
+    if (size := measure_process_size()) >= _MIN_COLLAPSED_HEAP_SIZE:
+        spawner.use_huge_pages()
+    registry_connection.sendall(encode_line(TemplateReady(frozenset(), None, size)))
     spawner.serve_requests()

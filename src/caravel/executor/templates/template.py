@@ -17,7 +17,7 @@ from typing import NoReturn
 
 import msgspec
 
-from caravel.executor.heap import measure_anonymous_size
+from caravel.executor.heap import measure_process_size
 from caravel.executor.templates.fork_safety import ForkSafetyCheck
 from caravel.executor.templates.import_variables import VariableRecorder
 from caravel.executor.templates.sockets import open_listener
@@ -83,7 +83,7 @@ def _import_modules(request: ForkTemplate, connection: socket.socket) -> Templat
         else:
             os.environb[variable_name] = value
     time.tzset()
-    initial_size = _measure_memory_size()
+    initial_size = measure_process_size()
     deadline = time.monotonic() + _MIN_IMPORT_DURATION_S
     recorder, safety_check = VariableRecorder(), ForkSafetyCheck()
     gc.disable()  # Imports create almost no garbage.
@@ -99,7 +99,7 @@ def _import_modules(request: ForkTemplate, connection: socket.socket) -> Templat
             break
     gc.freeze()
     gc.enable()
-    added_size = _measure_memory_size() - initial_size
+    added_size = measure_process_size() - initial_size
     return TemplateReady(frozenset(sys.modules), recorder.get_names(), added_size)
 
 
@@ -111,8 +111,3 @@ def _import_module(name: str) -> bool:
     except BaseException as error:
         return isinstance(error, ModuleNotFoundError) and len(sys.modules) == module_count
     return True
-
-
-def _measure_memory_size() -> int:
-    with open("/proc/self/statm", "rb", buffering=0) as file:
-        return measure_anonymous_size(file.fileno())

@@ -52,6 +52,7 @@ class ExecutorConnection(asyncio.Protocol):
         self.exclusive_run_id: RunId | None = None  # It serves only this run, and ends with it.
         self.idle_since: float | None = None
         self.memory_size = MIN_EXECUTOR_SIZE
+        self.spawner_share_size = greeting.spawner_share_size
         self.has_threads = False
         # The state of `ExecutorMonitor`.
         self.pause_detector = PauseDetector(self.pid)

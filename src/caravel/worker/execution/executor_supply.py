@@ -36,6 +36,11 @@ _get_idle_time = operator.attrgetter("idle_since")
 ResultT = TypeVar("ResultT")
 
 
+def _get_charged_size(executor: ExecutorConnection) -> int:
+    """A client's spawner exits after its last executor, so its executors are charged for it."""
+    return executor.memory_size + executor.spawner_share_size
+
+
 class ExecutorSupply:
     """Each executor is bound to one key from its start."""
 
@@ -145,17 +150,19 @@ class ExecutorSupply:
         if (excess_count := len(self.executors) - self._slot_count) <= 0:
             return
         upcoming_tasks = self._upcoming_tasks.group_tasks(self._slot_count)
-        executors: list[ExecutorConnection] = []
+        executors: list[ExecutorConnection] = []  # Those that no upcoming task needs.
+        total_size = idle_count = 0
         for key, stack in self._idle_executors.items():
             executors += stack[: -len(upcoming_tasks[key])] if key in upcoming_tasks else stack
-        total_size = sum([executor.memory_size for executor in executors])
-        executors.sort(key=_get_idle_time, reverse=True)
-        while excess_count > 0 and (
-            len(executors) > self._max_idle_count or total_size > self._max_idle_size
-        ):
-            total_size -= executors[-1].memory_size
-            excess_count -= 1
-            self.remove_executor(executors.pop())
+            total_size += sum(map(_get_charged_size, stack))
+            idle_count += len(stack)
+        executors.sort(key=_get_idle_time)
+        for executor in executors[:excess_count]:
+            if idle_count <= self._max_idle_count and total_size <= self._max_idle_size:
+                break
+            total_size -= _get_charged_size(executor)
+            idle_count -= 1
+            self.remove_executor(executor)
 
     async def _spawn_executor(self, order: ExecutorOrder, attempt_count: int) -> ExecutorConnection:
         spawner = await self.launcher.find_spawner(order.spawner_request)
