@@ -20,6 +20,7 @@ from caravel.cluster.node_logging import read_last_message
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.errors import ConfigurationError, NodeStartError
 from caravel.protocol.lifetimes import NodeLifetime
+from caravel.protocol.template_messages import SpawnerRequest
 
 
 @dataclasses.dataclass
@@ -55,6 +56,7 @@ class Launcher:
         is_temporary: bool = False,
         held_descriptors: Sequence[int] = (),
         environment: dict[str, str] | None = None,
+        expected_request: SpawnerRequest | None = None,
     ) -> None:
         """`held_descriptors` stay open until the launcher process has stopped every node."""
         self.is_running = True
@@ -81,7 +83,7 @@ class Launcher:
             )
         self._send_message(
             messages.LauncherSettings(
-                os.getpid(), str(directory), is_temporary, bool(held_descriptors)
+                os.getpid(), str(directory), is_temporary, bool(held_descriptors), expected_request
             )
         )
         self._event_thread = threading.Thread(

@@ -5,6 +5,7 @@ import msgspec
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.template_messages import SpawnerRequest
 
 MAX_PACKET_SIZE = 128 * 1024
 
@@ -39,6 +40,7 @@ class LauncherSettings(_Message):
     directory: str
     is_temporary: bool  # Whether the launcher removes `directory` when it exits.
     holds_directory_lock: bool  # If so, the launcher runs every replica of the cluster.
+    expected_request: SpawnerRequest | None  # Its template is built while the nodes start.
 
 
 class StartNode(_Message):

@@ -22,16 +22,14 @@ import psutil
 from caravel.cluster import launcher_messages as messages
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
-from caravel.cluster.node_process import initialize_shared_state, run_node
 from caravel.cluster.polling import poll_until
 from caravel.cluster.process_control import set_parent_death_signal
-from caravel.cluster.provisioning import remove_cluster_directory, remove_continuity_markers
 from caravel.cluster.resources import raise_open_file_limit
 from caravel.cluster.secret_permissions import create_permission_guard
+from caravel.configuration.worker_settings import SPILL_DIRECTORY_NAME
 from caravel.executor.fork_server import ForkServer
 from caravel.executor.mount_monitor import MountMonitor
 from caravel.executor.prctl import become_subreaper
-from caravel.worker.data.plane import SPILL_DIRECTORY_NAME
 
 logger = logging.getLogger("caravel.cluster.launcher")
 
@@ -55,6 +53,15 @@ class _NodeForker:
         self._permission_guard = create_permission_guard()
         self._mount_monitor = MountMonitor()
         self._fork_server = ForkServer()
+        if settings.expected_request is not None:
+            self._fork_server.prepare_template(settings.expected_request)
+        # This import takes as long as the fork server's start, so the two run concurrently.
+        from caravel.cluster.node_process import initialize_shared_state, run_node
+
+        self._run_node = run_node
+        # Replacing an inherited entry of this cache would copy the page of its name.
+        ctypes.pythonapi.PyType_ClearCache()
+        initialize_shared_state()
 
     def serve_commands(self) -> None:
         """Return when the parent exits or closes the socket, or on SIGTERM."""
@@ -159,7 +166,7 @@ class _NodeForker:
             signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED_SIGNALS)
             if os.getppid() == self._pid:
                 directory = Path(self._settings.directory)
-                exit_code = run_node(
+                exit_code = self._run_node(
                     command, directory, self._fork_server.path, self._parent_socket
                 )
         finally:
@@ -179,9 +186,9 @@ def main() -> None:
     configure_logging("launcher", get_log_file(directory, "launcher"))
     raise_open_file_limit()
     forker = _NodeForker(parent_socket, settings)
-    # Replacing an inherited entry of this cache would write to, and so copy, the page of its name.
-    ctypes.pythonapi.PyType_ClearCache()
-    initialize_shared_state()
+    # After the fork server's start, because it imports the store.
+    from caravel.cluster.provisioning import remove_cluster_directory, remove_continuity_markers
+
     # A collection in a node would write to every inherited object and so copy its page.
     gc.freeze()
     try:

@@ -28,8 +28,12 @@ from caravel.configuration.cluster_file import (
     ObjectStorageConfig,
     load_cluster_config,
 )
+from caravel.executor.executor_settings import build_executor_settings
 from caravel.protocol.errors import NodeStartError
+from caravel.protocol.limits import MAX_TEMPLATE_MODULE_COUNT
 from caravel.protocol.resources import parse_pool_name
+from caravel.protocol.template_messages import SpawnerRequest
+from caravel.serialization.context.imported_modules import ImportedModules
 from caravel.transport.credentials import issue_credentials
 
 _START_TIMEOUT_S = 120.0
@@ -88,7 +92,11 @@ class LocalCluster:
             )
             isolation = prepare_task_isolation(self.cluster_file, self.directory, is_temporary)
             self.launcher = Launcher(
-                self.directory, is_temporary, [self.lock.descriptor], isolation.environment
+                self.directory,
+                is_temporary,
+                [self.lock.descriptor],
+                isolation.environment,
+                self._predict_first_request() if workers else None,
             )
             resources.callback(self.launcher.stop)
             self.lock.record_owner(self.launcher.process.pid)
@@ -150,6 +158,12 @@ class LocalCluster:
         (node,) = self._start_workers(1, pool, slots, memory_limit)
         self.launcher.wait_until_ready([node], _RESTART_TIMEOUT_S)
         return _describe_node(node, is_leader=False)
+
+    def _predict_first_request(self) -> SpawnerRequest:
+        """The process that starts a local cluster is usually its first client."""
+        module_names = ImportedModules().list_installed_modules()[:MAX_TEMPLATE_MODULE_COUNT]
+        settings = build_executor_settings(self._memory_limit // self._slots)
+        return SpawnerRequest(settings, module_names)
 
     def _start_workers(
         self,

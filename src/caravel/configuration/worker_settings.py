@@ -7,6 +7,8 @@ import msgspec
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.resources import DEFAULT_POOL
 
+SPILL_DIRECTORY_NAME = "spill"  # In `WorkerSettings.directory`.
+
 
 class WorkerSettings(msgspec.Struct, frozen=True):
     name: str

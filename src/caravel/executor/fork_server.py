@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -12,6 +13,7 @@ from pathlib import Path
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
 from caravel.executor.secret_exposure import EXPOSURE_VARIABLE
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
+from caravel.protocol.template_messages import SpawnerRequest, encode_line
 
 # The path of a Unix socket has at most 107 bytes, of which the fork server's names take 35.
 _MAX_SOCKET_PARENT_SIZE = 72
@@ -34,6 +36,12 @@ class ForkServer:
         self.path = generate_socket_path(str(self._directory))
         self._listener = open_listener(self.path)
         self._start_process()
+
+    def prepare_template(self, request: SpawnerRequest) -> None:
+        """Have the template built before a task needs it. This does not wait."""
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(self.path)
+            connection.sendall(encode_line(request))
 
     def restart(self) -> None:
         self._stop_process()

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from caravel.configuration.worker_settings import SPILL_DIRECTORY_NAME
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.transport.bulk_endpoint import BulkEndpoint
 from caravel.transport.credentials import Credentials
@@ -16,8 +17,6 @@ from caravel.worker.data.local_store import LocalStore
 from caravel.worker.data.pool import ConnectionPool
 from caravel.worker.data.sender import Sender
 from caravel.worker.data.server import DataServer
-
-SPILL_DIRECTORY_NAME = "spill"
 
 
 class DataPlane:

@@ -34,7 +34,6 @@ from caravel.protocol.limits import (
 )
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskFailure, TaskSpec
-from caravel.protocol.template_messages import SpawnerRequest
 from caravel.transport.framing import FrameError
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.executions import Execution, ExecutionListener, build_executor_key
@@ -87,7 +86,7 @@ class ExecutorPool(Generic[ExecutionT]):
 
     async def start(self) -> None:
         """Wait for the fork server."""
-        await self._supply.wait_for_template(SpawnerRequest(self._requests.build_settings(1)))
+        await self._supply.wait_for_template(self._requests.build_default_request())
 
     def get_metrics(self) -> dict[str, float]:
         return {

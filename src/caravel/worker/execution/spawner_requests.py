@@ -2,16 +2,16 @@
 
 import contextlib
 import os
-import site
 from collections.abc import Iterable
 
 import msgspec
 
+from caravel.executor.executor_settings import build_executor_settings
 from caravel.protocol import limits
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.executor_messages import DataSource
 from caravel.protocol.identifiers import BlobId
-from caravel.protocol.template_messages import ExecutorSettings, SpawnerRequest, Variables
+from caravel.protocol.template_messages import SpawnerRequest, Variables
 from caravel.serialization.modules.stored_environment import decode_environment
 from caravel.worker.execution.executions import Execution
 
@@ -19,30 +19,23 @@ _ModuleNames = tuple[str, ...]
 # Slow imports that a package makes on nearly any use. Executors would report them too, but only
 # after each executor of the first run had made them.
 _KNOWN_LAZY_IMPORTS = {"xarray": "dask.array", "rioxarray": "dask.array"}
-_SITE_DIRECTORIES = [*site.getsitepackages(), site.getusersitepackages()]
 
 
 class SpawnerRequests:
     def __init__(self, memory_share: int, arena_descriptor: int) -> None:
         self._memory_share = memory_share
         self._arena_descriptor = arena_descriptor
-        self._site_directories = list(filter(os.path.isdir, _SITE_DIRECTORIES))
         self._environments: dict[BlobId | None, tuple[_ModuleNames, Variables]] = {}
         self._lazy_module_names: dict[_ModuleNames, _ModuleNames] = {}
 
-    def build_settings(self, cpu_count: int) -> ExecutorSettings:
-        # An installer adds or removes the directory of a package's metadata.
-        installation_version = 0
-        with contextlib.suppress(OSError):
-            for directory in self._site_directories:
-                installation_version ^= os.stat(directory).st_mtime_ns
-        return ExecutorSettings(self._memory_share, cpu_count, installation_version)
+    def build_default_request(self) -> SpawnerRequest:
+        return SpawnerRequest(build_executor_settings(self._memory_share))
 
     def build_request(self, execution: Execution) -> SpawnerRequest:
         owner, _, cpu_count = execution.executor_key
         module_names, variables = self._get_environment(execution)
         return SpawnerRequest(
-            self.build_settings(cpu_count),
+            build_executor_settings(self._memory_share, cpu_count),
             module_names,
             self._lazy_module_names.get(module_names, ()),
             variables,
