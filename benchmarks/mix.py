@@ -25,6 +25,7 @@ from benchmarks.harness.ideal import simulate_ideal_latencies
 from benchmarks.harness.links import LinkMeter, summarize_links
 from benchmarks.harness.load import BUILD_LEAD_S, ClientPool, submit_arrivals
 from benchmarks.harness.mix_report import (
+    RAMP_UP_S,
     compute_sustained_rate,
     print_figures,
     summarize_counters,
@@ -32,6 +33,7 @@ from benchmarks.harness.mix_report import (
     summarize_outcomes,
 )
 from benchmarks.harness.resources import CpuMeter, read_used_memory_gb
+from benchmarks.harness.slot_usage import compute_busy_fraction
 from benchmarks.touch_memory import touch_memory
 from benchmarks.workloads.options import add_mix_arguments, prepare_arrivals, split_arrivals
 
@@ -108,6 +110,12 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
     report["offered_tasks_per_s"] = round(task_count / options.duration)
     if rate := compute_sustained_rate(outcomes, start_time, start_time + options.duration):
         report["sustained_tasks_per_s"] = rate
+        report["sustained_busy_slot_fraction"] = compute_busy_fraction(
+            [outcome.details for outcome in outcomes],
+            slot_count,
+            start_time + RAMP_UP_S,
+            start_time + options.duration,
+        )
     if fault_times:
         report |= summarize_faults(outcomes, ideal_latencies_s, start_time, fault_times)
     report |= summarize_outcomes(outcomes, ideal_latencies_s, slot_count)
@@ -122,6 +130,9 @@ def run_mix(options: argparse.Namespace) -> dict[str, Any]:
                 links, options.link_mbit / 8, options.duration, task_count
             )
     report["peak_memory_gb"] = round(max(memory_samples_gb) - memory_samples_gb[0], 1)
+    report["memory_gb_every_10_s"] = [
+        round(sample_gb - memory_samples_gb[0], 1) for sample_gb in memory_samples_gb[1::10]
+    ]
     report["cpu_us_per_task"] = cpu_meter.compute_microseconds_per_task(task_count)
     return report
 

@@ -37,6 +37,9 @@ class EngineClient(Protocol):
         [output] = self.submit_graph(graph, [next(reversed(graph))], user).read_outputs()
         return output
 
+    def describe_unfinished_run(self, run_id: str) -> dict[str, Any]:
+        return {}
+
     def describe_run(self, run_id: str | None) -> dict[str, Any]:
         return {}
 

@@ -51,6 +51,11 @@ class Client(EngineClient):
             "longest_delays": [describe_delay(segment, analysis.tasks) for segment in delays[:3]],
         }
 
+    def describe_unfinished_run(self, run_id: str) -> dict[str, Any]:
+        tasks = self._client.get_run(run_id).list_tasks()
+        intervals = [(task.started_at, task.finished_at) for task in tasks if task.finished_at]
+        return {"running_tasks": count_overlaps(intervals)} if intervals else {}
+
     def describe_run(self, run_id: str | None) -> dict[str, Any]:
         run = self._client.get_run(run_id)
         tasks = run.list_tasks()

@@ -133,3 +133,5 @@ def check_outcome(client: EngineClient, arrival: Arrival, outcome: RunOutcome) -
         if outcome.checksum != workflow.compute_expected_checksum():
             outcome.error, outcome.latency_s = "wrong result", math.inf
         outcome.details = client.describe_run(outcome.run_id)
+    elif outcome.error == "unfinished" and outcome.run_id:
+        outcome.details = client.describe_unfinished_run(outcome.run_id)

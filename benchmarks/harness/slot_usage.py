@@ -41,3 +41,15 @@ def summarize_slot_usage(run_details: list[dict[str, Any]], slot_count: int) -> 
         "busy_slot_fraction": round(running_counts.total() / capacity, 3),
         "idle_slot_fraction_while_tasks_wait": round(idle_total / capacity, 3),
     }
+
+
+def compute_busy_fraction(
+    run_details: list[dict[str, Any]], slot_count: int, start_time: float, end_time: float
+) -> float:
+    """Return the share of the slot time from `start_time` to `end_time` in committed tasks."""
+    indices = range(int(start_time * SAMPLES_PER_S), int(end_time * SAMPLES_PER_S))
+    total = 0
+    for details in run_details:
+        first_index, counts = details.get("running_tasks", (0, []))
+        total += sum(count for index, count in enumerate(counts, first_index) if index in indices)
+    return round(total / (slot_count * len(indices)), 3)

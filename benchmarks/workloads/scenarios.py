@@ -1,12 +1,13 @@
 """Arrivals that each stress one part of placement. Their sizes follow the cluster's slot count."""
 
+import dataclasses
 import functools
 import random
 from collections.abc import Callable, Iterator
 
 from benchmarks.workloads import shapes
-from benchmarks.workloads.arrivals import Arrival
-from benchmarks.workloads.mixes import build_pipeline_workflow
+from benchmarks.workloads.arrivals import MAX_RUN_SIZE, Arrival, generate_arrivals
+from benchmarks.workloads.mixes import DURATION_RANGE_S, build_pipeline_workflow
 from benchmarks.workloads.shapes import Shape
 from benchmarks.workloads.workflow import Workflow
 
@@ -14,6 +15,9 @@ FLOOD_USER = "flooder"
 MEAN_DURATION_S = 0.425
 HOT_INPUT_COUNT = 8
 EXCHANGE_STEP_COUNT = 20
+PEAK_SLOT_FRACTION = 0.8
+FLOOD_WORK_FRACTION = 0.8
+MAX_FLOOD_TASK_DURATION_S = 10.0
 
 
 def build_staged_workflow(
@@ -86,7 +90,34 @@ def generate_backlog(
             yield draw_arrival(time_s, f"analyst-{burst_s}-{index}", generator.randint(30, 100))
 
 
+def build_scaled_workflow(arrival: Arrival, duration_factor: float) -> Workflow:
+    workflow = arrival.build_workflow()
+    durations_s = [duration_factor * duration_s for duration_s in workflow.durations_s]
+    return dataclasses.replace(workflow, durations_s=durations_s)
+
+
+def generate_flood(
+    slot_count: int, duration_s: float, scale: float, seed: int
+) -> Iterator[Arrival]:
+    """The Caldera mix at twice the peak's slot time, mostly from one user with long tasks."""
+    generate = functools.partial(
+        generate_arrivals,
+        duration_s=duration_s,
+        payload_scale=scale,
+        mix_name="caldera",
+        max_run_size=min(slot_count * 3 // 4, MAX_RUN_SIZE),  # The ratio at Caldera's 8,000 slots.
+    )
+    task_rate = 2 * PEAK_SLOT_FRACTION * slot_count / MEAN_DURATION_S
+    yield from generate(seed, (1 - FLOOD_WORK_FRACTION) * task_rate)
+    duration_factor = MAX_FLOOD_TASK_DURATION_S / DURATION_RANGE_S[1]
+    flood_rate = FLOOD_WORK_FRACTION * task_rate / duration_factor
+    for arrival in generate(seed + 10**6, flood_rate, user=FLOOD_USER):
+        builder = functools.partial(build_scaled_workflow, arrival, duration_factor)
+        yield dataclasses.replace(arrival, build_workflow=builder)
+
+
 SCENARIOS = {
+    "flood": generate_flood,
     "backlog": generate_backlog,
     "hot-inputs": functools.partial(generate_series, build_hot_inputs, 4.0),
     "exchange": functools.partial(generate_series, build_exchange, 2.5),
