@@ -61,6 +61,32 @@ def test_splitting_work_into_small_runs_does_not_delay_another_user(start_system
     assert measure_duration_s(system, submit_run(system, [[]] * 64, 1.0, "light")) < 7
 
 
+def test_small_runs_submitted_three_at_a_time_do_not_pass_equal_work(start_system):
+    system = start_system()
+    get_large_record = submit_run(system, [[]] * 64 * SLOT_COUNT, 0.25, "ada")
+    system.clock.run_for(0.5)
+    record_getters = []
+    for index in range(64):
+        if index >= 3:
+            measure_duration_s(system, record_getters[index - 3])
+        record_getters.append(submit_run(system, [[]] * SLOT_COUNT, 0.25, "bob"))
+    # Each user's work takes the pool 16 s, so the user who finishes last takes 32 s.
+    assert measure_duration_s(system, get_large_record) < 27
+
+
+def test_smallest_run_of_a_backlog_does_not_wait_for_the_whole_backlog(start_system):
+    system, bounds_s = start_system(), [5, 4, 3, 2, 2, 1]
+    record_getters = [
+        submit_run(system, [[]] * 4 * bound_s * SLOT_COUNT, 0.25, "user") for bound_s in bounds_s
+    ]
+    slowdowns = [
+        measure_duration_s(system, get_record) / bound_s
+        for get_record, bound_s in zip(record_getters, bounds_s, strict=True)
+    ]
+    # In any order, the last run ends after the work of all.
+    assert max(slowdowns) < 1.05 * sum(bounds_s) / max(bounds_s)
+
+
 def test_priority_orders_the_runs_of_one_user(start_system):
     system = start_system()
     get_urgent_record = submit_run(system, [[]] * 320, 0.5, "user", priority=1)

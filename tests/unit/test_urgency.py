@@ -1,6 +1,7 @@
 """The order of runs, and each user's backlog across shards."""
 
 import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -32,13 +33,13 @@ def add_runs(backlogs, user, run_count, work_s):
     return backlog
 
 
-def test_splitting_work_over_runs_and_shards_gains_at_most_one_second_of_the_pool():
+def test_splitting_work_over_runs_and_shards_does_not_lower_the_counted_work():
     local, remote = UserBacklogs(), UserBacklogs()
     split, other = add_runs(local, "ada", 2, 10.0), add_runs(local, "bob", 1, 60.0)
     add_runs(remote, "ada", 30, 10.0)
     for _ in range(2):
         local.apply_report(remote.build_report(1))
-    assert split.compute_fair_work_s(10.0, 0.0, slot_count=4) == 316
+    assert split.compute_fair_work_s(10.0, 0.0, slot_count=4) == 320
     assert split.compute_fair_work_s(1.0, 9.0, slot_count=4) == 311
     assert other.compute_fair_work_s(60.0, 100.0, slot_count=4) == 60
 
@@ -60,11 +61,60 @@ def test_report_of_a_silent_shard_expires(monkeypatch):
     backlog = add_runs(local, "ada", 1, 10.0)
     add_runs(remote, "ada", 30, 10.0)
     local.apply_report(remote.build_report(1))
-    assert local.build_report(0).backlogs == [("ada", "default", 1, 10.0)]
-    local.remove_expired_reports()
+    assert local.build_report(0).backlogs == [("ada", "default", 1, 10.0, 0.0)]
+    local.remove_expired_entries()
     assert backlog.compute_fair_work_s(10.0, 0.0, slot_count=4) == 10
 
 
 def test_lone_root_of_a_wide_run_precedes_the_fan_out_of_a_smaller_one():
     root_key = compute_urgency_key(1000.0, 2.0, 2.0, ready_share=1 / 2500)
     assert root_key < compute_urgency_key(100.0, 2.0, 2.0, ready_share=1 / 4)
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=1000.0, monotonic=lambda: clock.now)
+    monkeypatch.setattr(urgency, "time", clock)
+    return clock
+
+
+def finish_runs(backlogs, run_count, usage_s):
+    for _ in range(run_count):
+        backlogs.add_run("ada", "default")
+        backlogs.remove_run("ada", "default", 0.0, usage_s)
+
+
+@pytest.mark.parametrize(
+    ("run_count", "usage_s", "delay_s", "expected_work_s"),
+    [(16, 0.25, 0, 34), (16, 0.25, 8, 18), (1, 1e4, 0, 2), (1000, 1, 0, 122), (1000, 1, 60, 2)],
+)
+def test_finished_runs_count_once_on_every_shard(
+    clock, run_count, usage_s, delay_s, expected_work_s
+):
+    local, remote = UserBacklogs(), UserBacklogs()
+    finish_runs(local, run_count, usage_s)
+    for _ in range(2):
+        local.remove_expired_entries()
+        remote.apply_report(local.build_report(0))
+    clock.now += delay_s
+    for backlogs in local, remote:
+        backlogs.remove_expired_entries()
+        backlog = add_runs(backlogs, "ada", 1, 2.0)
+        assert backlog.compute_fair_work_s(2.0, 0.0, slot_count=8) == expected_work_s
+
+
+def test_steady_use_of_a_fifth_of_the_pool_does_not_count(clock):
+    backlogs = UserBacklogs()
+    for _ in range(1000):
+        clock.now += 1
+        finish_runs(backlogs, 1, 0.2)
+    assert add_runs(backlogs, "ada", 1, 2.0).compute_fair_work_s(2.0, 0.0, slot_count=8) == 2
+
+
+def test_user_without_runs_or_recent_usage_is_removed(clock):
+    backlogs = UserBacklogs()
+    finish_runs(backlogs, 4, 1.0)
+    backlogs.build_report(0)
+    clock.now += 16
+    backlogs.remove_expired_entries()
+    assert not backlogs._backlogs

@@ -10,7 +10,9 @@ class BacklogReport(Message):
     """The unfinished runs of each user on the sender's shard. The reply is `Acknowledgement`."""
 
     shard_index: int
-    backlogs: list[tuple[str, str, int, float]]  # (user, pool, run_count, work_s)
+    # (user, pool, run_count, work_s, usage_s). `usage_s` is the slot time, per slot of the pool, of
+    # the runs that finished since the last report.
+    backlogs: list[tuple[str, str, int, float, float]]
 
 
 class Acknowledgement(Message):

@@ -36,6 +36,8 @@ class RunSummary(Record):
     priority: int  # Orders the runs of `user` only.
     urgency_key: float  # A natural logarithm. Queues serve the lowest first.
     tasks_per_slot: float = 0.0  # The run's uncommitted tasks per slot of its pool.
+    # The key without the other runs of `user`. It orders those that have equal priorities.
+    own_urgency_key: float = 0.0
 
 
 class InputSummary(Record):

@@ -86,7 +86,7 @@ class LeaderService:
             return
         self._next_report_time = now + BACKLOG_REPORT_INTERVAL_S
         backlogs = self.workers.hints.backlogs
-        backlogs.remove_expired_reports()
+        backlogs.remove_expired_entries()
         report = backlogs.build_report(self._shard_index)
         if report.backlogs or self._has_reported_runs:
             self.peers.broadcast_message(report)

@@ -110,10 +110,10 @@ class WorkerGateway:
         connection.on_message = handle_first_message
 
     def handle_effects(self, effects: BatchEffects) -> None:
+        self.send_messages(effects.outbox)
         for result in effects.final_results:
             self.hints.remove_run(result.info.id)
             self._directed_offers.remove_run(result.info.id)
-        self.send_messages(effects.outbox)
         for run_id in effects.added_run_ids:
             self.offers.offer_run(run_id)
         if effects.released_worker_ids:
@@ -133,6 +133,8 @@ class WorkerGateway:
                     hints = self.hints.get_run_hints(run_id := message.run_id)
                 if hints and message.committed_index is not None:
                     self.hints.record_commit(hints, message.committed_index, outbox)
+                elif message.committed_index is not None:
+                    self.hints.record_final_commit(message.run_id, message.committed_index)
                 self._send_result(sessions.get(worker_id), message, hints)
             elif session := sessions.get(worker_id):
                 self._writes.send_notice(session, message)

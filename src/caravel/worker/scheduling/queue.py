@@ -20,7 +20,7 @@ _get_urgency_order = attrgetter("urgency_key", "sequence_number")
 
 
 def _get_priority_order(run: LocalRun) -> tuple[int, float, int]:
-    return -run.priority, run.urgency_key, run.sequence_number
+    return -run.priority, run.own_urgency_key, run.sequence_number
 
 
 def insert_sorted(items: deque[T] | list[T], item: T, key: Callable[[T], Any]) -> None:

@@ -74,10 +74,11 @@ class WorkerState:
 
     def update_run(self, summary: RunSummary) -> LocalRun:
         run = self.track_run(summary.run_id)
-        if run.urgency_key != summary.urgency_key or run.user != summary.user:
+        keys = summary.urgency_key, summary.own_urgency_key
+        if keys != (run.urgency_key, run.own_urgency_key) or run.user != summary.user:
             self.queue.detach_run(run)
             run.user, run.priority = summary.user, summary.priority
-            run.urgency_key = summary.urgency_key
+            run.urgency_key, run.own_urgency_key = keys
             run.tasks_per_slot = summary.tasks_per_slot
             self.queue.attach_run(run)
         return run

@@ -72,6 +72,7 @@ class LocalRun:
     user: str = ""
     priority: int = 0
     urgency_key: float = 0.0
+    own_urgency_key: float = 0.0
     tasks_per_slot: float = 0.0
     tasks: dict[int, "LocalTask"] = field(default_factory=dict)
     queued_tasks: deque["LocalTask"] = field(default_factory=deque)  # In their order.

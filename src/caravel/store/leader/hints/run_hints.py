@@ -46,7 +46,7 @@ class RunHints:
         # One task of each height stands for the longest path: its template, and their counts.
         self._path_templates: list[int] = []
         self._path_template_counts: Counter[int] = Counter()
-        self._finished_path_s = self._finished_work_s = 0.0
+        self._finished_path_s = self.finished_work_s = 0.0
         self._max_cluster_time_s = 0.0  # The time that its user's runs would take alone.
         self._summary_expiry_time = self._memory_need_expiry_time = 0.0
         self._required_size = self._frontier_index = 0
@@ -105,7 +105,7 @@ class RunHints:
         estimate = self.estimates[self.run.get_template_index(task_index)]
         estimate.add_sample(duration_s, output_size)
         self._changed_template_indices.add(estimate.template_index)
-        self._finished_work_s += duration_s
+        self.finished_work_s += duration_s * self.run.templates[estimate.template_index].cpu_count
         if (height := self.heights[task_index]) < len(self._height_counts):
             self._height_counts[height] -= 1
         return estimate
@@ -141,23 +141,34 @@ class RunHints:
         record, slot_count = self.run.record, self._count_pool_slots()
         path_s = self._estimate_path_s()
         fair_work_s = self.backlog.compute_fair_work_s(
-            self.work_s, self._finished_work_s, slot_count
+            self.work_s, self.finished_work_s, slot_count
         )
-        cluster_time_s = (self._finished_work_s + self.backlog.compute_total_work_s()) / slot_count
+        cluster_time_s = (self.finished_work_s + self.backlog.compute_total_work_s()) / slot_count
         self._max_cluster_time_s = max(self._max_cluster_time_s, cluster_time_s)
         header, task_count = record.header, max(self.run.remaining_task_count, 1)
+        age_s, total_path_s = time.time() - record.submitted_at, self._finished_path_s + path_s
+        ready_share = max(len(record.assignments), 1) / task_count
+        usage_s = self.backlog.compute_recent_usage_s()
         urgency_key = compute_urgency_key(
             fair_work_s,
-            time.time() - record.submitted_at + max(path_s, fair_work_s / slot_count),
-            max(self._finished_path_s + path_s, self._max_cluster_time_s),
-            max(len(record.assignments), 1) / task_count,
+            age_s + max(path_s, self.work_s / slot_count, fair_work_s / slot_count - usage_s),
+            max(total_path_s, self._max_cluster_time_s, fair_work_s / slot_count),
+            ready_share,
         )
+        own_urgency_key = compute_urgency_key(
+            self.work_s,
+            age_s + max(path_s, self.work_s / slot_count),
+            max(total_path_s, (self.finished_work_s + self.work_s) / slot_count),
+            ready_share,
+        )
+        tasks_per_slot = task_count / slot_count
         return RunSummary(
             header.run_id,
             header.user,
             header.priority,
             urgency_key,
-            task_count / slot_count,
+            tasks_per_slot,
+            own_urgency_key,
         )
 
     def _estimate_path_s(self) -> float:

@@ -57,8 +57,9 @@ class ShardHints:
     def remove_run(self, run_id: RunId) -> None:
         if hints := self._runs.pop(run_id, None):
             header = hints.run.record.header
-            self.backlogs.remove_run(header.user, header.pool, hints.work_s)
             self._idle_collectors.extend(dict.fromkeys(hints.joins.collectors.values()))
+            usage_s = hints.finished_work_s / self._registry.count_pool_slots(hints.run.record)
+            self.backlogs.remove_run(header.user, header.pool, hints.work_s, usage_s)
 
     def remove_worker(self, worker_id: WorkerId) -> Outbox:
         """Return the requests to adopt the released worker's outputs."""
@@ -83,6 +84,13 @@ class ShardHints:
             prior.add_sample(commit.duration_s, output.size)
         if output.holder:
             hints.joins.announce_output(output, output.holder, self._idle_collectors, outbox)
+
+    def record_final_commit(self, run_id: RunId, task_index: int) -> None:
+        """Count a commit of the batch that finished the run, which may hold most of its work."""
+        if (hints := self._runs.get(run_id)) and (commit := hints.run.record.commits[task_index]):
+            hints.finished_work_s += (
+                commit.duration_s * hints.run.get_template(task_index).cpu_count
+            )
 
     def annotate_result(
         self, hints: RunHints, result: CommandResult, session: WorkerSession

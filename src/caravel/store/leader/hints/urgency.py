@@ -9,8 +9,11 @@ from caravel.protocol.leader_messages import BacklogReport
 
 # At twice its ideal duration, a run ranks with a new one of 1/16 of its work, so none starves.
 AGING_WEIGHT = 4.0
-# A user's other runs count only beyond the work that the whole pool does in this time.
+# A user's other runs count only if they exceed the work that the whole pool does in this time.
 UNCOUNTED_BACKLOG_S = 1.0
+# A finished run counts until this share of the pool would have done its work, for a limited time.
+UNCOUNTED_POOL_SHARE = 0.25
+MAX_USAGE_LIFETIME_S = 60.0
 MIN_WORK_S = 1e-6
 REPORT_LIFETIME_S = 3.0
 
@@ -32,25 +35,37 @@ def compute_urgency_key(
 
 @dataclass(slots=True)
 class UserBacklog:
-    """The unfinished runs of one user in one pool."""
+    """The unfinished and the recently finished runs of one user in one pool."""
 
     run_count: int = 0
     work_s: float = 0.0  # Slot time.
     remote: dict[int, tuple[int, float]] = field(default_factory=dict)  # Both, by other shard.
+    usage_expiry_time: float = 0.0  # When the finished runs of all shards no longer count.
+    unreported_usage_s: float = 0.0  # Of the runs that finished here since the last report.
+
+    def add_usage(self, usage_s: float) -> None:
+        """Count finished runs whose work takes the whole pool `usage_s`, as in a leaky bucket."""
+        now = time.monotonic()
+        lifetime_s = max(self.usage_expiry_time - now, 0.0) + usage_s / UNCOUNTED_POOL_SHARE
+        self.usage_expiry_time = now + min(lifetime_s, MAX_USAGE_LIFETIME_S)
+
+    def compute_recent_usage_s(self) -> float:
+        return max(self.usage_expiry_time - time.monotonic(), 0.0) * UNCOUNTED_POOL_SHARE
 
     def compute_fair_work_s(
         self, remaining_work_s: float, finished_work_s: float, slot_count: int
     ) -> float:
-        """Return a bound on the slot time that the user consumes until one of the runs ends.
+        """Return the user's recent slot time, plus a bound on that until one of the runs ends.
 
-        Splitting work into many small runs therefore gains a user at most `UNCOUNTED_BACKLOG_S`.
+        Splitting more than `UNCOUNTED_BACKLOG_S` into many small runs therefore lowers no key.
         """
+        other_work_s = max(self.compute_total_work_s() - remaining_work_s, 0.0)
+        recent_work_s = self.compute_recent_usage_s() * slot_count
+        if other_work_s + recent_work_s <= UNCOUNTED_BACKLOG_S * slot_count:
+            return remaining_work_s
         other_count = self.run_count - 1 + sum([count for count, _ in self.remote.values()])
-        other_work_s = min(
-            other_count * (remaining_work_s + finished_work_s),
-            self.compute_total_work_s() - remaining_work_s - UNCOUNTED_BACKLOG_S * slot_count,
-        )
-        return remaining_work_s + max(other_work_s, 0.0)
+        other_work_s = min(other_work_s, other_count * (remaining_work_s + finished_work_s))
+        return remaining_work_s + other_work_s + recent_work_s
 
     def compute_total_work_s(self) -> float:
         return self.work_s + sum([work_s for _, work_s in self.remote.values()])
@@ -68,38 +83,46 @@ class UserBacklogs:
         backlog.run_count += 1
         return backlog
 
-    def remove_run(self, user: str, pool: str, work_s: float) -> None:
+    def remove_run(self, user: str, pool: str, work_s: float, usage_s: float) -> None:
+        """`work_s` is the run's unfinished slot time, and `usage_s` its total time per slot."""
         backlog = self._backlogs[user, pool]
         backlog.run_count -= 1
         backlog.work_s -= work_s
-        self._remove_if_empty((user, pool))
+        usage_s = min(usage_s, UNCOUNTED_BACKLOG_S)  # So one large run delays no later small run.
+        backlog.add_usage(usage_s)
+        backlog.unreported_usage_s += usage_s
 
     def build_report(self, shard_index: int) -> BacklogReport:
-        rows = [
-            (*key, backlog.run_count, backlog.work_s)
-            for key, backlog in self._backlogs.items()
-            if backlog.run_count
-        ]
+        """Each finished run is in one report only."""
+        rows = []
+        for key, backlog in self._backlogs.items():
+            if backlog.run_count or backlog.unreported_usage_s:
+                rows.append((*key, backlog.run_count, backlog.work_s, backlog.unreported_usage_s))
+                backlog.unreported_usage_s = 0.0
         return BacklogReport(shard_index, rows)
 
     def apply_report(self, report: BacklogReport) -> None:
         self._remove_report(report.shard_index)
-        for user, pool, run_count, work_s in report.backlogs:
-            self._backlogs[user, pool].remote[report.shard_index] = run_count, work_s
+        for user, pool, run_count, work_s, usage_s in report.backlogs:
+            backlog = self._backlogs[user, pool]
+            backlog.remote[report.shard_index] = run_count, work_s
+            if usage_s:
+                backlog.add_usage(usage_s)
         keys = [row[:2] for row in report.backlogs]
         self._reports[report.shard_index] = time.monotonic() + REPORT_LIFETIME_S, keys
 
-    def remove_expired_reports(self) -> None:
-        """The runs of a shard without a leader use no slots."""
+    def remove_expired_entries(self) -> None:
+        """The runs of a shard without a leader use no slots, so its report expires too."""
+        now = time.monotonic()
         for shard_index, (expiry_time, _) in list(self._reports.items()):
-            if expiry_time <= time.monotonic():
+            if expiry_time <= now:
                 self._remove_report(shard_index)
+        for key, backlog in list(self._backlogs.items()):
+            if not (backlog.run_count or backlog.remote or backlog.unreported_usage_s) and (
+                backlog.usage_expiry_time <= now
+            ):
+                del self._backlogs[key]
 
     def _remove_report(self, shard_index: int) -> None:
         for key in self._reports.pop(shard_index, (0.0, ()))[1]:
             del self._backlogs[key].remote[shard_index]
-            self._remove_if_empty(key)
-
-    def _remove_if_empty(self, key: _BacklogKey) -> None:
-        if not self._backlogs[key].run_count and not self._backlogs[key].remote:
-            del self._backlogs[key]
