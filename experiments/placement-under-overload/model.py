@@ -78,6 +78,10 @@ CASES = {
     "light-mix": (128, 8, 8, 20, 0.056, 520),
     "overload": (128, 4, 22, 20, 0.056, 520),
     "backlog": (96, 4, 0, 16, 0.056, 520),
+    "small-backlog": (48, 2, 0, 12, 0.001, 4000),
+    "flood": (128, 4, 0, 60, 0.001, 4000),
+    "small-mix": (64, 4, 15, 16, 0.056, 520),
+    "wide-runs": (16, 1, 14, 50, 0.2, 1000),
     "hot-inputs": (64, 1, 0, 12, 1.0, 10_000),
     "exchange": (128, 1, 0, 10, 0.2, 4000),
     "fan-out": (500, 1, 0, 6, 1.0, 4000),
@@ -422,6 +426,15 @@ def measure_tasks(runs, slot_count):
     counts["idle_ms"] = 1e3 * idle_s
 
 
+def measure_busy_time_s(runs, start_time, duration_s):
+    """Return the slot time in functions during the `duration_s` after `start_time`."""
+    end_time = start_time + duration_s
+    return sum(
+        max(min(task.started_at + task.duration_s, end_time) - max(task.started_at, start_time), 0)
+        for task in itertools.chain(*runs)
+    )
+
+
 def use_exact_loads(states):
     sample_sessions = WorkerGroup.sample_sessions
 
@@ -456,8 +469,8 @@ def simulate_case(case, variant, seed):
     worker_count, shard_count, rate, duration_s, scale, link_mbit = CASES[case]
     options = argparse.Namespace(link_mbit=link_mbit, memory_mb=round(max(512, 8000 * scale)))
     slot_count = SLOT_COUNT * worker_count
-    if case in SCENARIOS:
-        arrivals = SCENARIOS[case](slot_count, duration_s, scale, seed)
+    if scenario := SCENARIOS.get(case.removeprefix("small-")):
+        arrivals = scenario(slot_count, duration_s, scale, seed)
         arrivals = sorted(arrivals, key=lambda arrival: arrival.time_s)
     else:  # Runs shrink with the cluster, so that each has as many tasks per slot as at the peak.
         arrivals = generate_arrivals(
@@ -468,7 +481,7 @@ def simulate_case(case, variant, seed):
             None,
             "caldera",
             900,
-            1500 * worker_count // 256,
+            3000 if case == "wide-runs" else min(1500 * worker_count // 256, 6000),
         )
     finish_times, tasks, copies, bounds_s = {}, {}, {}, []
     shards = [Shard(finish_times, shard_count) for _ in range(shard_count)]
@@ -505,6 +518,12 @@ def simulate_case(case, variant, seed):
     counts["tasks"] = sum(map(len, tasks.values()))
     counts["end_s"] = (clock.now - start_time) * counts["tasks"]
     measure_tasks(tasks.values(), slot_count)
+    busy_s = measure_busy_time_s(tasks.values(), start_time + duration_s / 3, duration_s * 2 / 3)
+    counts["busy"] = busy_s / (slot_count * duration_s * 2 / 3) * counts["tasks"]
+    counts["max_slowdown"] = counts["tasks"] * max(
+        (finish_times[run_id] - start_time - arrival.time_s) / bound_s
+        for run_id, arrival, bound_s in zip(tasks, arrivals, bounds_s, strict=True)
+    )
     return counts, [
         (
             (finish_times[run_id] - start_time - arrival.time_s) / bound_s,
@@ -536,6 +555,8 @@ def print_report(label, results, is_verbose):
         "kept",
         "starts",
         "end_s",
+        "busy",
+        "max_slowdown",
         "cpu_us",
     ]
     print(
