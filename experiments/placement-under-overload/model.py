@@ -243,8 +243,8 @@ class Worker:
     def get_link_rate(self):
         return self.link_rate
 
-    def estimate_recent_link_rate(self):
-        return self.meter.estimate_recent_rate(clock.now)
+    def get_recent_link_rate(self, now):
+        return self.meter.get_recent_rate(now)
 
     def send_to_store(self, shard_index, message):
         self.connections[shard_index].send(message)

@@ -14,8 +14,8 @@ from caravel.transport.flow_control.link_meter import (
     RECENT_SAMPLE_AGE_S,
     LinkMeter,
 )
-from caravel.worker.scheduling.loads import measure_load
-from caravel.worker.scheduling.scheduler import Scheduler
+from caravel.worker.scheduling.loads import LoadReporter
+from caravel.worker.scheduling.state import WorkerState
 from tests.unit.test_peer_loads import URGENCY_KEY, build_full_load
 from tests.unit.test_worker_gateway import RUN_ID, create_table, register_worker
 
@@ -119,17 +119,18 @@ def add_rate_samples(meter, start_time, rate, sample_count):
 def test_recent_rate_needs_several_samples_and_ignores_expired_ones():
     meter = LinkMeter()
     add_rate_samples(meter, 0, MIB, MIN_RECENT_SAMPLE_COUNT - 1)
-    assert meter.estimate_recent_rate(10) == 0
+    assert meter.get_recent_rate(10) == 0
     add_rate_samples(meter, 10, MIB, 30)
-    assert meter.estimate_recent_rate(40) == MIB
+    assert meter.get_recent_rate(40) == MIB
     now = 40 + RECENT_SAMPLE_AGE_S
-    assert meter.estimate_recent_rate(now) == 0
+    assert meter.get_recent_rate(now) == 0
     add_rate_samples(meter, now, 6 * MIB, MIN_RECENT_SAMPLE_COUNT)
-    assert meter.estimate_recent_rate(now + 10) == 6 * MIB
+    assert meter.get_recent_rate(now + 10) == 6 * MIB
 
 
-def test_load_has_the_link_rate_of_the_last_tick():
-    runner = Mock(estimate_recent_link_rate=lambda: SLOW_RATE, get_memory_size=lambda: 0)
-    scheduler = Scheduler(SLOW_ID, 8, GIB, Mock(get_time=lambda: 0.0), runner)
-    scheduler.handle_tick()
-    assert measure_load(scheduler.state, 0.0).link_rate == SLOW_RATE
+def test_reported_load_has_the_measured_link_rate_and_commit_latency():
+    state, host = WorkerState(SLOW_ID, 8, GIB), Mock(get_time=lambda: 0.0)
+    state.commit_latencies_s[1] = 0.07
+    LoadReporter(state, host, Mock(get_recent_link_rate=lambda _: SLOW_RATE), Mock()).send_load(1)
+    shard_index, load = host.send_to_store.call_args.args
+    assert (shard_index, load.link_rate, load.commit_latency_s) == (1, SLOW_RATE, 0.07)

@@ -29,6 +29,7 @@ class LinkMeter:
         self.delivered_size = 0
         self._rates: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._sample_times: deque[float] = deque(maxlen=_SAMPLE_COUNT)  # Of `_rates`.
+        self._recent_rate, self._recent_rate_expiry_time = 0, 0.0
         self._latencies_s: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._sample_start: tuple[float, int] | None = None
 
@@ -39,11 +40,9 @@ class LinkMeter:
     def has_rate_sample(self) -> bool:
         return bool(self._rates)
 
-    def estimate_recent_rate(self, now: float) -> int:
-        """Return the rate of the last `RECENT_SAMPLE_AGE_S`, or 0 if it has too few samples."""
-        samples = zip(self._sample_times, self._rates, strict=True)
-        rates = [rate for sampled_at, rate in samples if now - sampled_at < RECENT_SAMPLE_AGE_S]
-        return int(_estimate_rate(rates)) if len(rates) >= MIN_RECENT_SAMPLE_COUNT else 0
+    def get_recent_rate(self, now: float) -> int:
+        """Return the rate of the recent samples, or 0 once too few of them are recent."""
+        return self._recent_rate if now < self._recent_rate_expiry_time else 0
 
     def discard_sample(self) -> None:
         self._sample_start = None
@@ -57,7 +56,15 @@ class LinkMeter:
             if is_busy and (duration_s < interval_s or size < _MIN_SAMPLE_SIZE):
                 return
             if size >= _MIN_SAMPLE_SIZE and duration_s > 0:
-                self._rates.append(size / duration_s)
-                self._sample_times.append(now)
-                self.rate = _estimate_rate(self._rates)
+                self._add_rate_sample(now, size / duration_s)
         self._sample_start = (now, self.delivered_size) if is_busy else None
+
+    def _add_rate_sample(self, now: float, rate: float) -> None:
+        self._rates.append(rate)
+        self._sample_times.append(now)
+        self.rate = _estimate_rate(self._rates)
+        recent_count = sum([now - time < RECENT_SAMPLE_AGE_S for time in self._sample_times])
+        if recent_count >= MIN_RECENT_SAMPLE_COUNT:
+            self._recent_rate = int(_estimate_rate(list(self._rates)[-recent_count:]))
+            sampled_at = self._sample_times[-MIN_RECENT_SAMPLE_COUNT]
+            self._recent_rate_expiry_time = sampled_at + RECENT_SAMPLE_AGE_S

@@ -149,9 +149,6 @@ class Fetcher:
         self._finished_waiters.clear()
         self._outbox.clear()
 
-    def estimate_recent_link_rate(self) -> int:
-        return self.direct_meter.estimate_recent_rate(self._clock.get_time())
-
     def get_fetch(self, key: ObjectKey) -> ObjectFetch | None:
         fetches = self._fetches.get(key[0])
         return None if fetches is None else fetches.get(key)

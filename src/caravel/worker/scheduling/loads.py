@@ -7,6 +7,7 @@ from caravel.protocol.limits import MAX_REPORTED_BACKLOG_COUNT
 from caravel.protocol.placement import URGENCY_MARGIN, Backlog, Load, MoveRequest
 from caravel.worker.scheduling.host import SchedulerHost
 from caravel.worker.scheduling.reservations import list_reservation_ends
+from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 from caravel.worker.scheduling.tasks import REPORTING, RESERVING
 
@@ -18,21 +19,13 @@ CORRECTION_DELAY_PER_SHARD_S = 0.02
 
 def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
     times_s: list[float] = []
-    holder_count = len(state.slot_holders)
-    for position, task in enumerate(state.slot_holders):
+    for task in state.slot_holders:
         estimate = task.estimate
         elapsed_s = 0.0 if task.state is RESERVING else now - task.started_at
-        if estimate.sample_count:
-            # Of several tasks, some end early and some late, so each gets a part of the range.
-            earliest_s = max(estimate.duration_s - 2 * estimate.deviation_s - elapsed_s, 0.0)
-            latest_s = abs(estimate.duration_s + 2 * estimate.deviation_s - elapsed_s)
-            time_s = earliest_s + (latest_s - earliest_s) * (position + 1) / (holder_count + 1)
-            # The first samples are the shortest tasks, so a late task is not about to end.
-            time_s = max(time_s, elapsed_s - estimate.duration_s)
-        else:
+        if not estimate.sample_count:
             estimate.duration_s = max(estimate.duration_s, 2 * elapsed_s)
-            time_s = estimate.duration_s - elapsed_s
-        times_s += [time_s] * task.slot_count
+        # The first samples are the shortest tasks, so a late task is not about to end.
+        times_s += [abs(estimate.duration_s - elapsed_s)] * task.slot_count
     times_s += [0.0] * (state.slot_count - len(times_s))
     return sorted(times_s)[-state.slot_count :]
 
@@ -47,7 +40,6 @@ def measure_load(state: WorkerState, now: float) -> Load:
         max(state.link_idle_at - now, 0.0),
         state.outputs.stored_size,
         _list_reservations(state, now) if state.finished_tasks else [],
-        link_rate=state.recent_link_rate,
     )
 
 
@@ -86,6 +78,7 @@ class LoadReporter:
         self,
         state: WorkerState,
         host: SchedulerHost,
+        runner: Runner,
         build_move_request: Callable[[Load, int], MoveRequest | None],
     ) -> None:
         self._build_move_request = build_move_request
@@ -93,6 +86,7 @@ class LoadReporter:
         self._move_requests: dict[int, tuple[float, float]] = {}
         self._state = state
         self._host = host
+        self._runner = runner
         self._report_times: dict[int, float] = {}  # By shard index, as is `_reported_counts`.
         self._reported_counts: dict[int, int] = {}
         self._has_timer = self._has_move_timer = False
@@ -135,6 +129,8 @@ class LoadReporter:
     def _send_report(self, shard_index: int, load: Load) -> None:
         now = self._report_times[shard_index] = self._host.get_time()
         self._reported_counts[shard_index] = self._count_spare_slots()
+        load.link_rate = self._runner.get_recent_link_rate(now)
+        load.commit_latency_s = self._state.commit_latencies_s[shard_index]
         if request := load.move_request:
             self._move_requests[shard_index] = request.urgency_key, now + request.max_wait_s
         else:

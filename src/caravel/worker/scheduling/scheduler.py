@@ -48,7 +48,7 @@ class Scheduler:
     ) -> None:
         state = self.state = WorkerState(worker_id, slot_count, memory_limit)
         self.placer = Placer(state, host, runner)
-        self._loads = LoadReporter(state, host, self.placer.build_move_request)
+        self._loads = LoadReporter(state, host, runner, self.placer.build_move_request)
         commands = self._commands = CommandSender(host, self._loads)
         self.dispatcher = Dispatcher(state, host, runner, commands, self.placer, self._advance)
         self._host = host
@@ -103,7 +103,6 @@ class Scheduler:
         self._advance()
 
     def handle_tick(self) -> None:
-        self.state.recent_link_rate = self._runner.estimate_recent_link_rate()
         self.dispatcher.expire_states()
         self.dispatcher.restores.probe_holders()
         self._heartbeats.send_due_heartbeats()

@@ -57,7 +57,6 @@ class WorkerState:
         self.deferred_tasks: dict[LocalRun, deque[LocalTask]] = {}  # In index order.
         self.expiry_times: dict[LocalTask, float] = {}  # Of the states FETCHING and RESERVING.
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
-        self.recent_link_rate = 0  # See `Load.link_rate`.
         self.is_draining = False
         self.suspended_shard_indices: set[int] = set()
         self._sequence_numbers = itertools.count()
@@ -116,10 +115,7 @@ class WorkerState:
         estimate = run.estimates.setdefault(reported.template_index, reported)
         if reported.sample_count > estimate.sample_count:
             estimate.duration_s, estimate.output_size = reported.duration_s, reported.output_size
-            estimate.sample_count, estimate.deviation_s = (
-                reported.sample_count,
-                reported.deviation_s,
-            )
+            estimate.sample_count = reported.sample_count
         cpu_count = self.slot_count if spec.is_isolated else template.cpu_count
         task = run.tasks[spec.task_index] = LocalTask(
             run,

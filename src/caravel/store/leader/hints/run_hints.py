@@ -145,30 +145,25 @@ class RunHints:
         )
         cluster_time_s = (self.finished_work_s + self.backlog.compute_total_work_s()) / slot_count
         self._max_cluster_time_s = max(self._max_cluster_time_s, cluster_time_s)
-        header, task_count = record.header, max(self.run.remaining_task_count, 1)
-        age_s, total_path_s = time.time() - record.submitted_at, self._finished_path_s + path_s
-        ready_share = max(len(record.assignments), 1) / task_count
-        usage_s = self.backlog.compute_recent_usage_s()
+        age_s = time.time() - record.submitted_at
+        duration_s = age_s + max(path_s, self.work_s / slot_count)
+        bound_s = max(
+            self._finished_path_s + path_s, (self.finished_work_s + self.work_s) / slot_count
+        )
+        # Against other users, a wait for the same user's runs is not a delay.
+        fair_time_s = fair_work_s / slot_count
         urgency_key = compute_urgency_key(
             fair_work_s,
-            age_s + max(path_s, self.work_s / slot_count, fair_work_s / slot_count - usage_s),
-            max(total_path_s, self._max_cluster_time_s, fair_work_s / slot_count),
-            ready_share,
+            max(duration_s, age_s + fair_time_s - self.backlog.compute_recent_usage_s()),
+            max(bound_s, self._max_cluster_time_s, fair_time_s),
         )
-        own_urgency_key = compute_urgency_key(
-            self.work_s,
-            age_s + max(path_s, self.work_s / slot_count),
-            max(total_path_s, (self.finished_work_s + self.work_s) / slot_count),
-            ready_share,
-        )
-        tasks_per_slot = task_count / slot_count
         return RunSummary(
-            header.run_id,
-            header.user,
-            header.priority,
+            record.header.run_id,
+            record.header.user,
+            record.header.priority,
             urgency_key,
-            tasks_per_slot,
-            own_urgency_key,
+            max(self.run.remaining_task_count, 1) / slot_count,
+            compute_urgency_key(self.work_s, duration_s, bound_s),
         )
 
     def _estimate_path_s(self) -> float:
