@@ -73,10 +73,19 @@ def test_join_goes_to_the_worker_with_most_of_its_bytes(collector, expected_coun
     assert count_assignments(profile, [build_load(name) for name in "abc"]) == expected_counts
 
 
-@pytest.mark.parametrize(("tasks_per_slot", "expected_counts"), [(0.01, [0, 1]), (5.0, [1, 0])])
-def test_task_of_a_wide_run_waits_longer_for_its_input(tasks_per_slot, expected_counts):
+@pytest.mark.parametrize(
+    ("tasks_per_slot", "queued_s", "expected_counts"),
+    [
+        (0.01, 0.07, [1, 0]),
+        (0.01, 0.09, [0, 1]),
+        (0.01, 0.4, [0, 1]),
+        (5.0, 0.46, [1, 0]),
+        (5.0, 0.48, [0, 1]),
+    ],
+)
+def test_task_of_a_wide_run_waits_longer_for_its_input(tasks_per_slot, queued_s, expected_counts):
     profile = TaskProfile(0.4, 0, [InputSummary(0, "a", 30_000_000, 1)])
-    loads = [build_load("a", 0.4), build_load("b")]
+    loads = [build_load("a", queued_s), build_load("b")]
     assert count_assignments(profile, loads, tasks_per_slot=tasks_per_slot) == expected_counts
 
 
