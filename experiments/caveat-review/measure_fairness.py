@@ -37,10 +37,11 @@ def main():
         "five times as many, three at a time": (5 * run_count, SMALL_RUN_TASK_COUNT, 3),
     }
     with caravel.LocalCluster(workers=4, slots=2) as cluster, ThreadPoolExecutor() as pool:
-        ada, bob = cluster.connect("ada"), cluster.connect("bob")
-        for client in (ada, bob):
-            measure_runs(client, 1, 16)
-        for name, arguments in list(cases.items()) * 3:
+        for index, (name, arguments) in enumerate(list(cases.items()) * 3):
+            # New users have no recent usage from the previous case.
+            ada, bob = cluster.connect(f"ada-{index}"), cluster.connect(f"bob-{index}")
+            for client in (ada, bob):
+                measure_runs(client, 1, SMALL_RUN_TASK_COUNT)
             future = pool.submit(measure_runs, ada, 1, TASK_COUNT)
             time.sleep(0.5)
             bob_s = measure_runs(bob, *arguments)
