@@ -1,7 +1,11 @@
 """The Caldera mix adds uneven tiles and scheduled jobs to the same runs."""
 
+import pytest
+
+from benchmarks.harness.slot_usage import compute_busy_fraction, count_overlaps
 from benchmarks.workloads.arrivals import generate_arrivals
 from benchmarks.workloads.mixes import MIXES
+from benchmarks.workloads.scenarios import FLOOD_USER, generate_flood
 from benchmarks.workloads.shapes import build_flat_fan_out
 
 
@@ -26,3 +30,19 @@ def test_uneven_step_is_fast_and_small_or_slow_and_large():
         if inputs == [0]
     }
     assert kinds == {(True, False), (False, True)}
+
+
+def test_flood_offers_twice_the_peak_mostly_in_long_tasks_of_one_user():
+    slot_count, duration_s = 128, 2000
+    flood_durations_s, other_durations_s = [], []
+    for arrival in generate_flood(slot_count, duration_s, 0.001, 1):
+        durations_s = flood_durations_s if arrival.user == FLOOD_USER else other_durations_s
+        durations_s += arrival.build_workflow().durations_s
+    assert sum(flood_durations_s) / (slot_count * duration_s) == pytest.approx(1.28, rel=0.1)
+    assert sum(other_durations_s) / (slot_count * duration_s) == pytest.approx(0.32, rel=0.1)
+    assert 9.9 < max(flood_durations_s) <= 10
+
+
+def test_busy_fraction_counts_only_slot_time_within_the_interval():
+    run_details = [{"running_tasks": count_overlaps([(0, 15), (18, 30)])}, {}]
+    assert compute_busy_fraction(run_details, slot_count=2, start_time=10, end_time=20) == 0.35
