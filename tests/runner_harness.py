@@ -81,6 +81,9 @@ class RunnerHarness:
             spec.task_index, output.digest, output.size, None, 0, output.inline_data, False
         )
 
+    def handle_link_idle(self):
+        pass
+
     def handle_inputs_fetched(self, spec, missing):
         self.events.put_nowait(("fetched", missing))
 

@@ -47,6 +47,8 @@ class SimulatedRunner:
     def fetch_inputs(self, spec, urgency_key):
         def report_result(missing, error):
             self._system.counters["unreachable inputs"] += len(missing)
+            if not self._fetcher.fetch_count:
+                self.events.handle_link_idle()
             self.events.handle_inputs_fetched(spec, missing)
 
         return self._fetcher.fetch_inputs(

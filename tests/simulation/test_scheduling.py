@@ -10,6 +10,7 @@ from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, MIB
 from caravel.protocol.worker_messages import Heartbeat, Ownership
 from caravel.worker.scheduling.heartbeats import HEARTBEAT_INTERVAL_S, MAX_LATENESS_S
 from caravel.worker.scheduling.inputs import InputRequests
+from caravel.worker.scheduling.loads import measure_load
 from tests.faults.harness.graphs import build_fan_in, build_reduction
 from tests.simulation.data_plane import LINK_RATE
 from tests.simulation.runner import SimulatedRunner
@@ -202,7 +203,11 @@ def test_short_producer_of_a_small_input_collects_no_large_input(start_system):
     assert measure_remote_input_size(system, get_record, shape) < 30 * MIB
 
 
-def test_successive_wide_joins_share_a_collector_and_concurrent_ones_do_not(start_system):
+@pytest.mark.parametrize("estimated_link_rate", [LINK_RATE, LINK_RATE / 50])
+def test_successive_wide_joins_share_a_collector_and_concurrent_ones_do_not(
+    start_system, monkeypatch, estimated_link_rate
+):
+    monkeypatch.setattr(SimulatedRunner, "get_link_rate", lambda _: estimated_link_rate)
     system = start_system()
 
     def run_joins(join_count):
@@ -215,7 +220,7 @@ def test_successive_wide_joins_share_a_collector_and_concurrent_ones_do_not(star
         return {get_record().outputs[48].holder for get_record in getters}
 
     [collector] = run_joins(1)
-    assert collector is not None
+    assert measure_load(system.workers[collector].scheduler.state, system.clock.now).transfer_s == 0
     assert [run_joins(1) for _ in range(6)] == [{collector}] * 6
     assert len(run_joins(2)) == 2
 

@@ -208,7 +208,7 @@ class JoinInputsCommitted(Message):
 
 
 class WideJoinOpened(Message):
-    """The recipient holds the first input of a wide join, and may answer with `CollectInputs`."""
+    """The recipient holds or owns an input of a wide join, and may answer with `CollectInputs`."""
 
     run_id: RunId
     task_index: int

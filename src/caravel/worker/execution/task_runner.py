@@ -354,6 +354,8 @@ class TaskRunner:
             self.events.handle_task_failure(spec, _build_storage_failure(error))
             return
         self._fetch_durations[spec.run_id][spec.task_index] = time.monotonic() - start
+        if not self.data_plane.fetcher.fetch_count:
+            self.events.handle_link_idle()
         self.events.handle_inputs_fetched(spec, missing)
 
     def _verify_and_submit(self, execution: PinnedExecution) -> None:

@@ -185,8 +185,11 @@ class Dispatcher:
             if missing:
                 self.restores.block_task(task, missing)
             else:
-                self._state.set_task_state(task, RUNNABLE)
+                self.inputs.mark_runnable(task)
             self._on_change()
+
+    def handle_link_idle(self) -> None:
+        self._state.link_idle_at = 0.0
 
     def handle_slot_released(self, spec: TaskSpec) -> None:
         if task := self._find_task(spec):

@@ -45,15 +45,18 @@ class InputRequests:
         if run.moved_outputs:
             task.update_input_locations()
         if self._runner.fetch_inputs(spec, run.urgency_key):
-            state.set_task_state(task, RUNNABLE)
+            self.mark_runnable(task)
         else:
             outputs = self._list_unrequested(run, spec.inputs)
             transfer_s = self._record_requests(run, outputs)
             task.inputs_due_at, task.transfer_s = state.link_idle_at, transfer_s * bool(outputs)
             expiry_s = MIN_FETCH_EXPIRY_S + FETCH_EXPIRY_FACTOR * transfer_s
             state.set_task_state(task, FETCHING, self._host.get_time() + expiry_s)
-        if spec.collector == state.worker_id:  # The collection ends with these transfers.
-            self._next_collection_at = min(self._next_collection_at, state.link_idle_at)
+
+    def mark_runnable(self, task: LocalTask) -> None:
+        self._state.set_task_state(task, RUNNABLE)
+        if task.spec.collector == self._state.worker_id:
+            self._next_collection_at = 0.0
 
     def fetch_lost_inputs(self, shard_index: int, holder_ids: list[WorkerId]) -> None:
         """Try each output of the released holders now, so that its restore overlaps the wait."""

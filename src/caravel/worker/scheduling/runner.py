@@ -11,6 +11,9 @@ from caravel.protocol.worker_messages import InputCopy
 class RunnerListener(Protocol):
     """Receives a runner's events, never from inside a call to the runner."""
 
+    def handle_link_idle(self) -> None:
+        """No fetch remains, whatever the estimated link rate predicted."""
+
     def handle_inputs_fetched(self, spec: TaskSpec, missing: list[OutputReference]) -> None:
         """The fetch ended. No holder or copy supplied the inputs in `missing`."""
 
