@@ -27,6 +27,7 @@ from caravel.cluster.process_control import set_parent_death_signal
 from caravel.cluster.resources import raise_open_file_limit
 from caravel.cluster.secret_permissions import create_permission_guard
 from caravel.configuration.worker_settings import SPILL_DIRECTORY_NAME
+from caravel.executor.cpu_priority import SESSION_NICENESS_INTERVAL_MS
 from caravel.executor.fork_server import ForkServer
 from caravel.executor.mount_monitor import MountMonitor
 from caravel.executor.prctl import become_subreaper
@@ -73,7 +74,9 @@ class _NodeForker:
             poller.register(guard.descriptor, select.POLLIN)
         decoder = msgspec.msgpack.Decoder(messages.LauncherCommand)
         while os.getppid() == self._settings.parent_pid:
-            for descriptor, _ in poller.poll():
+            has_low_priority = self._fork_server.lower_priority()
+            timeout_ms = None if has_low_priority else SESSION_NICENESS_INTERVAL_MS
+            for descriptor, _ in poller.poll(timeout_ms):
                 if descriptor == self._signal_reader:
                     if set(os.read(descriptor, 4096)) != {signal.SIGCHLD}:
                         return

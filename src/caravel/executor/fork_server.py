@@ -10,6 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from caravel.executor.cpu_priority import EXECUTOR_NICENESS, lower_session_priority
 from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, build_isolated_command
 from caravel.executor.secret_exposure import EXPOSURE_VARIABLE
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
@@ -43,6 +44,12 @@ class ForkServer:
             connection.connect(self.path)
             connection.sendall(encode_line(request))
 
+    def lower_priority(self) -> bool:
+        """Lower the executors' priority against other sessions. Return False to be called again."""
+        if self.pid and not self._has_low_priority:
+            self._has_low_priority = lower_session_priority(self.pid, EXECUTOR_NICENESS)
+        return self._has_low_priority
+
     def restart(self) -> None:
         self._stop_process()
         time.sleep(max(self._started_at + _MIN_RESTART_INTERVAL_S - time.monotonic(), 0))
@@ -66,10 +73,11 @@ class ForkServer:
             stdout=subprocess.DEVNULL,
             pass_fds=[descriptor],
             env=_build_environment(),
-            process_group=0,
+            start_new_session=True,
         )
         self.pid: int | None = self._process.pid
         self._started_at = time.monotonic()
+        self._has_low_priority = False
         staging_path = self._directory / f"{_PID_FILE_NAME}.new"
         staging_path.write_text(str(self.pid))
         staging_path.replace(self._directory / _PID_FILE_NAME)
