@@ -77,7 +77,7 @@ class ForkServer:
         )
         self.pid: int | None = self._process.pid
         self._started_at = time.monotonic()
-        self._has_low_priority = False
+        self._has_low_priority: bool = False
         staging_path = self._directory / f"{_PID_FILE_NAME}.new"
         staging_path.write_text(str(self.pid))
         staging_path.replace(self._directory / _PID_FILE_NAME)
