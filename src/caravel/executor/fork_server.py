@@ -36,6 +36,7 @@ class ForkServer:
         self._directory = Path(tempfile.mkdtemp(prefix="caravel-fork-", dir=parent_directory))
         self.path = generate_socket_path(str(self._directory))
         self._listener = open_listener(self.path)
+        self._has_low_priority = False
         self._start_process()
 
     def prepare_template(self, request: SpawnerRequest) -> None:
@@ -77,7 +78,7 @@ class ForkServer:
         )
         self.pid: int | None = self._process.pid
         self._started_at = time.monotonic()
-        self._has_low_priority: bool = False
+        self._has_low_priority = False
         staging_path = self._directory / f"{_PID_FILE_NAME}.new"
         staging_path.write_text(str(self.pid))
         staging_path.replace(self._directory / _PID_FILE_NAME)
