@@ -97,6 +97,7 @@ __all__ = [
 ]
 
 _ERRORS_MODULE_NAME = "caravel.protocol.errors"
+_CLIENT_NAMES = "AsyncClient", "Client", "LocalCluster", "connect", "connect_async"
 _MODULE_NAMES = {
     "AsyncClient": "caravel.client.async_client",
     "AsyncRun": "caravel.client.async_run",
@@ -140,5 +141,7 @@ if not TYPE_CHECKING:
             if not can_run_nodes():
                 return raise_platform_error
         module = importlib.import_module(_MODULE_NAMES.get(name, _ERRORS_MODULE_NAME))
+        if name in _CLIENT_NAMES:
+            importlib.import_module("caravel.client.preload")
         value = globals()[name] = getattr(module, name)
         return value

@@ -10,7 +10,6 @@ import msgspec
 import pytest
 
 import caravel
-from caravel.client import client as client_module
 from caravel.graph.compiler import CompiledGraph
 from caravel.protocol.plan import Plan
 
@@ -27,7 +26,9 @@ pytestmark = pytest.mark.skipif(
 
 def submit_plan(client, monkeypatch, plan, blobs):
     graph = CompiledGraph(msgspec.msgpack.decode(plan, type=Plan), blobs)
-    monkeypatch.setattr(client_module, "compile_submission", lambda outputs, _: (graph, outputs))
+    monkeypatch.setattr(
+        "caravel.graph.dask_collections.compile_submission", lambda outputs, _: (graph, outputs)
+    )
     return client.submit(None)
 
 

@@ -30,11 +30,6 @@ DirectoryOption = Annotated[
 ]
 
 
-def register_commands(app: typer.Typer) -> None:
-    app.command("up")(start_cluster)
-    app.command("down")(stop_cluster)
-
-
 def resolve_cluster_directory(directory: Path | None, cluster: Path | None) -> Path:
     if directory is not None:
         return directory.expanduser().absolute()

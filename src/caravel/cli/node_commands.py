@@ -39,11 +39,6 @@ class _NodeRow(msgspec.Struct):
     lifetime: NodeLifetime | None = None
 
 
-def register_commands(app: typer.Typer) -> None:
-    app.command("nodes")(print_nodes)
-    app.command("drain")(drain_worker)
-
-
 def print_nodes(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
     """List the store replicas and the registered workers, with their uptimes and restarts."""
     config, reports = probe_cluster(load_cluster_config(cluster))

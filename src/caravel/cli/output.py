@@ -6,9 +6,6 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from rich.console import Console
-from rich.table import Table
-from rich.text import Text
 
 from caravel.client.formatting import convert_to_builtins, escape_control_characters
 
@@ -56,6 +53,10 @@ def print_text(text: str, *, is_error: bool = False) -> None:
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print aligned columns. The first column, usually an ID, is never wrapped."""
+    from rich.console import Console
+    from rich.table import Table
+    from rich.text import Text
+
     table = Table(box=None, pad_edge=False)
     for column_index, header in enumerate(headers):
         table.add_column(header, no_wrap=column_index == 0, overflow="fold")

@@ -7,6 +7,7 @@ import types
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+import caravel.client.preload  # noqa: F401
 from caravel.cli.pipeline_arguments import convert_arguments
 from caravel.protocol.errors import GraphError, InvalidArgumentError
 from caravel.serialization.modules.locations import PIPELINE_MODULE_NAME

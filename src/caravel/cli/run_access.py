@@ -12,7 +12,6 @@ import typer
 from caravel.cli.output import print_text
 from caravel.client.client import Client, connect
 from caravel.client.deadline import Deadline
-from caravel.client.results import describe_failures
 from caravel.client.router import REQUEST_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.protocol.client_messages import RunInfo
@@ -61,4 +60,6 @@ def wait_for_completion(run: Run[Any], deadline: Deadline) -> RunInfo:
 
 
 def describe_run_failures(run: Run[Any], info: RunInfo) -> str:
+    from caravel.client.results import describe_failures
+
     return describe_failures(info, run.list_failures(MAX_DESCRIBED_FAILURE_COUNT))

@@ -9,7 +9,6 @@ from typing import Annotated, Any
 
 import typer
 
-from caravel.cli.dashboard_command import serve_dashboard
 from caravel.cli.output import (
     ClusterOption,
     JsonOption,
@@ -17,7 +16,6 @@ from caravel.cli.output import (
     print_report,
     print_text,
 )
-from caravel.cli.pipeline_file import build_pipeline_outputs
 from caravel.cli.run_access import (
     RunArgument,
     TimeoutOption,
@@ -27,10 +25,7 @@ from caravel.cli.run_access import (
     open_client,
     wait_for_completion,
 )
-from caravel.cli.run_debugging import list_failures, replay_task, show_logs
-from caravel.cli.run_reports import export_trace, list_runs, show_result, show_status
 from caravel.cli.time_options import parse_age
-from caravel.cli.usage_command import show_usage
 from caravel.client.client import Client
 from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_time
@@ -46,26 +41,6 @@ _CONCURRENT_DELETION_COUNT = 32
 
 KeyOption = Annotated[str | None, typer.Option(help="A repeat with this key prints the first run.")]
 WaitOption = Annotated[bool, typer.Option("--wait", help="Wait; exit with 1 if the run fails.")]
-
-
-def register_commands(app: typer.Typer) -> None:
-    for name, command in (
-        ("submit", submit_pipeline),
-        ("runs", list_runs),
-        ("status", show_status),
-        ("wait", wait_for_run),
-        ("result", show_result),
-        ("logs", show_logs),
-        ("failures", list_failures),
-        ("replay", replay_task),
-        ("trace", export_trace),
-        ("cancel", cancel_run),
-        ("retry", retry_run),
-        ("delete", delete_runs),
-        ("usage", show_usage),
-        ("dashboard", serve_dashboard),
-    ):
-        app.command(name, rich_help_panel="Runs")(command)
 
 
 def submit_pipeline(
@@ -104,6 +79,8 @@ def submit_pipeline(
     as_json: JsonOption = False,
 ) -> None:
     """Submit the graph that a function returns, and print the run ID."""
+    from caravel.cli.pipeline_file import build_pipeline_outputs
+
     environment_variables = dict(map(_parse_assignment, assignments or []))
     with open_client(cluster_file) as client:
         # Standard output carries only the run ID, also when the pipeline file prints.

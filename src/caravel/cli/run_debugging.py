@@ -1,8 +1,6 @@
 """The commands that help to find the cause of a task's failure."""
 
 import contextlib
-import pdb
-import pprint
 import sys
 import traceback
 from typing import Annotated
@@ -11,7 +9,6 @@ import typer
 
 from caravel.cli.output import ClusterOption, JsonOption, print_json, print_json_line, print_text
 from caravel.cli.run_access import RunArgument, open_client
-from caravel.client.results import describe_failure
 from caravel.protocol.errors import CaravelError
 
 
@@ -46,6 +43,8 @@ def list_failures(
     as_json: JsonOption = False,
 ) -> None:
     """Show each failed task, with its traceback and the literal arguments of its ancestors."""
+    from caravel.client.results import describe_failure
+
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
         failures = run.list_failures(limit)
@@ -67,6 +66,9 @@ def replay_task(
     cluster_file: ClusterOption = None,
 ) -> None:
     """Call one task of a run in this process, and print its value. Exit with 1 if it raises."""
+    import pdb
+    import pprint
+
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
         if task_index is None and (failure := run.get_info().failure):

@@ -1,12 +1,10 @@
 """The commands that report on runs and change nothing."""
 
-import pprint
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
-import cloudpickle
 import msgspec
 import typer
 
@@ -29,7 +27,7 @@ from caravel.cli.run_access import (
 )
 from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_duration, format_time
-from caravel.client.rerun_reasons import FunctionReuse, summarize_reuse
+from caravel.client.reuse_summary import FunctionReuse, summarize_reuse
 from caravel.client.time_report import TimeReport
 from caravel.client.trace import build_trace
 from caravel.protocol.client_messages import RunInfo, RunningTask, RunStatus
@@ -127,6 +125,10 @@ def show_result(
     as_json: JsonOption = False,
 ) -> None:
     """Wait for a run, then print or save its outputs."""
+    import pprint
+
+    import cloudpickle
+
     if follow and (output_file is not None or is_partial):
         raise typer.BadParameter("excludes --output and --partial", param_hint="--follow")
     with open_client(cluster_file) as client:

@@ -42,12 +42,6 @@ from caravel.transport.addresses import are_loopback_shards
 _START_CHECK_TIMEOUT_S = 5.0
 
 
-def register_commands(app: typer.Typer) -> None:
-    app.command("init")(initialize_cluster)
-    app.command("store")(run_store)
-    app.command("worker")(run_workers)
-
-
 def initialize_cluster(
     shard: Annotated[
         list[str],

@@ -37,7 +37,7 @@ _STATUS_COLUMNS = {
 }
 
 
-def register_commands(app: typer.Typer) -> None:
+def create_shard_group() -> typer.Typer:
     shard_app = typer.Typer(help="Show the health of the store, add a shard or repair one.")
     set_default_report(shard_app, print_status)
     shard_app.command("status")(print_status)
@@ -47,7 +47,7 @@ def register_commands(app: typer.Typer) -> None:
     shard_app.command("grow")(grow_shard)
     shard_app.command("balance")(balance_leaders)
     shard_app.command("force-verify")(force_verification)
-    app.add_typer(shard_app, name="shard")
+    return shard_app
 
 
 def print_status(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:

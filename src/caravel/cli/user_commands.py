@@ -17,13 +17,13 @@ from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import UserInfo
 
 
-def register_commands(app: typer.Typer) -> None:
+def create_user_group() -> typer.Typer:
     user_app = typer.Typer(help="Issue, list and revoke credentials.")
     set_default_report(user_app, list_credentials)
     user_app.command("issue")(issue_credentials)
     user_app.command("list")(list_credentials)
     user_app.command("revoke")(revoke_credentials)
-    app.add_typer(user_app, name="user")
+    return user_app
 
 
 def issue_credentials(

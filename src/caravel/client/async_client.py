@@ -7,7 +7,7 @@ import sys
 from collections.abc import Generator, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
@@ -20,23 +20,20 @@ from caravel.client.options import (
     validate_integer,
     validate_text,
 )
-from caravel.client.reuse import plan_reuse
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
-from caravel.client.stored_tasks import StoredTasks
-from caravel.client.submission import submit_compiled_graph
 from caravel.configuration.cluster_file import (
     ClusterConfig,
     load_cluster_config,
     resolve_cluster_file,
 )
-from caravel.graph.compiler import CompiledGraph, compile_keyed_graph
-from caravel.graph.dask_collections import compile_submission
-from caravel.graph.keyed import convert_keyed_graph
 from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, RunStatus
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import parse_run_id
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
+
+if TYPE_CHECKING:
+    from caravel.graph.compiler import CompiledGraph
 
 DEFAULT_RUN_LIMIT = 100
 RUN_PAGE_SIZE = 1000
@@ -83,6 +80,8 @@ class AsyncClient:
         shared: bool = False,
         reuse: RunHandle | str | None = None,
     ) -> AsyncRun:
+        from caravel.graph.dask_collections import compile_submission
+
         options = SubmitOptions(
             name,
             priority,
@@ -100,6 +99,9 @@ class AsyncClient:
         return await self.submit_compiled(graph, options)
 
     async def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> AsyncRun:
+        from caravel.graph.compiler import compile_keyed_graph
+        from caravel.graph.keyed import convert_keyed_graph
+
         run_options, compile_options = split_options(options)
         compiled = await asyncio.to_thread(compile_keyed_graph, graph, keys, **compile_options)
         if run_options.idempotency_key is not None:
@@ -108,7 +110,9 @@ class AsyncClient:
             )
         return await self.submit_compiled(compiled, run_options)
 
-    async def submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> AsyncRun:
+    async def submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
+        from caravel.client.submission import submit_compiled_graph
+
         self.router.bind_event_loop()
         deadline = Deadline(options.timeout)
         imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
@@ -116,6 +120,9 @@ class AsyncClient:
             await self.get_run(run_id, deadline.remaining_s)  # Raises if it was deleted.
         reasons: list[RerunReason] = []
         if isinstance(options.reuse, str):
+            from caravel.client.reuse import plan_reuse
+            from caravel.client.stored_tasks import StoredTasks
+
             await self.router.locate_run(options.reuse, deadline)
             info = await AsyncRun(self.router, options.reuse).get_info(deadline.remaining_s)
             source = StoredTasks(self.router, options.reuse, deadline)

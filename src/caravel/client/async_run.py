@@ -4,23 +4,13 @@ import asyncio
 import contextlib
 import sys
 from collections.abc import AsyncIterator, Callable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from caravel.client.deadline import Deadline
 from caravel.client.log_stream import POLL_INTERVAL_S, LogStream
 from caravel.client.options import SUBMIT_TIMEOUT_S, validate_idempotency_key, validate_integer
-from caravel.client.output_nodes import OutputNodes
-from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import ProgressCallback, open_progress_display
-from caravel.client.replay import TaskReplay
-from caravel.client.rerun_reasons import FunctionReuse, summarize_reuse
-from caravel.client.results import DownloadedResult, add_upstream_calls
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
-from caravel.client.run_analysis import RunAnalysis, analyze_run
-from caravel.client.stored_tasks import StoredTasks
-from caravel.client.submission import send_until_admitted
-from caravel.client.time_report import TimeReport
-from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import (
     CancelRun,
     DeleteRun,
@@ -50,6 +40,16 @@ from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
+
+if TYPE_CHECKING:
+    from caravel.client.output_nodes import OutputNodes
+    from caravel.client.output_stream import OutputPath
+    from caravel.client.replay import TaskReplay
+    from caravel.client.results import DownloadedResult
+    from caravel.client.reuse_summary import FunctionReuse
+    from caravel.client.run_analysis import RunAnalysis
+    from caravel.client.time_report import TimeReport
+    from caravel.graph.nodes import Node
 
 WATCH_DURATION_S = 30.0
 PROGRESS_INTERVAL_S = 0.25
@@ -94,7 +94,9 @@ class AsyncRun:
 
     async def iter_completed(
         self, timeout: float | None = None
-    ) -> AsyncIterator[tuple[OutputPath, Any]]:
+    ) -> "AsyncIterator[tuple[OutputPath, Any]]":
+        from caravel.client.output_stream import OutputStream
+
         stream = OutputStream(self, Deadline(timeout))
         while not stream.is_finished:
             batch = await stream.download_batch()
@@ -102,7 +104,7 @@ class AsyncRun:
                 yield item
         batch.require_success()
 
-    async def get_output(self, *path: Any) -> Node[Any]:
+    async def get_output(self, *path: Any) -> "Node[Any]":
         if self._output_nodes is None:
             self._output_nodes = await self.read_output_nodes()
         return self._output_nodes.get_node(path)
@@ -112,6 +114,8 @@ class AsyncRun:
         return await asyncio.to_thread(replay.call_task)
 
     async def list_failures(self, limit: int | None = None) -> list[RunFailure]:
+        from caravel.client.results import add_upstream_calls
+
         limit = sys.maxsize if limit is None else limit
         validate_integer("limit", limit, 1, sys.maxsize)
         failures: list[RunFailure] = []
@@ -136,13 +140,17 @@ class AsyncRun:
                 task.result_index = None
         return tasks
 
-    async def explain_reuse(self) -> list[FunctionReuse]:
+    async def explain_reuse(self) -> "list[FunctionReuse]":
+        from caravel.client.reuse_summary import summarize_reuse
+
         return summarize_reuse(await self.get_info(), await self.list_tasks())
 
-    async def explain_time(self) -> TimeReport:
+    async def explain_time(self) -> "TimeReport":
         return (await self.analyze_tasks()).report
 
-    async def analyze_tasks(self) -> RunAnalysis:
+    async def analyze_tasks(self) -> "RunAnalysis":
+        from caravel.client.run_analysis import analyze_run
+
         info = await self.get_info()
         # In this order, a task that commits meanwhile is not taken for one that waits.
         running_tasks = [] if info.status.is_final else await self.list_running_tasks()
@@ -172,6 +180,8 @@ class AsyncRun:
     async def retry(
         self, timeout: float | None = SUBMIT_TIMEOUT_S, *, idempotency_key: str | None = None
     ) -> "AsyncRun":
+        from caravel.client.submission import send_until_admitted
+
         key = validate_idempotency_key(idempotency_key)
         request = RetryRun(self.id, generate_retry_run_id(self.id), idempotency_key=key)
         run_id = await send_until_admitted(self._router, request, Deadline(timeout))
@@ -180,11 +190,16 @@ class AsyncRun:
     async def delete(self) -> None:
         await self._call(DeleteRun(self.id), None)
 
-    async def read_output_nodes(self) -> OutputNodes:
+    async def read_output_nodes(self) -> "OutputNodes":
+        from caravel.client.output_nodes import OutputNodes
+
         request = WatchRun(self.id, timeout_s=0.0, include_outputs=True)
         return OutputNodes(self._router, await self._call(request, RunResult))
 
-    async def prepare_replay(self, index: int, timeout: float | None) -> TaskReplay:
+    async def prepare_replay(self, index: int, timeout: float | None) -> "TaskReplay":
+        from caravel.client.replay import TaskReplay
+        from caravel.client.stored_tasks import StoredTasks
+
         validate_integer("index", index, 0, MAX_TASK_COUNT)
         replay = TaskReplay(StoredTasks(self._router, self.id, Deadline(timeout)), index)
         await replay.download_inputs()
@@ -250,7 +265,7 @@ class AsyncRun:
         on_progress: ProgressCallback | None = None,
         *,
         is_partial: bool = False,
-    ) -> DownloadedResult:
+    ) -> "DownloadedResult":
         """Wait for the run. A failed run's outputs are downloaded only with `is_partial`."""
         result = await self.watch_until_final(deadline, on_progress, include_outputs=True)
         outputs = result.outputs if is_partial or result.info.failure is None else []
@@ -258,7 +273,9 @@ class AsyncRun:
 
     async def download_outputs(
         self, result: RunResult, outputs: list[OutputReference], deadline: Deadline
-    ) -> DownloadedResult:
+    ) -> "DownloadedResult":
+        from caravel.client.results import DownloadedResult
+
         failures = (
             [result.info.failure] if result.info.failure and result.info.status.is_final else []
         )

@@ -5,7 +5,7 @@ import weakref
 from collections.abc import Coroutine, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Self, TypeVar, Unpack, overload
+from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, overload
 
 from caravel.client.async_client import DEFAULT_RUN_LIMIT, AsyncClient
 from caravel.client.loop_thread import LoopThread
@@ -25,13 +25,12 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     resolve_cluster_file,
 )
-from caravel.graph.compiler import CompiledGraph, compile_keyed_graph
-from caravel.graph.dask_collections import compile_submission, persist_collections
-from caravel.graph.dask_version import require_supported_dask
-from caravel.graph.keyed import convert_keyed_graph
-from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import RunInfo, RunStatus
 from caravel.protocol.usage_messages import UserUsage
+
+if TYPE_CHECKING:
+    from caravel.graph.compiler import CompiledGraph
+    from caravel.graph.nodes import Node
 
 T = TypeVar("T")
 
@@ -68,7 +67,7 @@ class Client:
         self._loop_thread.stop()
 
     @overload
-    def submit(self, outputs: Node[T], **options: Unpack[SubmitKeywords]) -> Run[T]: ...
+    def submit(self, outputs: "Node[T]", **options: Unpack[SubmitKeywords]) -> Run[T]: ...
 
     @overload
     def submit(self, outputs: object, **options: Unpack[SubmitKeywords]) -> Run[Any]: ...
@@ -97,6 +96,8 @@ class Client:
         executes only on the workers of `pool`. With `shared`, every user may read it. A task that
         equals one of the run `reuse` takes its durable output, and does not execute.
         """
+        from caravel.graph.dask_collections import compile_submission
+
         options = SubmitOptions(
             name,
             priority,
@@ -117,6 +118,9 @@ class Client:
 
         `options`: those of `submit`, and `retries`, `checkpoint` and `task_timeout` for all tasks.
         """
+        from caravel.graph.compiler import compile_keyed_graph
+        from caravel.graph.keyed import convert_keyed_graph
+
         run_options, compile_options = split_options(options)
         compiled_graph = compile_keyed_graph(graph, keys, **compile_options)
         run_options.bind_key(lambda: convert_keyed_graph(graph, keys, {}))
@@ -135,6 +139,8 @@ class Client:
         Dask's own `persist` calls this. Without a `name` or `idempotency_key`, the partitions are
         deleted when no collection refers to them, or this client is closed. `options` as `get`.
         """
+        from caravel.graph.dask_collections import persist_collections
+
         scheduler = functools.partial(self._compute_dask_graph, self._persisted_runs)
         result: T = persist_collections(collections, scheduler=scheduler, **options)
         return result
@@ -195,6 +201,8 @@ class Client:
         progress: bool = False,
         **options: Any,
     ) -> Any:
+        from caravel.graph.dask_version import require_supported_dask
+
         require_supported_dask()
         # Imported here because Dask is optional.
         from caravel.client.dask_scheduler import DaskComputation
@@ -204,7 +212,7 @@ class Client:
         )
         return computation.compute_keys(dsk, keys, progress)
 
-    def _submit_compiled(self, graph: CompiledGraph, options: SubmitOptions) -> Run[Any]:
+    def _submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> Run[Any]:
         async_run = self._run_coroutine(self._async_client.submit_compiled(graph, options))
         return Run(async_run, self._run_coroutine)
 

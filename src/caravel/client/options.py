@@ -6,7 +6,6 @@ from collections.abc import Callable, Mapping
 from datetime import datetime
 from typing import Any, Protocol, TypedDict
 
-from caravel.graph.fingerprint import compute_graph_fingerprint
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import RunId, parse_run_id
 from caravel.protocol.limits import MAX_NAME_LENGTH, MAX_PRIORITY
@@ -66,6 +65,8 @@ class SubmitOptions:
     def bind_key(self, get_outputs: Callable[[], object]) -> None:
         """Bind the idempotency key, if there is one, to the graph of `get_outputs()`."""
         if self.idempotency_key is not None:
+            from caravel.graph.fingerprint import compute_graph_fingerprint
+
             self.graph_fingerprint = compute_graph_fingerprint(get_outputs())
 
 

@@ -4,26 +4,28 @@ import asyncio
 import contextlib
 import os
 import weakref
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from caravel.client.async_run import AsyncRun
-from caravel.client.output_nodes import OutputNodes
-from caravel.graph.nodes import Node
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunStateError
 from caravel.protocol.identifiers import RunId
+
+if TYPE_CHECKING:
+    from caravel.client.output_nodes import OutputNodes
+    from caravel.graph.nodes import Node
 
 
 class PersistedRun:
     """The `PartitionOwner` of one `persist` call."""
 
-    def __init__(self, run_id: RunId, nodes: OutputNodes, client: object) -> None:
+    def __init__(self, run_id: RunId, nodes: "OutputNodes", client: object) -> None:
         self.run_id = run_id
         self.is_deleted = False
         self._nodes = nodes
         self._client = client  # Its finalization would delete the run.
 
-    def get_node(self, index: int) -> Node[Any]:
+    def get_node(self, index: int) -> "Node[Any]":
         if self.is_deleted:
             raise RunStateError(
                 f"the partitions of run_id={self.run_id!r} were deleted when the client that "

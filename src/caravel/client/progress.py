@@ -1,12 +1,10 @@
 """A run's progress, drawn in a terminal or a notebook."""
 
 import contextlib
-import html
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
 from caravel.client.formatting import escape_control_characters
-from caravel.client.results import describe_failure
 from caravel.protocol.client_messages import RunInfo
 
 if TYPE_CHECKING:
@@ -28,6 +26,10 @@ def open_progress_display(
 
 
 def render_run_html(info: RunInfo) -> str:
+    import html
+
+    from caravel.client.results import describe_failure
+
     rows = "".join(
         f'<tr><td style="text-align:left">{html.escape(function.name)}</td>'
         f'<td><progress value="{function.committed_count}" max="{function.task_count}"></progress>'

@@ -1,11 +1,10 @@
 """Says why the tasks of a run with `reuse` execute again. See journal/rerun-reasons.md."""
 
 import collections
-import dataclasses
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
-from caravel.protocol.client_messages import RerunReason, RunInfo, TaskInfo
+from caravel.protocol.client_messages import RerunReason
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
@@ -104,31 +103,3 @@ class RerunAnalysis:
     def _hash_code(self, call: Call) -> bytes:
         arguments = self._hasher.hash_arguments(call.arguments, call.literal_blob_ids)
         return self._hasher.hash_code(*call.code_key, arguments.code_names)
-
-
-@dataclasses.dataclass(slots=True)
-class FunctionReuse:
-    """How many tasks of one function took an earlier output, and why the others did not."""
-
-    name: str
-    task_count: int = 0
-    reused_count: int = 0
-    reasons: list[RerunReason] = dataclasses.field(default_factory=list)
-
-
-def summarize_reuse(info: RunInfo, tasks: list[TaskInfo]) -> list[FunctionReuse]:
-    functions: dict[str, FunctionReuse] = {}
-    other_reasons: dict[str, RerunReason] = {}  # For tasks that `submit` did not compare.
-    run_reason = next((item for item in info.rerun_reasons if not item.function), None)
-    for task in tasks:
-        function = functions.setdefault(task.name, FunctionReuse(task.name))
-        function.task_count += 1
-        function.reused_count += task.is_reused
-        if info.reuse_of and not task.is_reused and (run_reason or task.parent_index is not None):
-            kind, name = (run_reason.kind, run_reason.name) if run_reason else ("returned", "")
-            reason = RerunReason(task.name, kind, name, 0, task.index)
-            other_reasons.setdefault(task.name, reason).task_count += 1
-    for reason in (*info.rerun_reasons, *other_reasons.values()):
-        if reason.function in functions:
-            functions[reason.function].reasons.append(reason)
-    return list(functions.values())

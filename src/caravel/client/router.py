@@ -10,7 +10,7 @@ import random
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from caravel.client.abandoned_runs import AbandonedRuns
 from caravel.client.deadline import Deadline
@@ -25,8 +25,10 @@ from caravel.protocol.client_messages import (
 )
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunNotFoundError
 from caravel.protocol.identifiers import RunId, get_shard_index
-from caravel.store.blobs.client import BlobClient
 from caravel.store.connection import ShardConnection
+
+if TYPE_CHECKING:
+    from caravel.store.blobs.client import BlobClient
 
 REQUEST_TIMEOUT_S = 30.0
 SHARD_MAP_TIMEOUT_S = 2.0
@@ -53,7 +55,6 @@ class ShardRouter:
         self.client_id = os.urandom(16)
         self.credentials = config.credentials
         self.shards = [list(addresses) for addresses in config.shards]
-        self.blob_client = BlobClient(self.shards, self.credentials)
         self.abandoned_runs = AbandonedRuns(self.call)
         self.is_closed = False
         self._connections = list(map(self._create_connection, range(len(self.shards))))
@@ -62,6 +63,15 @@ class ShardRouter:
         self._task_counts: dict[int, int] = {}
         self._suspected_until: dict[int, float] = collections.defaultdict(lambda: -math.inf)
         self._loop: asyncio.AbstractEventLoop | None = None
+
+    @functools.cached_property
+    def blob_client(self) -> "BlobClient":
+        from caravel.store.blobs.client import BlobClient
+
+        client = BlobClient(self.shards, self.credentials)
+        if self.is_closed:
+            client.close()
+        return client
 
     def bind_event_loop(self) -> None:
         """Require the loop of the first call, to which the connections belong."""
@@ -220,7 +230,8 @@ class ShardRouter:
         self.is_closed = True
         for connection in self._connections:
             connection.close()
-        self.blob_client.close()
+        if "blob_client" in vars(self):
+            self.blob_client.close()
 
     async def ping_leader(self, shard_index: int, timeout_s: float) -> int:
         """Record the shard's load, and return `shard_index`."""

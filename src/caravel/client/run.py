@@ -1,20 +1,14 @@
 """The blocking handle of a saved run."""
 
 from collections.abc import Coroutine, Iterator
-from typing import Any, Generic, Protocol, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar, cast
 
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
 from caravel.client.log_stream import LogStream
 from caravel.client.options import SUBMIT_TIMEOUT_S
-from caravel.client.output_nodes import OutputNodes
-from caravel.client.output_stream import OutputPath, OutputStream
 from caravel.client.progress import open_progress_display, render_run_html
-from caravel.client.rerun_reasons import FunctionReuse
 from caravel.client.router import REQUEST_TIMEOUT_S
-from caravel.client.run_analysis import RunAnalysis
-from caravel.client.time_report import TimeReport
-from caravel.graph.nodes import Node
 from caravel.protocol.client_messages import (
     RunFailure,
     RunInfo,
@@ -24,6 +18,14 @@ from caravel.protocol.client_messages import (
     TaskLog,
 )
 from caravel.protocol.errors import CaravelError
+
+if TYPE_CHECKING:
+    from caravel.client.output_nodes import OutputNodes
+    from caravel.client.output_stream import OutputPath
+    from caravel.client.reuse_summary import FunctionReuse
+    from caravel.client.run_analysis import RunAnalysis
+    from caravel.client.time_report import TimeReport
+    from caravel.graph.nodes import Node
 
 T = TypeVar("T")
 T_co = TypeVar("T_co", covariant=True)
@@ -84,19 +86,21 @@ class Run(Generic[T_co]):
         )
         return download.build_partial_value(default)
 
-    def iter_completed(self, timeout: float | None = None) -> Iterator[tuple[OutputPath, Any]]:
+    def iter_completed(self, timeout: float | None = None) -> "Iterator[tuple[OutputPath, Any]]":
         """Yield `(path, value)` for each output as it commits.
 
         `path` is the tuple of keys and indices that leads to the output in the result. A failed run
         raises `RunFailedError` after its last output. `timeout` limits the whole iteration.
         """
+        from caravel.client.output_stream import OutputStream
+
         stream = OutputStream(self._async_run, Deadline(timeout))
         while not stream.is_finished:
             batch = self._run_coroutine(stream.download_batch())
             yield from stream.load_batch(batch)
         batch.require_success()
 
-    def get_output(self, *path: Any) -> Node[Any]:
+    def get_output(self, *path: Any) -> "Node[Any]":
         """Return a node for this completed run's result, or for its item at `path`.
 
         The data stays on the cluster. A submitted run keeps it, also if this run is then deleted.
@@ -120,15 +124,15 @@ class Run(Generic[T_co]):
         """Return the worker, attempts, times, digest and log indices of each task."""
         return self._run_coroutine(self._async_run.list_tasks())
 
-    def explain_reuse(self) -> list[FunctionReuse]:
+    def explain_reuse(self) -> "list[FunctionReuse]":
         """Return for each function how many tasks `reuse` took, and why the others execute."""
         return self._run_coroutine(self._async_run.explain_reuse())
 
-    def explain_time(self) -> TimeReport:
+    def explain_time(self) -> "TimeReport":
         """Return how the run's time so far divides, and the least that it could be. Print it."""
         return self._run_coroutine(self._async_run.explain_time())
 
-    def analyze_tasks(self) -> RunAnalysis:
+    def analyze_tasks(self) -> "RunAnalysis":
         """Return that report with the tasks and the critical path that it is computed from."""
         return self._run_coroutine(self._async_run.analyze_tasks())
 

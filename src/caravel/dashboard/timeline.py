@@ -5,7 +5,7 @@ from typing import Any
 
 from caravel.client.critical_path import get_execution_time
 from caravel.client.formatting import convert_to_builtins
-from caravel.client.rerun_reasons import summarize_reuse
+from caravel.client.reuse_summary import summarize_reuse
 from caravel.client.run_analysis import RunAnalysis
 from caravel.client.trace import assign_slots
 from caravel.protocol.client_messages import TaskInfo
