@@ -9,7 +9,7 @@ import sys
 
 SCRIPT = """
 from caravel.cli import main, output
-main.app.command("print-range")(lambda: output.print_json(list(range(200_000))))
+main.run_command.command("print-range")(lambda: output.print_json(list(range(200_000))))
 main.main()
 """
 

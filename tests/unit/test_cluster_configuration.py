@@ -2,9 +2,9 @@ import base64
 import os
 import stat
 
+import click
 import pytest
 import rich.pretty
-import typer
 
 from caravel.cli.node_options import parse_byte_size
 from caravel.cluster.resources import (
@@ -154,7 +154,7 @@ def test_loopback_cluster_keeps_workers_on_loopback(config):
 def test_byte_sizes():
     sizes = [parse_byte_size(text) for text in ("1000", "2 MB", "1.5GiB", "4g")]
     assert sizes == [1000, 2_000_000, 3 << 29, 4_000_000_000]
-    with pytest.raises(typer.BadParameter):
+    with pytest.raises(click.BadParameter):
         parse_byte_size("1,5GB")
 
 

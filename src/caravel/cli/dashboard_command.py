@@ -1,19 +1,20 @@
 """The `caravel dashboard` command."""
 
-from typing import Annotated
+from pathlib import Path
 
-import typer
+import click
 
-from caravel.cli.output import ClusterOption, JsonOption, print_report
+from caravel.cli.output import cluster_option, json_option, print_report
 from caravel.configuration.cluster_file import resolve_cluster_file
 from caravel.protocol.errors import ConfigurationError
 
 
-def serve_dashboard(
-    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free port.")] = 8642,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
-) -> None:
+@click.option(
+    "--port", type=click.IntRange(min=0, max=65535), default=8642, help="0 picks a free port."
+)
+@cluster_option
+@json_option
+def serve_dashboard(port: int, cluster_file: Path | None, as_json: bool) -> None:
     """Serve the web dashboard on loopback, and print its URL with the access token."""
     try:
         from caravel.dashboard.server import run_dashboard

@@ -4,30 +4,31 @@ import os
 import subprocess
 import sys
 from pathlib import Path
-from typing import Annotated
 
-import typer
+import click
 
 from caravel.cli.node_options import (
-    MemoryLimitOption,
-    MetricsAddressOption,
-    ObjectStorageOption,
-    SlotsOption,
+    memory_limit_option,
+    metrics_address_option,
+    object_storage_option,
+    slots_option,
 )
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
+from caravel.cli.output import cluster_option, json_option, print_json, print_text
 from caravel.cluster.directory_lock import stop_lock_owner
 from caravel.cluster.layout import get_log_file
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
+    ObjectStorageConfig,
     load_cluster_config,
     resolve_cluster_file,
 )
 from caravel.protocol.errors import ConfigurationError
 
-DirectoryOption = Annotated[
-    Path | None,
-    typer.Option(help="Cluster directory. Default: that of the cluster file, usually ./.caravel."),
-]
+directory_option = click.option(
+    "--directory",
+    type=click.Path(path_type=Path),
+    help="Cluster directory. Default: that of the cluster file, usually ./.caravel.",
+)
 
 
 def resolve_cluster_directory(directory: Path | None, cluster: Path | None) -> Path:
@@ -41,34 +42,42 @@ def resolve_cluster_directory(directory: Path | None, cluster: Path | None) -> P
     return cluster_file.parent
 
 
+@click.option("--workers", type=int, default=4, help="Worker processes.")
+@slots_option
+@click.option("--shards", type=int, help="Store shards. Default: 1, plus 1 per 700 slots, up to 4.")
+@click.option("--replicas", type=int, help="Replicas per shard. Default: 3.")
+@directory_option
+@memory_limit_option
+@metrics_address_option
+@object_storage_option
+@click.option("--detach", is_flag=True, help="Return once the cluster is ready.")
+@click.option("--detached-child", "is_detached_child", is_flag=True, hidden=True)
+@cluster_option
+@json_option
 def start_cluster(
-    workers: Annotated[int, typer.Option(help="Worker processes.")] = 4,
-    slots: SlotsOption = None,
-    shards: Annotated[
-        int | None, typer.Option(help="Store shards. Default: 1, plus 1 per 700 slots, up to 4.")
-    ] = None,
-    replicas: Annotated[int | None, typer.Option(help="Replicas per shard. Default: 3.")] = None,
-    directory: DirectoryOption = None,
-    memory_limit: MemoryLimitOption = None,
-    metrics_address: MetricsAddressOption = None,
-    object_storage: ObjectStorageOption = None,
-    detach: Annotated[
-        bool, typer.Option("--detach", help="Return once the cluster is ready.")
-    ] = False,
-    is_detached_child: Annotated[bool, typer.Option("--detached-child", hidden=True)] = False,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    workers: int,
+    slots: int | None,
+    shards: int | None,
+    replicas: int | None,
+    directory: Path | None,
+    memory_limit: int | None,
+    metrics_address: str | None,
+    object_storage: ObjectStorageConfig | None,
+    detach: bool,
+    is_detached_child: bool,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Start a cluster on this machine, or reopen one, and restart its nodes when they die."""
     if detach and not is_detached_child:
-        raise typer.Exit(_run_detached_child())
+        raise SystemExit(_run_detached_child())
     # Imported here, so that the other commands start without loading the node code.
     from caravel.cluster.local import LocalCluster
     from caravel.cluster.metrics_endpoint import serve_metrics_endpoint
     from caravel.cluster.node_logging import configure_logging
     from caravel.cluster.supervisor import Supervisor
 
-    directory = resolve_cluster_directory(directory, cluster)
+    directory = resolve_cluster_directory(directory, cluster_file)
     with LocalCluster(
         workers, slots, shards, replicas, directory, memory_limit, object_storage
     ) as local_cluster:
@@ -84,11 +93,12 @@ def start_cluster(
             supervisor.supervise_nodes()
 
 
-def stop_cluster(
-    directory: DirectoryOption = None, cluster: ClusterOption = None, as_json: JsonOption = False
-) -> None:
+@directory_option
+@cluster_option
+@json_option
+def stop_cluster(directory: Path | None, cluster_file: Path | None, as_json: bool) -> None:
     """Stop the cluster on this machine. Its runs stay on disk for the next `caravel up`."""
-    directory = resolve_cluster_directory(directory, cluster)
+    directory = resolve_cluster_directory(directory, cluster_file)
     was_running = stop_lock_owner(directory)
     if as_json:
         print_json({"directory": str(directory), "was_running": was_running})

@@ -4,16 +4,16 @@ import gc
 import io
 import pkgutil
 import sys
-from typing import Annotated
 
-import typer
+import click
 
 from caravel.cli.output import print_text
 from caravel.platforms import can_run_nodes, raise_platform_error
 from caravel.protocol.errors import CaravelError
 
-# By name, each command's function in this package, or the function that creates its group.
-_RUN_COMMANDS = {
+_INTERRUPTED_EXIT_CODE = 130
+# By name, each command's function or group in this package.
+_PORTABLE_COMMANDS = {
     "submit": "run_commands:submit_pipeline",
     "runs": "run_reports:list_runs",
     "status": "run_reports:show_status",
@@ -28,53 +28,55 @@ _RUN_COMMANDS = {
     "delete": "run_commands:delete_runs",
     "usage": "usage_command:show_usage",
     "dashboard": "dashboard_command:serve_dashboard",
+    "nodes": "node_commands:print_nodes",
+    "drain": "node_commands:drain_worker",
 }
-_NODE_COMMANDS = {"nodes": "node_commands:print_nodes", "drain": "node_commands:drain_worker"}
 _LINUX_COMMANDS = {
     "up": "local_commands:start_cluster",
     "down": "local_commands:stop_cluster",
     "init": "service_commands:initialize_cluster",
     "store": "service_commands:run_store",
     "worker": "service_commands:run_workers",
-    "shard": "shard_commands:create_shard_group",
-    "user": "user_commands:create_user_group",
+    "shard": "shard_commands:shard_group",
+    "user": "user_commands:user_group",
 }
-_GROUP_NAMES = "shard", "user"
-
-# Typer's tracebacks can print local variables, which include secrets.
-app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
 
-def _print_version(is_requested: bool) -> None:
-    import importlib.metadata
+class _LazyGroup(click.Group):
+    """Imports only the command that is invoked. See journal/command-latency.md."""
 
-    if is_requested:
-        print_text(f"caravel {importlib.metadata.version('caravel-engine')}")
-        raise typer.Exit
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return [*_PORTABLE_COMMANDS, *(_LINUX_COMMANDS if can_run_nodes() else ())]
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name in _LINUX_COMMANDS and not can_run_nodes():
+            raise_platform_error()
+        if (location := (_PORTABLE_COMMANDS | _LINUX_COMMANDS).get(cmd_name)) is None:
+            return super().get_command(ctx, cmd_name)
+        target = pkgutil.resolve_name(f"caravel.cli.{location}")
+        return target if isinstance(target, click.Group) else click.command(cmd_name)(target)
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        """Wrap each summary, which Click would truncate."""
+        commands = {name: self.get_command(ctx, name) for name in self.list_commands(ctx)}
+        rows = [
+            (name, item.get_short_help_str(sys.maxsize)) for name, item in commands.items() if item
+        ]
+        with formatter.section("Commands"):
+            formatter.write_dl(rows)
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except KeyboardInterrupt:  # Click would exit with 1, as a failed run does.
+            sys.exit(_INTERRUPTED_EXIT_CODE)
 
 
-@app.callback()
-def parse_global_options(
-    version: Annotated[
-        bool, typer.Option("--version", callback=_print_version, help="Print the version.")
-    ] = False,
-) -> None:
+@click.group(cls=_LazyGroup, context_settings={"show_default": True, "max_content_width": 120})
+@click.version_option(package_name="caravel-engine", message="caravel %(version)s")
+def run_command() -> None:
     """Caravel: a workflow engine with no central scheduler."""
-
-
-def _register_commands(command_name: str | None) -> None:
-    """Import and build only `command_name`, if it exists. See journal/command-latency.md."""
-    commands = _RUN_COMMANDS | _NODE_COMMANDS
-    if can_run_nodes():
-        commands |= _LINUX_COMMANDS
-    elif command_name in _LINUX_COMMANDS:
-        raise_platform_error()
-    for name in [command_name] if command_name in commands else commands:
-        function = pkgutil.resolve_name(f"caravel.cli.{commands[name]}")
-        if name in _GROUP_NAMES:
-            app.add_typer(function(), name=name)
-        else:
-            app.command(name, rich_help_panel="Runs" if name in _RUN_COMMANDS else None)(function)
+    gc.freeze()  # Otherwise the collections at exit traverse every imported module.
 
 
 def _configure_stdout() -> None:
@@ -92,9 +94,7 @@ def _configure_stdout() -> None:
 def main() -> None:
     _configure_stdout()
     try:
-        _register_commands(next(iter(sys.argv[1:]), None))
-        gc.freeze()  # Otherwise the collections at exit traverse every imported module.
-        app(prog_name="caravel")
+        run_command(prog_name="caravel")
     except UnicodeEncodeError as error:  # Arguments and paths are bytes, and messages are UTF-8.
         text = error.object[max(error.start - 80, 0) : error.end + 80]
         print_text(f"InvalidArgumentError: {text!r} is not valid UTF-8; rename it", is_error=True)

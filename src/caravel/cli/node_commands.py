@@ -1,12 +1,13 @@
 """`caravel nodes` and `caravel drain`."""
 
 import time
-from typing import Annotated, Literal
+from pathlib import Path
+from typing import Literal
 
+import click
 import msgspec
-import typer
 
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_report, print_table
+from caravel.cli.output import cluster_option, json_option, print_json, print_report, print_table
 from caravel.client.formatting import format_duration
 from caravel.client.options import validate_text
 from caravel.cluster.inspection import (
@@ -39,9 +40,11 @@ class _NodeRow(msgspec.Struct):
     lifetime: NodeLifetime | None = None
 
 
-def print_nodes(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+@cluster_option
+@json_option
+def print_nodes(cluster_file: Path | None, as_json: bool) -> None:
     """List the store replicas and the registered workers, with their uptimes and restarts."""
-    config, reports = probe_cluster(load_cluster_config(cluster))
+    config, reports = probe_cluster(load_cluster_config(cluster_file))
     leaders = find_leaders(reports)
     rows = [_describe_replica(report, report.name in leaders) for report in reports]
     # Every worker registers with every shard, so one leader knows them all.
@@ -62,16 +65,20 @@ def print_nodes(cluster: ClusterOption = None, as_json: JsonOption = False) -> N
         )
 
 
+@click.argument("worker")
+@click.option("--wait/--no-wait", default=True, help="Wait until the worker has left.")
+@click.option("--timeout", type=click.FloatRange(min=0), default=600, help="Seconds to wait.")
+@cluster_option
+@json_option
 def drain_worker(
-    worker: Annotated[str, typer.Argument(help="The worker's name, address or ID.")],
-    wait: Annotated[bool, typer.Option(help="Wait until the worker has left.")] = True,
-    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 600,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    worker: str, wait: bool, timeout: float, cluster_file: Path | None, as_json: bool
 ) -> None:
-    """Make a worker hand over its tasks and outputs, then exit."""
+    """Make a worker hand over its tasks and outputs, then exit.
+
+    WORKER: The worker's name, address or ID.
+    """
     validate_text("worker", worker)
-    config = load_cluster_config(cluster)
+    config = load_cluster_config(cluster_file)
     worker_id = call_shard(config, 0, DrainWorker(worker), str)
 
     def has_left() -> bool:

@@ -1,11 +1,10 @@
 """Options of the commands that start nodes."""
 
 from pathlib import Path
-from typing import Annotated
 
-import typer
+import click
 
-from caravel.configuration.cluster_file import ObjectStorageConfig, load_object_storage_config
+from caravel.configuration.cluster_file import load_object_storage_config
 from caravel.protocol import resources
 from caravel.transport.addresses import split_address
 
@@ -14,14 +13,14 @@ def parse_byte_size(text: str) -> int:
     try:
         return resources.parse_byte_size(text)
     except ValueError as error:
-        raise typer.BadParameter(str(error)) from None
+        raise click.BadParameter(str(error)) from None
 
 
 def parse_address(text: str) -> str:
     try:
         split_address(text.strip())
     except ValueError as error:
-        raise typer.BadParameter(str(error)) from None
+        raise click.BadParameter(str(error)) from None
     return text.strip()
 
 
@@ -30,33 +29,34 @@ def split_addresses(text: str) -> list[str]:
     return [parse_address(address) for address in text.split(",")]
 
 
-SlotsOption = Annotated[
-    int | None,
-    typer.Option(help="Concurrent tasks per worker. Default: an equal share of the cores."),
-]
-MemoryLimitOption = Annotated[
-    int | None,
-    typer.Option(
-        parser=parse_byte_size,
-        metavar="SIZE",
-        help="Memory for outputs per worker, such as 4GiB. Default: a share of half the memory.",
-    ),
-]
-MetricsAddressOption = Annotated[
-    str | None,
-    typer.Option(
-        parser=parse_address,
-        metavar="HOST:PORT",
-        help="Serve /metrics and /health for these nodes over HTTP, without authentication.",
-    ),
-]
-ObjectStorageOption = Annotated[
-    ObjectStorageConfig | None,
-    typer.Option(
-        parser=lambda text: load_object_storage_config(Path(text)),
-        metavar="FILE",
-        help="A TOML file that describes an S3 bucket for outputs. Default: the store's disks.",
-    ),
-]
-ShardOption = Annotated[int, typer.Option("--shard", min=0, help="Shard index.")]
-ReplicaOption = Annotated[int, typer.Option("--replica", min=0, help="Replica index in the shard.")]
+slots_option = click.option(
+    "--slots", type=int, help="Concurrent tasks per worker. Default: an equal share of the cores."
+)
+memory_limit_option = click.option(
+    "--memory-limit",
+    type=parse_byte_size,
+    metavar="SIZE",
+    help="Memory for outputs per worker, such as 4GiB. Default: a share of half the memory.",
+)
+metrics_address_option = click.option(
+    "--metrics-address",
+    type=parse_address,
+    metavar="HOST:PORT",
+    help="Serve /metrics and /health for these nodes over HTTP, without authentication.",
+)
+object_storage_option = click.option(
+    "--object-storage",
+    type=lambda text: load_object_storage_config(Path(text)),
+    metavar="FILE",
+    help="A TOML file that describes an S3 bucket for outputs. Default: the store's disks.",
+)
+shard_option = click.option(
+    "--shard", "shard_index", type=click.IntRange(min=0), required=True, help="Shard index."
+)
+replica_option = click.option(
+    "--replica",
+    "replica_index",
+    type=click.IntRange(min=0),
+    required=True,
+    help="Replica index in the shard.",
+)

@@ -3,52 +3,52 @@
 import json
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
-from typing import Annotated
 
-import typer
+import click
 
 from caravel.client.formatting import convert_to_builtins, escape_control_characters
 
-ClusterOption = Annotated[
-    Path | None,
-    typer.Option(
-        "--cluster",
-        metavar="FILE",
-        help="Cluster file. Default: $CARAVEL_CLUSTER, then ./.caravel/cluster.toml.",
-    ),
-]
-JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+cluster_option = click.option(
+    "--cluster",
+    "cluster_file",
+    type=click.Path(path_type=Path),
+    metavar="FILE",
+    help="Cluster file. Default: $CARAVEL_CLUSTER, then ./.caravel/cluster.toml.",
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
 # A pipe has no width; this one keeps each row on one line for `grep` and `awk`.
 _PIPE_WIDTH = 10_000
 
 
-def set_default_report(app: typer.Typer, report: Callable[[Path | None, bool], None]) -> None:
-    """Call `report(cluster, as_json)` when `app` is invoked without a subcommand."""
+def create_report_group(help_text: str, report: Callable[[Path | None, bool], None]) -> click.Group:
+    """Return a group that calls `report(cluster_file, as_json)` if it gets no subcommand."""
 
-    @app.callback(invoke_without_command=True)
-    def print_default_report(
-        context: typer.Context, cluster: ClusterOption = None, as_json: JsonOption = False
-    ) -> None:
-        if context.invoked_subcommand is None:
-            report(cluster, as_json)
-        elif cluster is not None or as_json:
-            raise typer.BadParameter(f"put the options after `{context.invoked_subcommand}`")
+    @click.group(help=help_text, invoke_without_command=True)
+    @cluster_option
+    @json_option
+    def print_default_report(cluster_file: Path | None, as_json: bool) -> None:
+        if (subcommand := click.get_current_context().invoked_subcommand) is None:
+            report(cluster_file, as_json)
+        elif cluster_file is not None or as_json:
+            raise click.UsageError(f"put the options after `{subcommand}`")
+
+    return print_default_report
 
 
 def print_json(value: object) -> None:
     """Print `value` as JSON. Structs become objects with named fields."""
     # ASCII output also escapes lone surrogates and the C1 controls that terminals interpret.
-    typer.echo(json.dumps(convert_to_builtins(value), indent=2))
+    click.echo(json.dumps(convert_to_builtins(value), indent=2))
 
 
 def print_json_line(value: object) -> None:
     """Print `value` as one line of a JSON Lines stream."""
-    typer.echo(json.dumps(convert_to_builtins(value)))
+    click.echo(json.dumps(convert_to_builtins(value)))
 
 
 def print_text(text: str, *, is_error: bool = False) -> None:
-    typer.echo(escape_control_characters(text), err=is_error)
+    click.echo(escape_control_characters(text), err=is_error)
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

@@ -5,9 +5,9 @@ import math
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any
 
-import typer
+import click
 
 from caravel.cli.output import print_text
 from caravel.client.client import Client, connect
@@ -22,10 +22,13 @@ TIMEOUT_EXIT_CODE = 3
 # Time to connect and to receive one reply, so that `--timeout 0` works.
 _MIN_REQUEST_TIMEOUT_S = 2.0
 
-RunArgument = Annotated[str, typer.Argument(metavar="RUN", help="The run ID.")]
-TimeoutOption = Annotated[
-    float | None, typer.Option(min=0, metavar="SECONDS", help="Stop waiting and exit with 3.")
-]
+run_argument = click.argument("run_id", metavar="RUN")
+timeout_option = click.option(
+    "--timeout",
+    type=click.FloatRange(min=0),
+    metavar="SECONDS",
+    help="Stop waiting and exit with 3.",
+)
 
 
 @contextlib.contextmanager
@@ -35,7 +38,7 @@ def open_client(cluster_file: Path | None) -> Iterator[Client]:
             yield client
         except RunTimeoutError as error:
             print_text(str(error), is_error=True)
-            raise typer.Exit(TIMEOUT_EXIT_CODE) from None
+            raise SystemExit(TIMEOUT_EXIT_CODE) from None
 
 
 def get_request_timeout(deadline: Deadline, default_s: float = REQUEST_TIMEOUT_S) -> float:

@@ -4,25 +4,27 @@ import contextlib
 import os
 import sys
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Annotated, Any
+from pathlib import Path
+from typing import Any
 
-import typer
+import click
 
 from caravel.cli.output import (
-    ClusterOption,
-    JsonOption,
+    cluster_option,
+    json_option,
     print_json,
     print_report,
     print_text,
 )
 from caravel.cli.run_access import (
-    RunArgument,
-    TimeoutOption,
     describe_run_failures,
     find_run,
     get_request_timeout,
     open_client,
+    run_argument,
+    timeout_option,
     wait_for_completion,
 )
 from caravel.cli.time_options import parse_age
@@ -39,46 +41,52 @@ FAILED_EXIT_CODE = 1
 # A deletion waits for a commit, so one at a time cannot keep up with a busy cluster.
 _CONCURRENT_DELETION_COUNT = 32
 
-KeyOption = Annotated[str | None, typer.Option(help="A repeat with this key prints the first run.")]
-WaitOption = Annotated[bool, typer.Option("--wait", help="Wait; exit with 1 if the run fails.")]
+key_option = click.option("--idempotency-key", help="A repeat with this key prints the first run.")
+wait_option = click.option("--wait", is_flag=True, help="Wait; exit with 1 if the run fails.")
 
 
+@click.argument("target", metavar="FILE.py:FUNCTION")
+@click.argument("arguments", nargs=-1, metavar="[ARG]...")
+@click.option("--name", help="Default: the function's name.")
+@click.option("--priority", type=int, default=0, help="From -100 to 100; higher starts sooner.")
+@key_option
+@click.option(
+    "--env",
+    "assignments",
+    multiple=True,
+    metavar="NAME[=VALUE]",
+    help="An environment variable of the tasks. Default value: this process's.",
+)
+@click.option("--finish-branches", is_flag=True, help="After a failure, run the unaffected tasks.")
+@click.option("--shared", is_flag=True, help="Let every user read the run.")
+@click.option("--pool", help="Run only on this pool's workers.")
+@click.option("--reuse", metavar="RUN", help="Take the outputs of its unchanged tasks.")
+@wait_option
+@timeout_option
+@cluster_option
+@json_option
 def submit_pipeline(
-    target: Annotated[
-        str,
-        typer.Argument(
-            metavar="FILE.py:FUNCTION", help="Returns the graph. Or PACKAGE.MODULE:FUNCTION."
-        ),
-    ],
-    arguments: Annotated[
-        list[str] | None,
-        typer.Argument(metavar="ARG", help="Converted to the parameters' annotated types."),
-    ] = None,
-    name: Annotated[str | None, typer.Option(help="Default: the function's name.")] = None,
-    priority: Annotated[int, typer.Option(help="From -100 to 100; higher starts sooner.")] = 0,
-    idempotency_key: KeyOption = None,
-    assignments: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--env",
-            metavar="NAME[=VALUE]",
-            help="An environment variable of the tasks. Default value: this process's.",
-        ),
-    ] = None,
-    finish_branches: Annotated[
-        bool, typer.Option("--finish-branches", help="After a failure, run the unaffected tasks.")
-    ] = False,
-    shared: Annotated[bool, typer.Option("--shared", help="Let every user read the run.")] = False,
-    pool: Annotated[str | None, typer.Option(help="Run only on this pool's workers.")] = None,
-    reuse: Annotated[
-        str | None, typer.Option(metavar="RUN", help="Take the outputs of its unchanged tasks.")
-    ] = None,
-    wait: WaitOption = False,
-    timeout: TimeoutOption = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    target: str,
+    arguments: Sequence[str],
+    name: str | None,
+    priority: int,
+    idempotency_key: str | None,
+    assignments: Sequence[str],
+    finish_branches: bool,
+    shared: bool,
+    pool: str | None,
+    reuse: str | None,
+    wait: bool,
+    timeout: float | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
-    """Submit the graph that a function returns, and print the run ID."""
+    """Submit the graph that a function returns, and print the run ID.
+
+    FILE.py:FUNCTION: Returns the graph. Or PACKAGE.MODULE:FUNCTION.
+
+    ARG: Converted to the parameters' annotated types.
+    """
     from caravel.cli.pipeline_file import build_pipeline_outputs
 
     environment_variables = dict(map(_parse_assignment, assignments or []))
@@ -102,11 +110,12 @@ def submit_pipeline(
         _report_new_run(run, wait, deadline, as_json)
 
 
+@run_argument
+@timeout_option
+@cluster_option
+@json_option
 def wait_for_run(
-    run_id: RunArgument,
-    timeout: TimeoutOption = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    run_id: str, timeout: float | None, cluster_file: Path | None, as_json: bool
 ) -> None:
     """Wait for a run and print its final status. Exit with 1 if it failed."""
     with open_client(cluster_file) as client:
@@ -117,9 +126,10 @@ def wait_for_run(
         _exit_if_failed(run, info)
 
 
-def cancel_run(
-    run_id: RunArgument, cluster_file: ClusterOption = None, as_json: JsonOption = False
-) -> None:
+@run_argument
+@cluster_option
+@json_option
+def cancel_run(run_id: str, cluster_file: Path | None, as_json: bool) -> None:
     """Fail a run and stop its tasks. A final run keeps its status."""
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
@@ -127,13 +137,19 @@ def cancel_run(
         _print_run_status(run.get_info(), as_json)
 
 
+@run_argument
+@key_option
+@wait_option
+@timeout_option
+@cluster_option
+@json_option
 def retry_run(
-    run_id: RunArgument,
-    idempotency_key: KeyOption = None,
-    wait: WaitOption = False,
-    timeout: TimeoutOption = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    run_id: str,
+    idempotency_key: str | None,
+    wait: bool,
+    timeout: float | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Start a new run that reuses a failed run's durable outputs, and print its ID."""
     with open_client(cluster_file) as client:
@@ -144,23 +160,28 @@ def retry_run(
         _report_new_run(run, wait, deadline, as_json)
 
 
+@click.argument("run_ids", nargs=-1, metavar="[RUN]...")
+@click.option(
+    "--older-than", metavar="AGE", help="All runs that finished longer ago, e.g. 12h or 30d."
+)
+@click.option("--user", help="With --older-than: only this user's runs.")
+@cluster_option
+@json_option
 def delete_runs(
-    run_ids: Annotated[list[str] | None, typer.Argument(metavar="RUN", help="The run IDs.")] = None,
-    older_than: Annotated[
-        str | None,
-        typer.Option(metavar="AGE", help="All runs that finished longer ago, e.g. 12h or 30d."),
-    ] = None,
-    user: Annotated[
-        str | None, typer.Option(help="With --older-than: only this user's runs.")
-    ] = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    run_ids: Sequence[str],
+    older_than: str | None,
+    user: str | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
-    """Delete final runs and their outputs."""
+    """Delete final runs and their outputs.
+
+    RUN: The run IDs.
+    """
     if bool(run_ids) == (older_than is not None):
-        raise typer.BadParameter("give either run IDs or --older-than")
+        raise click.BadParameter("give either run IDs or --older-than")
     if run_ids and user is not None:
-        raise typer.BadParameter("requires --older-than", param_hint="--user")
+        raise click.BadParameter("requires --older-than", param_hint="--user")
     principal = load_cluster_config(cluster_file).credentials.principal
     if user is None and principal.role == "user":
         user = principal.name
@@ -217,7 +238,7 @@ def _report_new_run(run: Run[Any], wait: bool, deadline: Deadline, as_json: bool
 def _exit_if_failed(run: Run[Any], info: RunInfo) -> None:
     if info.failure is not None:
         print_text(describe_run_failures(run, info), is_error=True)
-        raise typer.Exit(FAILED_EXIT_CODE)
+        raise SystemExit(FAILED_EXIT_CODE)
 
 
 def _print_run_status(info: RunInfo, as_json: bool) -> None:
@@ -229,5 +250,5 @@ def _parse_assignment(assignment: str) -> tuple[str, str]:
     if separator:
         return name, value
     if name not in os.environ:
-        raise typer.BadParameter(f"{name!r} is not set; pass NAME=VALUE", param_hint="--env")
+        raise click.BadParameter(f"{name!r} is not set; pass NAME=VALUE", param_hint="--env")
     return name, os.environ[name]

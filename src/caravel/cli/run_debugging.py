@@ -3,23 +3,22 @@
 import contextlib
 import sys
 import traceback
-from typing import Annotated
+from pathlib import Path
 
-import typer
+import click
 
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_json_line, print_text
-from caravel.cli.run_access import RunArgument, open_client
+from caravel.cli.output import cluster_option, json_option, print_json, print_json_line, print_text
+from caravel.cli.run_access import open_client, run_argument
 from caravel.protocol.errors import CaravelError
 
 
+@run_argument
+@click.option("--task", help="Only this function name or task index.")
+@click.option("--follow", "-f", is_flag=True, help="Include running tasks, until the run ends.")
+@cluster_option
+@json_option
 def show_logs(
-    run_id: RunArgument,
-    task: Annotated[str | None, typer.Option(help="Only this function name or task index.")] = None,
-    follow: Annotated[
-        bool, typer.Option("--follow", "-f", help="Include running tasks, until the run ends.")
-    ] = False,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    run_id: str, task: str | None, follow: bool, cluster_file: Path | None, as_json: bool
 ) -> None:
     """Print what the run's tasks wrote, each line labelled with its task."""
     with open_client(cluster_file) as client:
@@ -36,12 +35,11 @@ def show_logs(
                 print_text("\n".join(label + line for line in log.text.splitlines()))
 
 
-def list_failures(
-    run_id: RunArgument,
-    limit: Annotated[int | None, typer.Option(help="The largest number to list.")] = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
-) -> None:
+@run_argument
+@click.option("--limit", type=int, help="The largest number to list.")
+@cluster_option
+@json_option
+def list_failures(run_id: str, limit: int | None, cluster_file: Path | None, as_json: bool) -> None:
     """Show each failed task, with its traceback and the literal arguments of its ancestors."""
     from caravel.client.results import describe_failure
 
@@ -55,17 +53,17 @@ def list_failures(
         print_text("\n\n".join(texts) or "No task has failed.")
 
 
+@run_argument
+@click.argument("task_index", type=int, required=False, metavar="INDEX")
+@click.option("--pdb", "uses_debugger", is_flag=True, help="Open the debugger if the task raises.")
+@cluster_option
 def replay_task(
-    run_id: RunArgument,
-    task_index: Annotated[
-        int | None, typer.Argument(metavar="INDEX", help="Default: the first task that failed.")
-    ] = None,
-    uses_debugger: Annotated[
-        bool, typer.Option("--pdb", help="Open the debugger if the task raises.")
-    ] = False,
-    cluster_file: ClusterOption = None,
+    run_id: str, task_index: int | None, uses_debugger: bool, cluster_file: Path | None
 ) -> None:
-    """Call one task of a run in this process, and print its value. Exit with 1 if it raises."""
+    """Call one task of a run in this process, and print its value. Exit with 1 if it raises.
+
+    INDEX: Default: the first task that failed.
+    """
     import pdb
     import pprint
 
@@ -74,7 +72,7 @@ def replay_task(
         if task_index is None and (failure := run.get_info().failure):
             task_index = failure.task_index
         if task_index is None:
-            raise typer.BadParameter("is required, as no task has failed", param_hint="INDEX")
+            raise click.BadParameter("is required, as no task has failed", param_hint="INDEX")
         try:
             with contextlib.redirect_stdout(sys.stderr):
                 value = run.replay_task(task_index)
@@ -84,5 +82,5 @@ def replay_task(
             print_text(traceback.format_exc(), is_error=True)
             if uses_debugger:
                 pdb.post_mortem(error.__traceback__)
-            raise typer.Exit(1) from None
+            raise SystemExit(1) from None
     print_text(pprint.pformat(value, compact=True, sort_dicts=False))

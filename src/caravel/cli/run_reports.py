@@ -3,14 +3,13 @@
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
 
+import click
 import msgspec
-import typer
 
 from caravel.cli.output import (
-    ClusterOption,
-    JsonOption,
+    cluster_option,
+    json_option,
     print_json,
     print_json_line,
     print_report,
@@ -18,11 +17,11 @@ from caravel.cli.output import (
     print_text,
 )
 from caravel.cli.run_access import (
-    RunArgument,
-    TimeoutOption,
     describe_run_failures,
     find_run,
     open_client,
+    run_argument,
+    timeout_option,
     wait_for_completion,
 )
 from caravel.client.deadline import Deadline
@@ -38,19 +37,25 @@ _MAX_PRINTED_TASK_COUNT = 10
 _MAX_EXPLAINED_TASK_COUNT = 100_000
 
 
+@click.option("--limit", type=int, default=50, help="The largest number of runs to list.")
+@click.option("--user", help="Only this user's runs.")
+@click.option(
+    "--status", type=click.Choice(list(map(str, RunStatus))), help="Only runs with this status."
+)
+@click.option("--name", "name_prefix", metavar="PREFIX", help="Only names with this prefix.")
+@click.option("--allow-partial", is_flag=True, help="Skip the runs of unavailable shards.")
+@click.option("--timeout", type=float, default=10.0, help="Seconds to wait for each shard.")
+@cluster_option
+@json_option
 def list_runs(
-    limit: Annotated[int, typer.Option(help="The largest number of runs to list.")] = 50,
-    user: Annotated[str | None, typer.Option(help="Only this user's runs.")] = None,
-    status: Annotated[RunStatus | None, typer.Option(help="Only runs with this status.")] = None,
-    name_prefix: Annotated[
-        str | None, typer.Option("--name", metavar="PREFIX", help="Only names with this prefix.")
-    ] = None,
-    allow_partial: Annotated[
-        bool, typer.Option("--allow-partial", help="Skip the runs of unavailable shards.")
-    ] = False,
-    timeout: Annotated[float, typer.Option(help="Seconds to wait for each shard.")] = 10.0,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    limit: int,
+    user: str | None,
+    status: str | None,
+    name_prefix: str | None,
+    allow_partial: bool,
+    timeout: float,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """List runs, newest first."""
     with open_client(cluster_file) as client:
@@ -68,9 +73,10 @@ def list_runs(
         _print_runs(runs)
 
 
-def show_status(
-    run_id: RunArgument, cluster_file: ClusterOption = None, as_json: JsonOption = False
-) -> None:
+@run_argument
+@cluster_option
+@json_option
+def show_status(run_id: str, cluster_file: Path | None, as_json: bool) -> None:
     """Show a run's progress and running tasks, and why it failed or is slow."""
     with open_client(cluster_file) as client:
         run = client.get_run(run_id)
@@ -109,20 +115,31 @@ def show_status(
         print_text(f"\n{failure_text}")
 
 
+@run_argument
+@click.option(
+    "--output",
+    "-o",
+    "output_file",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Write a pickle file.",
+)
+@click.option(
+    "--partial", "is_partial", is_flag=True, help="Of a failed run: None for each missing output."
+)
+@click.option(
+    "--follow", "-f", is_flag=True, help="Print each output as it commits, with its path."
+)
+@timeout_option
+@cluster_option
+@json_option
 def show_result(
-    run_id: RunArgument,
-    output_file: Annotated[
-        Path | None, typer.Option("--output", "-o", dir_okay=False, help="Write a pickle file.")
-    ] = None,
-    is_partial: Annotated[
-        bool, typer.Option("--partial", help="Of a failed run: None for each missing output.")
-    ] = False,
-    follow: Annotated[
-        bool, typer.Option("--follow", "-f", help="Print each output as it commits, with its path.")
-    ] = False,
-    timeout: TimeoutOption = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    run_id: str,
+    output_file: Path | None,
+    is_partial: bool,
+    follow: bool,
+    timeout: float | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Wait for a run, then print or save its outputs."""
     import pprint
@@ -130,7 +147,7 @@ def show_result(
     import cloudpickle
 
     if follow and (output_file is not None or is_partial):
-        raise typer.BadParameter("excludes --output and --partial", param_hint="--follow")
+        raise click.BadParameter("excludes --output and --partial", param_hint="--follow")
     with open_client(cluster_file) as client:
         deadline = Deadline(timeout)
         run = find_run(client, run_id, deadline)
@@ -157,14 +174,18 @@ def show_result(
         )
 
 
+@run_argument
+@click.option(
+    "--output",
+    "-o",
+    "output_file",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Default: RUN.trace.json.",
+)
+@cluster_option
+@json_option
 def export_trace(
-    run_id: RunArgument,
-    output_file: Annotated[
-        Path | None,
-        typer.Option("--output", "-o", dir_okay=False, help="Default: RUN.trace.json."),
-    ] = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    run_id: str, output_file: Path | None, cluster_file: Path | None, as_json: bool
 ) -> None:
     """Write a trace for Perfetto, and print where the critical path's time went."""
     with open_client(cluster_file) as client:

@@ -6,21 +6,19 @@ import re
 import socket
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated
 
-import typer
+import click
 
-from caravel.cli.local_commands import DirectoryOption, resolve_cluster_directory
+from caravel.cli.local_commands import directory_option, resolve_cluster_directory
 from caravel.cli.node_options import (
-    MemoryLimitOption,
-    MetricsAddressOption,
-    ObjectStorageOption,
-    ReplicaOption,
-    ShardOption,
-    SlotsOption,
+    memory_limit_option,
+    metrics_address_option,
+    object_storage_option,
+    replica_option,
+    slots_option,
     split_addresses,
 )
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_text
+from caravel.cli.output import cluster_option, json_option, print_json, print_text
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
 from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
@@ -30,6 +28,7 @@ from caravel.cluster.supervisor import Supervisor
 from caravel.cluster.task_isolation import prepare_task_isolation
 from caravel.configuration.cluster_file import (
     CLUSTER_FILE_NAME,
+    ObjectStorageConfig,
     load_cluster_config,
     resolve_cluster_file,
 )
@@ -42,31 +41,40 @@ from caravel.transport.addresses import are_loopback_shards
 _START_CHECK_TIMEOUT_S = 5.0
 
 
+@click.option(
+    "--shard",
+    multiple=True,
+    required=True,
+    metavar="ADDRESSES",
+    help="One shard's replicas as HOST:PORT,... Repeatable.",
+)
+@directory_option
+@click.option(
+    "--tls/--no-tls", default=None, help="Default: on, unless all replicas are on loopback."
+)
+@object_storage_option
+@cluster_option
+@json_option
 def initialize_cluster(
-    shard: Annotated[
-        list[str],
-        typer.Option(metavar="ADDRESSES", help="One shard's replicas as HOST:PORT,... Repeatable."),
-    ],
-    directory: DirectoryOption = None,
-    tls: Annotated[
-        bool | None, typer.Option(help="Default: on, unless all replicas are on loopback.")
-    ] = None,
-    object_storage: ObjectStorageOption = None,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    shard: Sequence[str],
+    directory: Path | None,
+    tls: bool | None,
+    object_storage: ObjectStorageConfig | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Create the cluster file, credentials and replica directories of a multi-machine cluster."""
     from caravel.cluster.provisioning import create_cluster  # Loads the store's code.
 
-    directory = resolve_cluster_directory(directory, cluster)
+    directory = resolve_cluster_directory(directory, cluster_file)
     shards = [split_addresses(addresses) for addresses in shard]
     use_tls = not are_loopback_shards(shards) if tls is None else tls
     config = create_cluster(directory, shards, use_tls, object_storage)
-    cluster_file = str(directory / CLUSTER_FILE_NAME)
+    file_name = str(directory / CLUSTER_FILE_NAME)
     if as_json:
-        print_json({"cluster_file": cluster_file, "shards": shards, "uses_tls": use_tls})
+        print_json({"cluster_file": file_name, "shards": shards, "uses_tls": use_tls})
         return
-    shared_files = filter(None, [cluster_file, config.credentials.certificate_file])
+    shared_files = filter(None, [file_name, config.credentials.certificate_file])
     print_text(f"Copy {' and '.join(shared_files)} to every store and worker machine.")
     for shard_index, addresses in enumerate(shards):
         print_replica_instructions(directory, shard_index, addresses)
@@ -82,16 +90,22 @@ def print_replica_instructions(directory: Path, shard_index: int, addresses: lis
         )
 
 
+@replica_option
+@click.option("--shard", "shard_index", type=click.IntRange(min=0), default=0, help="Shard index.")
+@directory_option
+@metrics_address_option
+@cluster_option
+@json_option
 def run_store(
-    replica_index: ReplicaOption,
-    shard_index: ShardOption = 0,
-    directory: DirectoryOption = None,
-    metrics_address: MetricsAddressOption = None,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    replica_index: int,
+    shard_index: int,
+    directory: Path | None,
+    metrics_address: str | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Run one store replica on DIRECTORY/store-SHARD-REPLICA until SIGTERM."""
-    cluster_file = resolve_cluster_file(cluster)
+    cluster_file = resolve_cluster_file(cluster_file)
     config = load_cluster_config(cluster_file)
     config.validate_replica(shard_index, replica_index)
     directory = (directory or cluster_file.parent).absolute()
@@ -105,31 +119,36 @@ def run_store(
         _run_nodes([spec], cluster_file, directory, metrics_address, as_json)
 
 
+@click.option("--count", type=click.IntRange(min=1), default=1, help="Worker processes.")
+@slots_option
+@memory_limit_option
+@click.option("--pool", help="Execute only the runs of this pool.")
+@click.option("--host", help="Host at which peers reach this machine. Default: the store's route.")
+@click.option("--name", help="Workers are named NAME-INDEX. Default: HOSTNAME-PID.")
+@directory_option
+@metrics_address_option
+@cluster_option
+@json_option
 def run_workers(
-    count: Annotated[int, typer.Option(min=1, help="Worker processes.")] = 1,
-    slots: SlotsOption = None,
-    memory_limit: MemoryLimitOption = None,
-    pool: Annotated[str | None, typer.Option(help="Execute only the runs of this pool.")] = None,
-    host: Annotated[
-        str | None,
-        typer.Option(help="Host at which peers reach this machine. Default: the store's route."),
-    ] = None,
-    name: Annotated[
-        str | None, typer.Option(help="Workers are named NAME-INDEX. Default: HOSTNAME-PID.")
-    ] = None,
-    directory: DirectoryOption = None,
-    metrics_address: MetricsAddressOption = None,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    count: int,
+    slots: int | None,
+    memory_limit: int | None,
+    pool: str | None,
+    host: str | None,
+    name: str | None,
+    directory: Path | None,
+    metrics_address: str | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Run workers. SIGTERM drains them, and a second signal stops them at once."""
-    cluster_file = resolve_cluster_file(cluster)
+    cluster_file = resolve_cluster_file(cluster_file)
     host = resolve_worker_host(load_cluster_config(cluster_file), host)
     slots, memory_limit = resolve_worker_resources(count, slots, memory_limit)
     directory = (directory or cluster_file.parent).absolute()
     name = name or f"{socket.gethostname()}-{os.getpid()}"
     if not re.fullmatch(r"\w[\w.-]{0,99}", name):
-        raise typer.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
+        raise click.BadParameter(f"name={name!r} must be 1 to 100 letters, digits, '.' or '-'")
     names = [f"{name}-{index}" for index in range(count)]
     specs = [
         WorkerSpec(
@@ -157,7 +176,7 @@ def _run_nodes(
     config = load_cluster_config(cluster_file)
     isolation = prepare_task_isolation(cluster_file, directory)
     if isolation.warning and isinstance(specs[0], WorkerSpec):
-        typer.echo(
+        click.echo(
             f"warning: these workers run only the operator's tasks: {isolation.warning}", err=True
         )
     launcher = Launcher(directory, environment=isolation.environment)
@@ -173,7 +192,7 @@ def _run_nodes(
         if all(node.exit_code != os.EX_CONFIG for node in launcher.list_nodes()):
             raise
         print_text(f"IncompatibleVersionError: {error}", is_error=True)
-        raise typer.Exit(os.EX_CONFIG) from None  # The systemd unit does not restart after this.
+        raise SystemExit(os.EX_CONFIG) from None  # The systemd unit does not restart after this.
     finally:
         launcher.stop()
 

@@ -1,21 +1,20 @@
 """`caravel shard`: health, growth and repair of the store."""
 
 from pathlib import Path
-from typing import Annotated
 
+import click
 import msgspec
-import typer
 
-from caravel.cli.local_commands import DirectoryOption
-from caravel.cli.node_options import ReplicaOption, ShardOption, parse_address, split_addresses
+from caravel.cli.local_commands import directory_option
+from caravel.cli.node_options import parse_address, replica_option, shard_option, split_addresses
 from caravel.cli.output import (
-    ClusterOption,
-    JsonOption,
+    cluster_option,
+    create_report_group,
+    json_option,
     print_json,
     print_report,
     print_table,
     print_text,
-    set_default_report,
 )
 from caravel.cli.service_commands import print_replica_instructions
 from caravel.cluster import leader_balance, shard_map, shard_members
@@ -37,26 +36,15 @@ _STATUS_COLUMNS = {
 }
 
 
-def create_shard_group() -> typer.Typer:
-    shard_app = typer.Typer(help="Show the health of the store, add a shard or repair one.")
-    set_default_report(shard_app, print_status)
-    shard_app.command("status")(print_status)
-    shard_app.command("init")(initialize_shard)
-    shard_app.command("add")(add_shard)
-    shard_app.command("replace")(replace_replica)
-    shard_app.command("grow")(grow_shard)
-    shard_app.command("balance")(balance_leaders)
-    shard_app.command("force-verify")(force_verification)
-    return shard_app
-
-
-def print_status(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+@cluster_option
+@json_option
+def print_status(cluster_file: Path | None, as_json: bool) -> None:
     """Show each replica's state and log position, and why a shard is stalled.
 
     The exit code is 1 if a replica is down or unverified.
     """
-    if not all(report.is_verified for report in _print_reports(cluster, as_json)):
-        raise typer.Exit(1)
+    if not all(report.is_verified for report in _print_reports(cluster_file, as_json)):
+        raise SystemExit(1)
 
 
 def _print_reports(cluster: Path | None, as_json: bool) -> list[ReplicaReport]:
@@ -70,15 +58,17 @@ def _print_reports(cluster: Path | None, as_json: bool) -> list[ReplicaReport]:
     return reports
 
 
-def initialize_shard(
-    addresses: Annotated[str, typer.Argument(help="The new shard's replicas as HOST:PORT,...")],
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Create the replica directories of a new shard and append it to the cluster file."""
+@click.argument("addresses")
+@cluster_option
+@json_option
+def initialize_shard(addresses: str, cluster_file: Path | None, as_json: bool) -> None:
+    """Create the replica directories of a new shard and append it to the cluster file.
+
+    ADDRESSES: The new shard's replicas as HOST:PORT,...
+    """
     from caravel.cluster.provisioning import create_shard  # Loads the store's code.
 
-    cluster_file = resolve_cluster_file(cluster)
+    cluster_file = resolve_cluster_file(cluster_file)
     replica_addresses = split_addresses(addresses)
     shard_index = create_shard(cluster_file, replica_addresses)
     if as_json:
@@ -89,26 +79,33 @@ def initialize_shard(
     print_text(f"Then run: caravel shard add --shard {shard_index}")
 
 
-def add_shard(
-    shard_index: ShardOption, cluster: ClusterOption = None, as_json: JsonOption = False
-) -> None:
+@shard_option
+@cluster_option
+@json_option
+def add_shard(shard_index: int, cluster_file: Path | None, as_json: bool) -> None:
     """Send new runs also to a shard that `caravel shard init` created and that is running."""
-    shard_map.publish_shard(load_cluster_config(cluster), shard_index)
+    shard_map.publish_shard(load_cluster_config(cluster_file), shard_index)
     print_report({"shard_index": shard_index}, f"Shard {shard_index} takes new runs.", as_json)
 
 
+@click.argument("address", type=parse_address, metavar="HOST:PORT")
+@shard_option
+@replica_option
+@click.option(
+    "--lost", "is_lost", is_flag=True, help="Do not wait for blobs that only the old replica has."
+)
+@cluster_option
+@json_option
 def replace_replica(
-    address: Annotated[str, typer.Argument(parser=parse_address, metavar="HOST:PORT")],
-    shard_index: ShardOption,
-    replica_index: ReplicaOption,
-    is_lost: Annotated[
-        bool, typer.Option("--lost", help="Do not wait for blobs that only the old replica has.")
-    ] = False,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    address: str,
+    shard_index: int,
+    replica_index: int,
+    is_lost: bool,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Retire a lost or stopped replica permanently. Its successor starts empty and catches up."""
-    cluster_file = resolve_cluster_file(cluster)
+    cluster_file = resolve_cluster_file(cluster_file)
     shard_members.replace_replica(cluster_file, shard_index, replica_index, address, is_lost)
     print_report(
         {"name": get_replica_name(shard_index, replica_index), "address": address},
@@ -117,14 +114,16 @@ def replace_replica(
     )
 
 
-def grow_shard(
-    addresses: Annotated[str, typer.Argument(help="The two new replicas as HOST:PORT,HOST:PORT")],
-    shard_index: ShardOption,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Grow a shard from 3 to 5 replicas. The new ones start empty and catch up."""
-    cluster_file, new_addresses = resolve_cluster_file(cluster), split_addresses(addresses)
+@click.argument("addresses")
+@shard_option
+@cluster_option
+@json_option
+def grow_shard(addresses: str, shard_index: int, cluster_file: Path | None, as_json: bool) -> None:
+    """Grow a shard from 3 to 5 replicas. The new ones start empty and catch up.
+
+    ADDRESSES: The two new replicas as HOST:PORT,HOST:PORT
+    """
+    cluster_file, new_addresses = resolve_cluster_file(cluster_file), split_addresses(addresses)
     replica_indices = shard_members.grow_shard(cluster_file, shard_index, new_addresses)
     if as_json:
         print_json({"shard_index": shard_index, "addresses": new_addresses})
@@ -140,24 +139,32 @@ def _describe_start(cluster_file: Path, shard_index: int, replica_index: int, ad
     )
 
 
-def balance_leaders(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+@cluster_option
+@json_option
+def balance_leaders(cluster_file: Path | None, as_json: bool) -> None:
     """Spread the shard leaders over the store machines."""
-    leader_balance.balance_leaders(load_cluster_config(cluster))
-    _print_reports(cluster, as_json)
+    leader_balance.balance_leaders(load_cluster_config(cluster_file))
+    _print_reports(cluster_file, as_json)
 
 
+@shard_option
+@replica_option
+@click.option("--accept-data-loss", is_flag=True)
+@directory_option
+@cluster_option
+@json_option
 def force_verification(
-    shard_index: ShardOption,
-    replica_index: ReplicaOption,
-    accept_data_loss: Annotated[bool, typer.Option("--accept-data-loss")] = False,
-    directory: DirectoryOption = None,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    shard_index: int,
+    replica_index: int,
+    accept_data_loss: bool,
+    directory: Path | None,
+    cluster_file: Path | None,
+    as_json: bool,
 ) -> None:
     """Trust the disk of a stopped replica on this machine, to end the stall of its shard."""
     from caravel.cluster.provisioning import force_verify  # Loads the store's code.
 
-    cluster_file = resolve_cluster_file(cluster)
+    cluster_file = resolve_cluster_file(cluster_file)
     name = get_replica_name(shard_index, replica_index)
     if not accept_data_loss:
         raise ConfigurationError(
@@ -192,3 +199,15 @@ def _describe_status(status: ReplicaStatus) -> dict[str, object]:
         for member in status.membership.members
     ]
     return {**msgspec.structs.asdict(status), "membership": members}
+
+
+shard_group = create_report_group(
+    "Show the health of the store, add a shard or repair one.", print_status
+)
+shard_group.command("status")(print_status)
+shard_group.command("init")(initialize_shard)
+shard_group.command("add")(add_shard)
+shard_group.command("replace")(replace_replica)
+shard_group.command("grow")(grow_shard)
+shard_group.command("balance")(balance_leaders)
+shard_group.command("force-verify")(force_verification)

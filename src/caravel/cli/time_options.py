@@ -4,7 +4,7 @@ import re
 import time
 from datetime import datetime
 
-import typer
+import click
 
 _AGE_PATTERN = re.compile(r"(\d+(?:\.\d+)?)([smhd])")
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
@@ -13,7 +13,7 @@ _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 def parse_age(text: str, option_name: str) -> float:
     if (match := _AGE_PATTERN.fullmatch(text)) is None:
         message = f"{text!r} must be a number and one of the units s, m, h, d"
-        raise typer.BadParameter(message, param_hint=option_name)
+        raise click.BadParameter(message, param_hint=option_name)
     return float(match[1]) * _SECONDS_BY_UNIT[match[2]]
 
 
@@ -27,4 +27,4 @@ def parse_time_option(text: str | None, option_name: str) -> float | None:
         return datetime.fromisoformat(text).timestamp()
     except ValueError:
         message = f"{text!r} must be an age such as 30d, or a time such as 2027-01-08T06:00"
-        raise typer.BadParameter(message, param_hint=option_name) from None
+        raise click.BadParameter(message, param_hint=option_name) from None

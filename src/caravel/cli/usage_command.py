@@ -1,25 +1,23 @@
 """The command that reports who has used the cluster."""
 
-from typing import Annotated
+from pathlib import Path
 
-import typer
+import click
 
-from caravel.cli.output import ClusterOption, JsonOption, print_json, print_table
+from caravel.cli.output import cluster_option, json_option, print_json, print_table
 from caravel.cli.run_access import open_client
 from caravel.cli.time_options import parse_time_option
 from caravel.client.formatting import format_duration, format_size
 
-TimeOption = Annotated[
-    str | None,
-    typer.Option(metavar="TIME", help="An age such as 30d, or a time such as 2027-01-08T06:00."),
-]
+_TIME_HELP = "An age such as 30d, or a time such as 2027-01-08T06:00."
 
 
+@click.option("--since", metavar="TIME", help=_TIME_HELP)
+@click.option("--until", metavar="TIME", help=_TIME_HELP)
+@cluster_option
+@json_option
 def show_usage(
-    since: TimeOption = None,
-    until: TimeOption = None,
-    cluster_file: ClusterOption = None,
-    as_json: JsonOption = False,
+    since: str | None, until: str | None, cluster_file: Path | None, as_json: bool
 ) -> None:
     """Show each user's runs, tasks, slot time, waiting time and stored bytes."""
     period = parse_time_option(since, "--since"), parse_time_option(until, "--until")

@@ -1,42 +1,40 @@
 """`caravel user`: issue, list and revoke credentials."""
 
 from pathlib import Path
-from typing import Annotated
 
-import typer
+import click
 
 from caravel.cli.output import (
-    ClusterOption,
-    JsonOption,
+    cluster_option,
+    create_report_group,
+    json_option,
     print_json,
     print_table,
-    set_default_report,
 )
 from caravel.cluster import users
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import UserInfo
 
 
-def create_user_group() -> typer.Typer:
-    user_app = typer.Typer(help="Issue, list and revoke credentials.")
-    set_default_report(user_app, list_credentials)
-    user_app.command("issue")(issue_credentials)
-    user_app.command("list")(list_credentials)
-    user_app.command("revoke")(revoke_credentials)
-    return user_app
-
-
+@click.argument("name")
+@click.option(
+    "--output",
+    type=click.Path(path_type=Path),
+    required=True,
+    metavar="FILE",
+    help="The cluster file to write.",
+)
+@click.option("--admin", is_flag=True, help="Allow operations on every user's runs.")
+@cluster_option
+@json_option
 def issue_credentials(
-    name: Annotated[str, typer.Argument(help="The user name, which owns the user's runs.")],
-    output: Annotated[Path, typer.Option(metavar="FILE", help="The cluster file to write.")],
-    admin: Annotated[
-        bool, typer.Option("--admin", help="Allow operations on every user's runs.")
-    ] = False,
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
+    name: str, output: Path, admin: bool, cluster_file: Path | None, as_json: bool
 ) -> None:
-    """Write a cluster file with a new credential, to give to the user."""
-    config = load_cluster_config(cluster)
+    """Write a cluster file with a new credential, to give to the user.
+
+    NAME: The user name, which owns the user's runs.
+    """
+    config = load_cluster_config(cluster_file)
     user = users.issue_user_file(config, name, "admin" if admin else "user", output)
     if as_json:
         print_json(user)
@@ -44,18 +42,22 @@ def issue_credentials(
         _print_users([user], as_json=False)
 
 
-def list_credentials(cluster: ClusterOption = None, as_json: JsonOption = False) -> None:
+@cluster_option
+@json_option
+def list_credentials(cluster_file: Path | None, as_json: bool) -> None:
     """List the issued credentials."""
-    _print_users(users.list_users(load_cluster_config(cluster)), as_json)
+    _print_users(users.list_users(load_cluster_config(cluster_file)), as_json)
 
 
-def revoke_credentials(
-    name_or_id: Annotated[str, typer.Argument(help="A credential ID, or a user name for all.")],
-    cluster: ClusterOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Revoke credentials. The user's runs continue."""
-    config = load_cluster_config(cluster)
+@click.argument("name_or_id")
+@cluster_option
+@json_option
+def revoke_credentials(name_or_id: str, cluster_file: Path | None, as_json: bool) -> None:
+    """Revoke credentials. The user's runs continue.
+
+    NAME_OR_ID: A credential ID, or a user name for all.
+    """
+    config = load_cluster_config(cluster_file)
     _print_users(users.revoke_credentials(config, name_or_id), as_json)
 
 
@@ -68,3 +70,9 @@ def _print_users(user_infos: list[UserInfo], as_json: bool) -> None:
         for user in user_infos
     ]
     print_table(["CREDENTIAL", "USER", "ROLE", "STATE"], rows)
+
+
+user_group = create_report_group("Issue, list and revoke credentials.", list_credentials)
+user_group.command("issue")(issue_credentials)
+user_group.command("list")(list_credentials)
+user_group.command("revoke")(revoke_credentials)
