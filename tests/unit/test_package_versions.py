@@ -1,5 +1,10 @@
+import base64
+import hashlib
 import importlib.metadata
+import os
 import shutil
+import subprocess
+import sys
 import time
 
 import pytest
@@ -130,3 +135,17 @@ def test_first_commit_pins_a_package_that_no_worker_had_at_submission():
     assert run.claim_task("second", 1) is None
     assert run.claim_task("first", 1).template.package_versions == "a==2.2.1"
     assert [spec.task_index for spec in run.commit_task("first", 1).specs] == [2]
+
+
+def test_digest_of_a_new_process_covers_an_edited_module(tmp_path):
+    file_hash = base64.urlsafe_b64encode(hashlib.sha256(b"GAIN = 2").digest()).decode().rstrip("=")
+    version = install_package(tmp_path, f"crop_index.py,sha256={file_hash},8")
+    script = (
+        "from caravel.serialization.context.distributions import read_installed_versions\n"
+        "print(read_installed_versions()['crop-index'], end='')"
+    )
+    for text, is_original in (("GAIN = 3", False), ("GAIN = 2", True)):
+        (path := tmp_path / "crop_index.py").write_text(text)
+        os.utime(path, (0, time.time() + 1))
+        output = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True)
+        assert (output == version) == is_original

@@ -3,6 +3,7 @@
 `importlib.metadata` parses a file of every distribution, which would delay the first `submit`.
 """
 
+import base64
 import contextlib
 import functools
 import hashlib
@@ -26,6 +27,7 @@ _COMPUTATION_NAMES = frozenset(
     | {"torch", "xarray"}
 )
 _NATIVE_FILE = re.compile(r"\.(so|pyd|dylib|dll)\b")
+_SOURCE_ENTRY = re.compile(r"^(?![^,]*/tests/)([^,]+\.py),sha256=([\w-]+)", re.M)
 _WHEEL_INSTALLERS = frozenset({"pip", "uv"})  # Conda and system packages are other builds.
 _ARRAY_MODULE_NAME = "caravel.serialization.arrays"  # An array's pickle names it, not NumPy.
 
@@ -39,7 +41,7 @@ class _Distribution(NamedTuple):
             status = os.stat(os.path.join(self.metadata_path, "RECORD"))
         except OSError:  # A system package has no record.
             return self.version
-        return _describe_build(self, status.st_ino, status.st_ctime_ns)
+        return _describe_build(self, status.st_mtime_ns, status.st_ino, status.st_ctime_ns)
 
 
 def read_installed_versions() -> dict[str, str]:
@@ -71,7 +73,7 @@ def _is_installed_from_wheel(distribution: _Distribution) -> bool:
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _describe_build(distribution: _Distribution, *cache_key: int) -> str:
+def _describe_build(distribution: _Distribution, installed_at_ns: int, *cache_key: int) -> str:
     record = _read_metadata(distribution.metadata_path, "RECORD")
     directory, metadata_name = os.path.split(distribution.metadata_path)
     # An installer generates scripts, metadata and bytecode, with the paths of its machine.
@@ -83,8 +85,23 @@ def _describe_build(distribution: _Distribution, *cache_key: int) -> str:
     for entry in entries:
         if entry.endswith(",,"):  # The installer recorded no hash of this file.
             hasher.update(_read_metadata(directory, entry[:-2]).encode())
-    is_portable = _is_installed_from_wheel(distribution) and not _NATIVE_FILE.search(listing)
+    is_from_wheel = _is_installed_from_wheel(distribution)
+    for name, recorded_hash in _SOURCE_ENTRY.findall(listing) if is_from_wheel else ():
+        hasher.update(_hash_edited_file(f"{directory}/{name}", recorded_hash, installed_at_ns))
+    is_portable = is_from_wheel and not _NATIVE_FILE.search(listing)
     return append_digest(distribution.version, hasher.digest(), is_portable)
+
+
+def _hash_edited_file(path: str, recorded_hash: str, installed_at_ns: int) -> bytes:
+    """Return b"" for an unedited file. Only one that is newer than its installation is read."""
+    try:
+        if os.stat(path).st_mtime_ns <= installed_at_ns:
+            return b""
+        with open(path, "rb") as file:
+            file_hash = base64.urlsafe_b64encode(hashlib.sha256(file.read()).digest()).rstrip(b"=")
+    except OSError:
+        return b""
+    return b"" if file_hash == recorded_hash.encode() else file_hash
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
