@@ -15,7 +15,7 @@ from caravel.configuration.cluster_file import load_cluster_config, save_cluster
 from caravel.raft.directory import MARKER_DIRECTORY, RaftDirectory
 from caravel.raft.messages import Entry, HardState, Trust, WriteBatch
 from caravel.raft.storage import RaftStorage
-from caravel.store.replica import build_shard_identity
+from caravel.store.identity import build_shard_identity
 from tests.fixtures import retired_directories as fixture
 from tests.simulation.environment import FakeMarker
 from tests.support import wait_until

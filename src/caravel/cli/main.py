@@ -7,7 +7,7 @@ import sys
 
 import click
 
-from caravel.cli.output import print_text
+from caravel.cli.output import CommandGroup, print_text
 from caravel.platforms import can_run_nodes, raise_platform_error
 from caravel.protocol.errors import CaravelError
 
@@ -42,7 +42,7 @@ _LINUX_COMMANDS = {
 }
 
 
-class _LazyGroup(click.Group):
+class _LazyGroup(CommandGroup):
     """Imports only the command that is invoked. See journal/command-latency.md."""
 
     def list_commands(self, ctx: click.Context) -> list[str]:
@@ -55,15 +55,6 @@ class _LazyGroup(click.Group):
             return super().get_command(ctx, cmd_name)
         target = pkgutil.resolve_name(f"caravel.cli.{location}")
         return target if isinstance(target, click.Group) else click.command(cmd_name)(target)
-
-    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        """Wrap each summary, which Click would truncate."""
-        commands = {name: self.get_command(ctx, name) for name in self.list_commands(ctx)}
-        rows = [
-            (name, item.get_short_help_str(sys.maxsize)) for name, item in commands.items() if item
-        ]
-        with formatter.section("Commands"):
-            formatter.write_dl(rows)
 
     def invoke(self, ctx: click.Context) -> object:
         try:

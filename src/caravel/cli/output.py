@@ -1,6 +1,7 @@
 """Options and printing that all commands share. Users' text is never parsed as markup."""
 
 import json
+import sys
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
@@ -21,10 +22,21 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON."
 _PIPE_WIDTH = 10_000
 
 
+class CommandGroup(click.Group):
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        """Wrap each summary, which Click would truncate."""
+        commands = {name: self.get_command(ctx, name) for name in self.list_commands(ctx)}
+        rows = [
+            (name, item.get_short_help_str(sys.maxsize)) for name, item in commands.items() if item
+        ]
+        with formatter.section("Commands"):
+            formatter.write_dl(rows)
+
+
 def create_report_group(help_text: str, report: Callable[[Path | None, bool], None]) -> click.Group:
     """Return a group that calls `report(cluster_file, as_json)` if it gets no subcommand."""
 
-    @click.group(help=help_text, invoke_without_command=True)
+    @click.group(cls=CommandGroup, help=help_text, invoke_without_command=True)
     @cluster_option
     @json_option
     def print_default_report(cluster_file: Path | None, as_json: bool) -> None:

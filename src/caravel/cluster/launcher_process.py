@@ -5,6 +5,7 @@ Nodes share its imported modules copy-on-write, so a node costs one fork and a f
 
 import contextlib
 import ctypes
+import functools
 import gc
 import logging
 import os
@@ -31,11 +32,18 @@ from caravel.executor.cpu_priority import SESSION_NICENESS_INTERVAL_MS
 from caravel.executor.fork_server import ForkServer
 from caravel.executor.mount_monitor import MountMonitor
 from caravel.executor.prctl import become_subreaper
+from caravel.serialization.context.distributions import read_installed_versions
 
 logger = logging.getLogger("caravel.cluster.launcher")
 
 _HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGTERM, signal.SIGINT)
 _REPLICA_STOP_TIMEOUT_S = 3.0
+
+
+@functools.cache
+def _cache_package_digests() -> None:
+    """Workers inherit the digests. Computing them reads the metadata of every installed module."""
+    read_installed_versions()
 
 
 class _NodeForker:
@@ -74,6 +82,8 @@ class _NodeForker:
             poller.register(guard.descriptor, select.POLLIN)
         decoder = msgspec.msgpack.Decoder(messages.LauncherCommand)
         while os.getppid() == self._settings.parent_pid:
+            if self._settings.expected_request and not poller.poll(0):
+                _cache_package_digests()  # While a local cluster's replicas elect their leaders.
             has_low_priority = self._fork_server.lower_priority()
             timeout_ms = None if has_low_priority else SESSION_NICENESS_INTERVAL_MS
             for descriptor, _ in poller.poll(timeout_ms):
@@ -142,6 +152,8 @@ class _NodeForker:
                 os.kill(pid, command.signal_number)
 
     def _fork_node(self, command: messages.StartNode) -> None:
+        if isinstance(command.spec, messages.WorkerSpec):
+            _cache_package_digests()
         # Blocked, so that the child never runs this process's signal handlers.
         signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED_SIGNALS)
         try:

@@ -23,8 +23,7 @@ from caravel.raft.directory import (
     force_verify_replica,
     remove_continuity_marker,
 )
-from caravel.store.node import initialize_replica
-from caravel.store.replica import build_shard_identity
+from caravel.store.identity import build_shard_identity, initialize_replica
 from caravel.transport.credentials import create_node_credentials, require_node_role
 
 DEFAULT_REPLICA_COUNT = 3

@@ -12,21 +12,13 @@ import uvloop
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.heap_trimming import limit_heap_fragmentation, trim_heap_periodically
 from caravel.protocol.lifetimes import NodeLifetime
-from caravel.raft.directory import initialize_raft_directory
 from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.endpoints import ReplicaEndpoints
-from caravel.store.replica import Replica, build_shard_identity
+from caravel.store.replica import Replica
 from caravel.transport.listener import Listener
 
 # Run state has no reference cycles, and each collection traverses its per-task lists.
 GC_THRESHOLD = 50_000
-
-
-def initialize_replica(
-    config: ClusterConfig, shard_index: int, replica_index: int, directory: Path
-) -> None:
-    """Create the directory of one replica of a new shard."""
-    initialize_raft_directory(directory, build_shard_identity(config, shard_index))
 
 
 def run_store_node(

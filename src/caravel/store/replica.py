@@ -14,15 +14,12 @@ from caravel.store.blobs.process.messages import BlobsReferenced, BlobsReleased,
 from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.commands import ClientCommand, decode_batch
 from caravel.store.history.run_history import RunHistory
+from caravel.store.identity import build_shard_identity
 from caravel.store.leader.service import LeaderService
 from caravel.store.snapshot_files import HISTORY_FILE_NAME, read_snapshot, write_snapshot
 from caravel.store.state import ShardSnapshot, ShardState
 from caravel.transport.listener import Listener
 from caravel.transport.shared_reader import SharedReader
-
-
-def build_shard_identity(config: ClusterConfig, shard_index: int) -> str:
-    return f"{config.cluster_id}-{shard_index}"
 
 
 class Replica:
