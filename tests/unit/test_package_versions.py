@@ -137,7 +137,8 @@ def test_first_commit_pins_a_package_that_no_worker_had_at_submission():
     assert [spec.task_index for spec in run.commit_task("first", 1).specs] == [2]
 
 
-def test_digest_of_a_new_process_covers_an_edited_module(tmp_path):
+def test_digest_of_a_new_process_covers_an_edited_module(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
     file_hash = base64.urlsafe_b64encode(hashlib.sha256(b"GAIN = 2").digest()).decode().rstrip("=")
     version = install_package(tmp_path, f"crop_index.py,sha256={file_hash},8")
     script = (
