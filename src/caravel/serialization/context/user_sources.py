@@ -81,3 +81,25 @@ def _collect_names(text: str) -> frozenset[object]:
         for node in ast.walk(parse_source(text))
         if isinstance(node, ast.Constant | ast.keyword)
     )
+
+
+def is_assigned_in_sources(attribute_name: str) -> bool:
+    """Return whether the user's code assigns that attribute, or an item of it, except on `self`."""
+    return any(
+        attribute_name in _collect_assigned_attributes(source.text)
+        for source in iterate_user_sources()
+    )
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _collect_assigned_attributes(text: str) -> frozenset[str]:
+    targets = [
+        node.value if isinstance(node, ast.Subscript) else node
+        for node in ast.walk(parse_source(text))
+        if isinstance(node, ast.Attribute | ast.Subscript) and not isinstance(node.ctx, ast.Load)
+    ]
+    return frozenset(
+        node.attr
+        for node in targets
+        if isinstance(node, ast.Attribute) and getattr(node.value, "id", None) != "self"
+    )

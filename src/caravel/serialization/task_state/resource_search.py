@@ -107,7 +107,11 @@ class ResourceSearch:
         if id(value) in self._visited_objects or (callable(value) and is_installed(value)):
             return
         self._visited_objects[id(value)] = value
-        if _is_resource(value):
+        if change := setups.describe_resource_change(value):
+            # Rebuilding it would send the credentials that the setup function keeps out of the run.
+            reason = f"the client changed it after the setup function that created it: {change}"
+            self._refuse_value(value, path, reason, "make the change in that function")
+        elif _is_resource(value):
             self._add_resource(value, path)
         elif self.is_optional and _has_node(value):  # One placeholder, and not one for each node.
             self._refuse_value(value, path, "it holds nodes, which only arguments may")
@@ -128,10 +132,6 @@ class ResourceSearch:
         return find_pickling_error(value, is_replaced)
 
     def _add_resource(self, value: object, path: str) -> None:
-        if change := setups.describe_resource_change(value):
-            # Rebuilding it would send the credentials that the setup function keeps out of the run.
-            reason = f"the client changed it after the setup function that created it: {change}"
-            return self._refuse_value(value, path, reason, "make the change in that function")
         cls: type = type(target := unwrap_resource(value))
         if (type_name := find_type_name(cls)) is None:
             return self._refuse_value(value, path, "its session cannot be rebuilt")

@@ -27,9 +27,8 @@ def describe_resource(value: Any) -> object:
     """Return a value that changes whenever the result of sending `value` does."""
     cls: type = type(value := unwrap_resource(value))
     type_name = find_type_name(cls)
-    return type_name and (
-        setups.describe_resource_change(value) or _describe_state(type_name, value)
-    )
+    change = setups.describe_resource_change(value)
+    return change or (type_name and _describe_state(type_name, value))
 
 
 def _describe_state(type_name: str, value: object) -> Settings | str:

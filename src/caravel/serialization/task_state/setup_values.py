@@ -6,6 +6,7 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
+from caravel.serialization.context.user_sources import is_assigned_in_sources
 from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.resource_types.base import ResourceType
 from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
@@ -54,7 +55,7 @@ def _collect_part_ids(value: object, mutable_ids: set[int]) -> set[int]:
     return part_ids
 
 
-class _ResourceMonitor:
+class _ConfigurationMonitor:
     """Each use changes a connection, so only its configuration and write count are compared."""
 
     def __init__(self, resource: object, resource_type: ResourceType) -> None:
@@ -76,6 +77,35 @@ class _ResourceMonitor:
         return next(iter(changes), None)
 
 
+class _AttributeMonitor:
+    """For other types. A change counts only in an attribute that the user's code assigns."""
+
+    def __init__(self, resource: object) -> None:
+        self._resource = resource
+        self._references = self._read_references()
+
+    def describe_change(self) -> str | None:
+        for name, references in self._read_references().items():
+            is_equal = list(map(id, references)) == list(map(id, self._references.get(name, ())))
+            if not is_equal and is_assigned_in_sources(public_name := name.lstrip("_")):
+                return f"it differs in its {public_name}"
+        return None
+
+    def _read_references(self) -> dict[str, list[object]]:
+        return {
+            name: [*item, *item.values()] if type(item) is dict else [item]
+            for name, item in list(get_members(self._resource).items())
+            if type(name) is str
+        }
+
+
+def _create_resource_monitor(resource: object) -> _ConfigurationMonitor | _AttributeMonitor:
+    cls: type = type(resource)
+    if (type_name := find_type_name(cls)) is None:
+        return _AttributeMonitor(resource)
+    return _ConfigurationMonitor(resource, RESOURCE_TYPES[type_name])
+
+
 class SetupValueMonitor:
     def __init__(self, value: object, resources: list[object]) -> None:
         self._value = value
@@ -88,20 +118,22 @@ class SetupValueMonitor:
         self._fingerprint = self._compute_fingerprint()
         self._snapshot = StateSnapshot([self._value], skipped_ids=list(map(id, self._resources)))
         self.part_ids = _collect_part_ids(self._value, self._snapshot.mutable_ids)
-        self._resource_monitors = [
-            _ResourceMonitor(resource, RESOURCE_TYPES[type_name])
+        self._resource_monitors = {
+            id(resource): _create_resource_monitor(resource)
             for resource in self._resources
-            if (type_name := find_type_name(type(resource)))  # type: ignore[arg-type]
-        ]
+            if not issubclass(type(resource), (type, *_CODE_TYPES))
+        }
         self._is_unchanged = True
 
     def describe_resource_change(self) -> str | None:
-        changes = map(_ResourceMonitor.describe_change, self._resource_monitors)
-        return next(filter(None, changes), None)
+        """Return None for a value that only holds resources."""
+        monitor = self._resource_monitors.get(id(self._value))
+        return monitor.describe_change() if monitor else None
 
     def is_unchanged(self) -> bool:
-        if self._resource_monitors and self.describe_resource_change():
-            return False
+        for monitor in self._resource_monitors.values():
+            if monitor.describe_change():
+                return False
         if self._snapshot.is_current():
             return self._is_unchanged
         if self._fingerprint is None:
