@@ -99,11 +99,16 @@ def find_user_generators(roots: Iterable[object]) -> list[object]:
 def _list_reachable_values(
     roots: Iterable[object], list_children: Callable[[object], Iterable[object]]
 ) -> list[object]:
-    values = list(itertools.islice(roots, _MAX_SEARCHED_OBJECT_COUNT))
+    values = list(_select_containers(roots))
     for value in values:
         if len(values) < _MAX_SEARCHED_OBJECT_COUNT and not issubclass(type(value), type):
-            values += itertools.islice(list_children(value), _MAX_SEARCHED_OBJECT_COUNT)
+            values += _select_containers(list_children(value))
     return values
+
+
+def _select_containers(values: Iterable[object]) -> Iterable[object]:
+    """Numbers, strings and arrays hold no generator, so they do not count toward the limit."""
+    return itertools.islice(filter(gc.is_tracked, values), _MAX_SEARCHED_OBJECT_COUNT)
 
 
 def _list_user_referents(value: object) -> list[object]:
