@@ -24,6 +24,7 @@ from caravel.serialization.modules.locations import (
 from caravel.serialization.modules.setup_registry import get_members, setups
 from caravel.serialization.modules.sources import get_source
 from caravel.serialization.modules.stored_environment import GlobalName, StoredSetup
+from caravel.serialization.resource_types.table import is_stateful_type
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.live_state import ABSENT
@@ -151,8 +152,14 @@ def _list_callback_roots(collector: StateCollector) -> list[Root]:
     script_globals = _read_globals(SCRIPT_NAMES)
     return [
         *collector.output_roots,
-        *(path for path in paths if callable(script_globals.get((path[0], path.names[0])))),
+        *(path for path in paths if _is_callback(script_globals.get((path[0], path.names[0])))),
     ]
+
+
+def _is_callback(value: object) -> bool:
+    """An SQLite connection is callable too."""
+    cls: type = type(value)
+    return callable(value) and not is_stateful_type(cls)
 
 
 def _read_globals(module_names: Iterable[str] | None = None) -> dict[GlobalName, object]:

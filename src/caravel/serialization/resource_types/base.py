@@ -66,6 +66,10 @@ def require_state(
         reasons.append(reason)
 
 
+def is_reading_configuration() -> bool:
+    return _collected_reasons.get(None) is not None
+
+
 def require_committed_writes(is_committed: bool) -> None:
     reason = "it has an uncommitted transaction; commit it first"
     require_state(is_committed, reason, UncommittedWritesError)

@@ -15,6 +15,7 @@ from caravel.serialization.resource_types.base import (
     ResourceType,
     Settings,
     defer_import,
+    is_reading_configuration,
     is_user_callback,
     require_state,
 )
@@ -47,8 +48,9 @@ def _has_certificate(context: object) -> bool:
 def _read_httpx_client(client: Any) -> Settings:
     if client.is_closed:
         raise ResourceStateError("it is closed")
-    has_variable_proxies = client.trust_env and client._get_proxy_map(None, True)
-    require_state(has_variable_proxies or not client._mounts, "it has its own proxies or mounts")
+    if client._mounts and not is_reading_configuration():  # They never change, and this takes 1 ms.
+        has_variable_proxies = client.trust_env and client._get_proxy_map(None, True)
+        require_state(has_variable_proxies, "it has its own proxies or mounts")
     settings = {name: getattr(client, name) for name in _HTTPX_ATTRIBUTE_NAMES}
     settings["default_encoding"] = client._default_encoding
     settings["headers"] = client.headers.raw
