@@ -19,7 +19,7 @@ TOKEN = secrets.token_hex(16)
 SESSION = requests.Session()
 SESSION.trust_env = False
 SESSION.headers["Authorization"] = TOKEN
-PADDING = os.urandom(int(sys.argv[1]))  # Selects the log, the blob table or a blob file.
+PADDING = TOKEN + "x" * int(sys.argv[1])  # Its size selects the log, the blob table or a file.
 
 
 class Scene:
