@@ -28,7 +28,7 @@ PRAGMA page_size = 8192;
 PRAGMA auto_vacuum = FULL;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
-PRAGMA secure_delete = OFF;
+PRAGMA secure_delete = FAST;
 CREATE TABLE IF NOT EXISTS blobs (key BLOB PRIMARY KEY, data BLOB NOT NULL);
 -- Syncs the rows that a crashed process wrote but did not sync.
 PRAGMA wal_checkpoint(TRUNCATE);

@@ -89,6 +89,7 @@ def _unpack_value(run_id: RunId, value: object) -> bytes:
 def connect_database(path: Path) -> sqlite3.Connection:
     connection = open_connection(path)
     connection.execute("PRAGMA synchronous = FULL")
+    connection.execute("PRAGMA secure_delete = FAST")  # A deleted run may hold a password.
     connection.execute(f"PRAGMA journal_size_limit = {64 * MIB}")
     return connection
 
