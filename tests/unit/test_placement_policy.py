@@ -54,6 +54,11 @@ def test_tasks_that_are_shorter_than_a_move_stay():
     assert count_assignments(TaskProfile(1e-5, 0, []), loads, 200) == [200, 0]
 
 
+def test_short_tasks_with_large_outputs_use_every_idle_worker():
+    loads = [build_load(name) for name in "abcd"]
+    assert min(count_assignments(TaskProfile(1e-5, 1_000_000, []), loads, 400)) >= 64
+
+
 @pytest.mark.parametrize(
     ("queued_s", "link_rate", "expected_counts"),
     [(0.01, 1e9, [1, 0]), (1.0, 1e9, [0, 1]), (1.0, 1e7, [1, 0])],

@@ -26,7 +26,7 @@ LINK_WEIGHT_SLOPE = 5.0
 # worker gets few tasks of a fan-out.
 READERS_PER_SLOT = 0.25
 SPILL_BYTES_PER_S = 1e8
-# A task that reads from the arena joins no batch, so it wakes an executor and its worker.
+# A task that reads or writes the arena joins no batch, so it wakes an executor and its worker.
 MIN_UNBATCHED_SLOT_TIME_S = 0.001
 # Even in a batch, a task takes this time of the worker's event loop and of its executor.
 MIN_SLOT_TIME_S = 0.0001
@@ -69,8 +69,9 @@ def is_expedited(spec: TaskSpec) -> bool:
 
 
 def _estimate_slot_time_s(profile: TaskProfile) -> float:
-    if profile.duration_s < MIN_UNBATCHED_SLOT_TIME_S and any(
-        item.size > MAX_HEAP_OBJECT_SIZE for item in profile.inputs
+    if profile.duration_s < MIN_UNBATCHED_SLOT_TIME_S and (
+        profile.output_size > MAX_HEAP_OBJECT_SIZE
+        or any(item.size > MAX_HEAP_OBJECT_SIZE for item in profile.inputs)
     ):
         return MIN_UNBATCHED_SLOT_TIME_S
     return max(profile.duration_s, MIN_SLOT_TIME_S)
