@@ -24,7 +24,7 @@ import numpy
 DIRECTORY = Path(__file__).parent
 RULES = tomllib.loads((DIRECTORY / "rules.toml").read_text())  # Name: file, old text, new text.
 REMOVAL_PROBABILITY = 0.3
-COUNT_NAMES = "kB", "packets", "end_s", "busy", "max_slowdown"
+COUNT_NAMES = "kB", "packets", "end_s", "busy", "idle_ms", "max_slowdown"
 
 
 def remove_rules(variant):
@@ -83,6 +83,7 @@ def summarize_results(results):
         "mean": runs[:, 0].mean(),
         "p50": numpy.median(runs[:, 0]),
         "p99": numpy.quantile(runs[:, 0], 0.99),
+        "small_mean": small_slowdowns.mean() if len(small_slowdowns) else 1,
         "small_p99": numpy.quantile(small_slowdowns, 0.99) if len(small_slowdowns) else 1,
         **{name: numpy.mean([result[name] for result in results]) for name in COUNT_NAMES},
     }

@@ -85,11 +85,13 @@ CASES = {
     "flood": (128, 4, 0, 60, 0.001, 4000),
     "small-mix": (64, 4, 15, 16, 0.056, 520),
     "long-mix": (64, 4, 16, 80, 0.056, 520),
+    "full-mix": (40, 2, 16, 20, 0.01, 4000),
     "wide-runs": (16, 1, 14, 50, 0.2, 1000),
     "hot-inputs": (64, 1, 0, 12, 1.0, 10_000),
     "exchange": (128, 1, 0, 10, 0.2, 4000),
     "fan-out": (500, 1, 0, 6, 1.0, 4000),
 }
+MAX_RUN_SIZES = {"wide-runs": 3000, "full-mix": 500}
 
 
 def apply_variant(variant):
@@ -485,7 +487,7 @@ def simulate_case(case, variant, seed):
             None,
             "caldera",
             900,
-            3000 if case == "wide-runs" else min(1500 * worker_count // 256, 6000),
+            MAX_RUN_SIZES.get(case, min(1500 * worker_count // 256, 6000)),
         )
     finish_times, tasks, copies, bounds_s = {}, {}, {}, []
     shards = [Shard(finish_times, shard_count) for _ in range(shard_count)]
