@@ -66,6 +66,11 @@ def test_report_of_a_silent_shard_expires(monkeypatch):
     assert backlog.compute_fair_work_s(10.0, 0.0, slot_count=4) == 10
 
 
+def test_lone_root_of_a_wide_run_precedes_the_fan_out_of_a_smaller_one():
+    root_key = compute_urgency_key(1000.0, 2.0, 2.0, ready_share=1 / 2500)
+    assert root_key < compute_urgency_key(100.0, 2.0, 2.0, ready_share=1 / 4)
+
+
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(now=1000.0, monotonic=lambda: clock.now)

@@ -97,6 +97,7 @@ class TaskSpec(Record):
     join_index: int = -1  # See `TaskHandle`.
     collector: WorkerId | None = None  # See `TaskProfile`.
     successor_probability: float = 0.0  # That its commit makes a task ready.
+    successor_share: float = 0.0  # Its successors, each divided among its uncommitted inputs.
     sibling_outputs: list[OutputReference] = []  # Other inputs of the joins that wait only for it.
     relay: WorkerId | None = None  # It got tasks of the same fan-out, and so their shared inputs.
     random_seed: bytes = b""  # See `build_task_seed`.

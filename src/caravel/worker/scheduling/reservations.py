@@ -25,7 +25,9 @@ def list_reservation_ends(
         if abs(other.inputs_due_at - now) < (gap_s := _compute_gap_s(other.run, task)):
             end_times.append(other.inputs_due_at + gap_s)
     for other in state.finished_tasks:
-        gap_s = _compute_gap_s(other.run, task)
+        # The inputs of a reduction leave more slots than the next stage can use.
+        share = min(max(other.spec.successor_probability, other.spec.successor_share), 1)
+        gap_s = share * _compute_gap_s(other.run, task)
         if gap_s > state.commit_latencies_s[other.run.shard_index]:  # So slow commits idle no slot.
             end_times.append(other.finished_at + gap_s)
     return [end_time for end_time in end_times if end_time > now]

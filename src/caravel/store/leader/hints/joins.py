@@ -36,6 +36,7 @@ class JoinNotices:
             return
         for successor in successors:
             pending_count = run.record.pending_input_counts[successor]
+            spec.successor_share += 1 / max(pending_count, 1)
             if pending_count == 1:
                 spec.successor_probability = 1.0
                 if 1 < run.graph.count_inputs(successor) <= MAX_NARROW_JOIN_INPUT_COUNT:

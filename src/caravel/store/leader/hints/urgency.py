@@ -20,10 +20,17 @@ REPORT_LIFETIME_S = 3.0
 _BacklogKey = tuple[str, str]  # The user and the pool.
 
 
-def compute_urgency_key(work_s: float, projected_duration_s: float, bound_s: float) -> float:
-    """Return ln(remaining work) - 4 ln(projected slowdown). The lowest key goes first."""
+def compute_urgency_key(
+    work_s: float, projected_duration_s: float, bound_s: float, ready_share: float = 1.0
+) -> float:
+    """Return ln(remaining work) - 4 ln(projected slowdown). The lowest key goes first.
+
+    `ready_share` is of the uncommitted tasks. A narrow stage, such as a lone root, takes few slots
+    and delays all the rest of its run, so the work counts less.
+    """
     slowdown = max(projected_duration_s / max(bound_s, MIN_WORK_S), 1.0)
-    return math.log(max(work_s, MIN_WORK_S)) - AGING_WEIGHT * math.log(slowdown)
+    work_s = max(work_s * math.sqrt(ready_share), MIN_WORK_S)
+    return math.log(work_s) - AGING_WEIGHT * math.log(slowdown)
 
 
 @dataclass(slots=True)
