@@ -32,6 +32,7 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     resolve_cluster_file,
 )
+from caravel.executor.executor_settings import predict_first_request
 from caravel.heap_trimming import limit_heap_fragmentation
 from caravel.protocol.errors import NodeStartError
 from caravel.protocol.resources import parse_pool_name
@@ -175,11 +176,13 @@ def _run_nodes(
 
     config = load_cluster_config(cluster_file)
     isolation = prepare_task_isolation(cluster_file, directory)
-    if isolation.warning and isinstance(specs[0], WorkerSpec):
-        click.echo(
-            f"warning: these workers run only the operator's tasks: {isolation.warning}", err=True
-        )
-    launcher = Launcher(directory, environment=isolation.environment)
+    request = None
+    if isinstance(spec := specs[0], WorkerSpec):
+        request = predict_first_request(spec.memory_limit // spec.slots)
+        if isolation.warning:
+            warning = f"warning: these workers run only the operator's tasks: {isolation.warning}"
+            click.echo(warning, err=True)
+    launcher = Launcher(directory, environment=isolation.environment, expected_request=request)
     try:
         supervisor = Supervisor(launcher, cluster_file)
         with serve_metrics_endpoint(metrics_address, launcher, config.credentials):

@@ -28,9 +28,8 @@ from caravel.configuration.cluster_file import (
     ObjectStorageConfig,
     load_cluster_config,
 )
-from caravel.executor.executor_settings import build_executor_settings
+from caravel.executor.executor_settings import predict_first_request
 from caravel.protocol.errors import NodeStartError
-from caravel.protocol.limits import MAX_TEMPLATE_MODULE_COUNT
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.template_messages import SpawnerRequest
 from caravel.serialization.context.imported_modules import ImportedModules
@@ -161,9 +160,8 @@ class LocalCluster:
 
     def _predict_first_request(self) -> SpawnerRequest:
         """The process that starts a local cluster is usually its first client."""
-        module_names = ImportedModules().list_installed_modules()[:MAX_TEMPLATE_MODULE_COUNT]
-        settings = build_executor_settings(self._memory_limit // self._slots)
-        return SpawnerRequest(settings, module_names)
+        module_names = ImportedModules().list_installed_modules()
+        return predict_first_request(self._memory_limit // self._slots, module_names)
 
     def _start_workers(
         self,
