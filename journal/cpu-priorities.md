@@ -75,3 +75,34 @@ steady CPU, one run per row, in this order). Times are per run's critical path.
 The limit is the machine: 36,000 tasks/s at 0.9 ms need all 32 cores. In the second row workers took 358 µs
 and the store 173 µs. System calls were 22% of busy time and page faults 9%. Past saturation, 10,393 fetches
 from live workers failed, and their recomputation added load.
+
+## Nodes from separate commands
+
+The priorities above had no effect on capped links, which is the main job's stand-in. There each node has its own `caravel store` or `caravel worker`,
+and so its own session. Autogroup scheduling gave all 131 sessions equal shares. An operator who runs both commands on one machine had the same fault.
+
+The sign was a median commit of 101 ms while all three replicas together used 0.55 cores. `/proc/PID/schedstat` then showed that the leader
+ran for 35% of the time and **waited for a CPU for 60%**. Earlier entries had put such runs down to a saturated or busy host.
+
+```sh
+benchmarks/isolated python -m benchmarks.mix --workers 128 --link-mbit 500 --scale 0.05 --rate 1920 --duration 15 --seed 1002
+```
+
+These 26 runs offer 107% of the slots, and the ideal is 1.06 / 2.71. One measurement per row on 30 cores, in this order. The host's steal time differs, and favors the later rows.
+
+| Sessions | Steal time | Leader waits | Median commit, ms | Client, ms per run | Small runs' p99 | p50 / p99 |
+|---|---|---|---|---|---|---|
+| Equal (24dd90e) | 8-19% | 60-65% | 86 | 1,204 | 4.67 | 3.69 / 7.72 |
+| Each worker's at nice 12, with its executors | 0-6% | 10-23% | 14 | 159 | 2.09 | 2.33 / 7.88 |
+| One for all nodes | 0-3% | 19-20% | 11 | 190 | 1.65 | 1.98 / 3.86 |
+| Equal (33d0752, with [fewer spawners](idle-memory.md)) | 0-4% | 40-60% | 26 | 481 | 2.17 | 2.20 / 4.35 |
+| **The same, and each fork server's at nice 12** | 0%, later 29% | 16-24%, later 48% | 14 | 175 | 1.51 | 2.07 / 3.41 |
+
+- A worker that shares its executors' session waits behind other workers' executors. Fetches took 508 ms per run, against 179 in the last row.
+- One session works only if one shell starts every node, and would leave tasks that shell's terminal.
+- So the fork server has its own session. Its cost: other programs' sessions now outweigh tasks by 15 to 1, as they already did without autogroup scheduling.
+
+The kernel accepts one unprivileged change of a session's niceness per 100 ms, so the launcher repeats a refused one. 128 launchers need 13 s.
+
+**A worker machine now imports NumPy's template as it starts,** as a local cluster imports its caller's packages. A first task that arrives
+2.5 s after `caravel worker` took 26, 24 and 30 ms, against 128, 111 and 151, alternating.
