@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import threading
+import types
 from pathlib import Path
 from unittest.mock import Mock, call
 
@@ -72,6 +73,31 @@ async def test_ranges_in_one_huge_page_wait_for_one_population(tmp_path):
         assert sorted(populate_range.call_args_list) == [call(0, 2 * MIB), call(2 * MIB, 2 * MIB)]
         await node_arena.populate_range(0, MIB)  # The page may have been trimmed meanwhile.
         assert populate_range.call_count == 3
+
+
+@run_in_event_loop
+async def test_free_pages_return_early_only_while_the_machine_reaches_a_new_peak(
+    tmp_path, monkeypatch
+):
+    other_sizes = []
+
+    def read_machine_memory():
+        other_size = other_sizes.pop(0) if other_sizes else 0
+        return types.SimpleNamespace(shared=other_size + node.store.arena.get_resident_size())
+
+    monkeypatch.setattr(arena, "TRIM_INTERVAL_S", 0.01)
+    monkeypatch.setattr(arena, "_TRIM_DELAY_TICK_COUNT", sys.maxsize)
+    monkeypatch.setattr(arena.psutil, "virtual_memory", read_machine_memory)
+    async with start_nodes(tmp_path, 1, memory_limit=64 * MIB) as (node,):
+        first_key, live_key, last_key = await add_outputs(node, range(3), 8 * MIB)
+        other_sizes += [100 * MIB, 0, 50 * MIB, 100 * MIB, 0]
+        node.store.discard_object(first_key)
+        node.store.discard_object(last_key)
+        await wait_until_async(lambda: not other_sizes)
+        assert node.store.arena.get_resident_size() == 24 * MIB
+        other_sizes.append(101 * MIB)
+        await wait_until_async(lambda: node.store.arena.get_resident_size() == (8 + 4) * MIB)
+        assert compute_digest(read_object(node.store, live_key)) == live_key[2]
 
 
 @run_in_event_loop

@@ -6,13 +6,19 @@ import os
 from bisect import bisect_left, bisect_right, insort
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
+
 from caravel.executor.mappings import HUGE_PAGE_SIZE, AlignedMapping, create_memfd
 from caravel.protocol.errors import ConfigurationError
+from caravel.worker.data.shared_memory_peak import SharedMemoryPeak
 
 # Pages that stay free for 30 s go back to the kernel. Sooner, each burst of tasks would fault them
 # in again. See journal/arena-retention.md.
-TRIM_INTERVAL_S = 1.0
-_TRIM_DELAY_TICK_COUNT = 30
+TRIM_INTERVAL_S = 0.25
+_TRIM_DELAY_TICK_COUNT = 120
+# While other arenas raise the machine's peak, free pages beyond this share of the capacity go back
+# at once, so that those arenas reuse them. See journal/idle-memory.md.
+_RETAINED_SHARE = 1 / 16
 # The unit of trimming: one event loop iteration releases at most this many bytes.
 _REGION_SIZE = HUGE_PAGE_SIZE
 # Where fresh pages are slow, as in a VM, more threads only take the CPU from the event loop.
@@ -93,17 +99,22 @@ class Arena:
         self._allocator = ExtentAllocator(capacity)
         self._threads = ThreadPoolExecutor(_POPULATE_THREAD_COUNT, "caravel-pages")
         self._populations: dict[int, asyncio.Future[None]] = {}  # By region, while in progress.
+        self._allocated_size = 0
+        self._machine_peak = SharedMemoryPeak()
         self._tick_count = 0
         self._trim_ticks: dict[int, int] = {}  # When to trim each region that had an extent freed.
         self._trim_timer: asyncio.Handle | None = None
 
     def allocate(self, size: int) -> int | None:
         """Return the offset of `size` bytes, or None if no free extent is large enough."""
-        return self._allocator.allocate(round_to_pages(size))
+        if (offset := self._allocator.allocate(size := round_to_pages(size))) is not None:
+            self._allocated_size += size
+        return offset
 
     def free(self, offset: int, size: int) -> None:
         size = round_to_pages(size)
         self._allocator.free(offset, size)
+        self._allocated_size -= size
         for region in _list_regions(offset, size):
             self._trim_ticks[region] = self._tick_count + _TRIM_DELAY_TICK_COUNT
         if self._trim_timer is None:
@@ -148,9 +159,29 @@ class Arena:
 
     def _handle_tick(self) -> None:
         self._tick_count += 1
+        self._expire_excess_regions()
         self._trim_regions(
             [region for region, tick in self._trim_ticks.items() if tick <= self._tick_count]
         )
+
+    def _expire_excess_regions(self) -> None:
+        resident_size = self.get_resident_size()
+        if (excess_size := resident_size - int(_RETAINED_SHARE * self.mapping.size)) <= 0:
+            return
+        now, machine_size = asyncio.get_running_loop().time(), psutil.virtual_memory().shared
+        if self._machine_peak.record_sample(now, machine_size, resident_size):
+            # Allocations start at the low end of a free range.
+            regions = sorted(filter(self._is_region_free, self._trim_ticks), reverse=True)
+            for region in regions[: max(excess_size - self._allocated_size, 0) // _REGION_SIZE]:
+                self._trim_ticks[region] = self._tick_count
+
+    def _get_region_range(self, region: int) -> tuple[int, int]:
+        start = region * _REGION_SIZE
+        return start, min(_REGION_SIZE, self.mapping.size - start)
+
+    def _is_region_free(self, region: int) -> bool:
+        start, size = self._get_region_range(region)
+        return region not in self._populations and self._allocator.is_free(start, size)
 
     def _trim_regions(self, regions: list[int]) -> None:
         if regions:
@@ -164,7 +195,5 @@ class Arena:
     def _trim_region(self, region: int) -> None:
         if self._trim_ticks[region] <= self._tick_count:
             del self._trim_ticks[region]
-            start = region * _REGION_SIZE
-            size = min(_REGION_SIZE, self.mapping.size - start)
-            if self._allocator.is_free(start, size):  # Releasing a part would split a huge page.
-                self.mapping.advise_range(mmap.MADV_REMOVE, start, size)
+            if self._is_region_free(region):  # Releasing a part would split a huge page.
+                self.mapping.advise_range(mmap.MADV_REMOVE, *self._get_region_range(region))
