@@ -18,21 +18,26 @@ from caravel.executor.templates.contiguous_heap import (
 from caravel.executor.templates.sockets import generate_socket_path, open_listener
 
 
-def main() -> None:
-    from caravel.executor.templates.template import run_root_template  # Into the contiguous heap.
+def _become_root_template(listener: socket.socket, connection: socket.socket) -> None:
+    """These imports go into the contiguous heap, and run concurrently with the registry's."""
+    from caravel.executor.templates.template import run_root_template
 
-    listener = socket.socket(fileno=int(sys.argv.pop()))
-    lower_cpu_priority(EXECUTOR_NICENESS)
     importlib.import_module("caravel.graph.nodes")  # Shipped modules use `caravel.task`.
     # A collection writes to every tracked object, which would copy the shared pages.
     gc.freeze()
+    run_root_template(listener, connection)
+
+
+def main() -> None:
+    listener = socket.socket(fileno=int(sys.argv.pop()))
+    lower_cpu_priority(EXECUTOR_NICENESS)
     root_path = generate_socket_path(os.path.dirname(listener.getsockname()))
     registry_end, root_end = socket.socketpair()
     with open_listener(root_path) as root_listener, root_end:
         if (root_pid := os.fork()) == 0:
             listener.close()
             registry_end.close()
-            run_root_template(root_listener, root_end)
+            _become_root_template(root_listener, root_end)
     restore_arena_allocator()
     # After the fork, because `asyncio` would make every executor's fork more expensive.
     from caravel.executor.templates.registry_server import run_registry
