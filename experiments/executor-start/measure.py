@@ -87,7 +87,7 @@ async def measure(server, mode):
                     pool._supply.remove_executor(executor)
         await asyncio.sleep(0.2)
 
-    await run_tasks(8)
+    await run_tasks(int(os.environ.get("WARM_UP_COUNT", 20)))
     if hook := os.environ.get("HOOK"):
         pids = [str(item.pid) for item in psutil.Process(server.pid).children(recursive=True)]
         await asyncio.create_subprocess_shell(hook.replace("PIDS", " ".join(pids)))

@@ -17,14 +17,16 @@ import pytest
 
 import caravel
 from caravel.protocol import limits
+from tests.support import wait_until
 
 TIMEOUT_S = 120
-START_COUNT = limits.CLIENT_SPAWNER_START_COUNT + 5
+MEMORY_LIMIT = 256 * limits.MIB
+START_COUNT = limits.MAX_CLIENT_SPAWNER_START_COUNT + 5
 
 
 @pytest.fixture(scope="module")
 def cluster():
-    with caravel.LocalCluster(1, 1, shards=1, memory_limit=256 * limits.MIB) as cluster:
+    with caravel.LocalCluster(1, 1, shards=1, memory_limit=MEMORY_LIMIT) as cluster:
         yield cluster
 
 
@@ -45,15 +47,16 @@ def call_with_client(cluster_file, function, *args):
         return function(client, *args)
 
 
-def run_in_new_executors(client, function, count=START_COUNT):
+def run_in_new_executors(client, function, count=START_COUNT, keeps_last=False):
     """An executor exits after a task that has blocked a signal."""
 
     @caravel.task(retries=0)
-    def call_and_retire():
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    def call_and_retire(index):
+        if not (keeps_last and index == count - 1):
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
         return function()
 
-    return [client.submit(call_and_retire.bind()).result(TIMEOUT_S) for _ in range(count)]
+    return [client.submit(call_and_retire.bind(index)).result(TIMEOUT_S) for index in range(count)]
 
 
 class LoadRecord:
@@ -78,6 +81,22 @@ def test_spawner_loads_the_function_for_one_client_only(run_client):
     assert last[2] == last[1] == previous[1] != first[1]
     assert last[0] != previous[0]
     assert run_client(run_in_new_executors, os.getppid, 1) == [first[1]]
+
+
+def test_idle_spawners_count_against_the_limit_for_idle_executors(run_client):
+    max_idle_size = MEMORY_LIMIT * limits.IDLE_EXECUTOR_MEMORY_FRACTION
+    max_count = int(max_idle_size // (limits.MIN_EXECUTOR_SIZE + limits.CLIENT_SPAWNER_SIZE // 2))
+    spawner_pids = {run_client(leave_idle_executor) for _ in range(max_count + 2)}
+    assert len(spawner_pids) == max_count + 2
+    wait_until(
+        lambda: sum(map(psutil.pid_exists, spawner_pids)) <= max_count,
+        limits.EXECUTOR_IDLE_TIMEOUT_S / 3,
+    )
+
+
+def leave_idle_executor(client):
+    """Return its spawner's ID. It may share that with the previous executor, which is exiting."""
+    return run_in_new_executors(client, os.getppid, keeps_last=True)[-1]
 
 
 def check_generated_classes_load_in_the_spawner(client):

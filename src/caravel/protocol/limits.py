@@ -185,13 +185,13 @@ IDLE_EXECUTOR_MEMORY_FRACTION = 1 / 8  # Of the worker's memory limit.
 MIN_EXECUTOR_SIZE = 4 * MIB  # The pages that a fork copies, and its page tables.
 EXECUTOR_IDLE_TIMEOUT_S = 60.0
 # A spawner exits when it has had no child for this long. That of a template is slower to replace.
-SPAWNER_IDLE_TIMEOUT_S = 1.0
+SPAWNER_IDLE_TIMEOUT_PER_WORKER_S = 1.0
 TEMPLATE_SPAWNER_IDLE_TIMEOUT_S = 120.0
 CLIENT_SPAWNER_SIZE = 6 * MIB
 MACHINE_MEMORY_PER_CLIENT_SPAWNER = 256 * MIB
-# A client's spawner costs about as much CPU time as six of its executors save, and most clients
-# start no more executors on a machine than a worker has slots. See journal/idle-memory.md.
-CLIENT_SPAWNER_START_COUNT = 12
+# A client gets a spawner after this many starts: on a machine with many workers, and with one.
+MIN_CLIENT_SPAWNER_START_COUNT = 3
+MAX_CLIENT_SPAWNER_START_COUNT = 12
 MAX_SPAWNER_FUNCTION_COUNT = 64
 MAX_PRELOADED_FUNCTION_SIZE = 64 * KIB  # A larger one is loaded only for a task that has a slot.
 MAX_CACHED_ENVIRONMENT_COUNT = 256  # Those whose module names and variables a worker keeps.

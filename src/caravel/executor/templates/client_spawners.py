@@ -6,7 +6,7 @@ import socket
 
 from caravel.executor.templates.sockets import open_listener
 from caravel.executor.templates.spawn_requests import get_client_socket_path
-from caravel.protocol.limits import CLIENT_SPAWNER_START_COUNT
+from caravel.executor.templates.spawner_policy import SpawnerPolicy
 
 # After a spawner has failed to load the client's code, the next one probably fails too.
 _RETRY_START_COUNT = 256
@@ -16,9 +16,10 @@ _MAX_COUNTED_CLIENT_COUNT = 4096
 class ClientSpawners:
     """Those that one process of a template's spawner has forked."""
 
-    def __init__(self, template_socket_path: str, max_count: int) -> None:
+    def __init__(self, template_socket_path: str, max_count: int, policy: SpawnerPolicy) -> None:
         self._template_socket_path = template_socket_path
         self._max_count = max_count
+        self._policy = policy
         self._start_counts: dict[bytes, int] = {}
         self.client_digests: dict[int, bytes] = {}  # By process ID.
 
@@ -31,7 +32,10 @@ class ClientSpawners:
         if len(self._start_counts) >= _MAX_COUNTED_CLIENT_COUNT:
             self._start_counts.clear()
         count = self._start_counts[client_digest] = self._start_counts.get(client_digest, 0) + 1
-        if count < CLIENT_SPAWNER_START_COUNT or len(self.client_digests) >= self._max_count:
+        if (
+            count < self._policy.get_client_start_count()
+            or len(self.client_digests) >= self._max_count
+        ):
             return None
         try:
             return open_listener(self._get_path(client_digest))

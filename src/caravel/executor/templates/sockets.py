@@ -21,3 +21,8 @@ def open_listener(path: str) -> socket.socket:
         raise
     listener.listen(BACKLOG)
     return listener
+
+
+def get_peer_pid(connection: socket.SocketType) -> int:
+    # The first field of the credentials is the process ID.
+    return connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)

@@ -35,8 +35,14 @@ from caravel.executor.templates.client_spawners import ClientSpawners
 from caravel.executor.templates.contiguous_heap import restore_arena_allocator
 from caravel.executor.templates.library_data import merge_library_mappings, remap_library_data
 from caravel.executor.templates.prepared_executor import PreparedExecutor
-from caravel.executor.templates.sockets import BACKLOG, generate_socket_path, open_listener
+from caravel.executor.templates.sockets import (
+    BACKLOG,
+    generate_socket_path,
+    get_peer_pid,
+    open_listener,
+)
 from caravel.executor.templates.spawn_requests import CLIENT_DIGEST, FUNCTION_ID
+from caravel.executor.templates.spawner_policy import LARGE_HEAP_SIZE, SpawnerPolicy
 from caravel.executor.templates.warm_up import warm_up_spawner
 from caravel.executor.thread_pools import track_thread_pools
 from caravel.protocol import limits
@@ -49,10 +55,7 @@ _CORES_PER_SPAWNER = 2
 _MAX_BACKLOG_CPU_S = 0.015
 # Each clone delays the backlog by a fork, so a burst of one worker's slots gains nothing from one.
 _MIN_BACKLOG_COUNT = 8
-# Huge pages are a second copy of the template's heap, and save little per fork of a smaller one.
-# That is copied only once a spawner has forked this many executors.
-_MIN_COLLAPSED_HEAP_SIZE = 48 * limits.MIB
-_COLLAPSE_FORK_COUNT = 512
+_FIRST_REQUEST_TIMEOUT_S = 0.1
 _MAX_EXIT_CODE_COUNT = 4096
 _QUERY_TIMEOUT_S = 1.0
 _FIRST_CODE_TIMEOUT_S = 0.1
@@ -72,6 +75,7 @@ class Spawner:
         self, spawn_listener: socket.socket, owner: socket.socket, executor: PreparedExecutor
     ) -> None:
         self._executor = executor
+        self._policy = SpawnerPolicy()
         self._has_huge_pages = False
         self._socket_path: str = spawn_listener.getsockname()
         self._directory = scratch_directories.parent_directory = os.path.dirname(self._socket_path)
@@ -91,17 +95,19 @@ class Spawner:
         """Create the state that no two spawners share. Spawning ends when `owner` closes."""
         spawn_listener.setblocking(False)
         self._spawn_listener, self._owner = spawn_listener, owner
-        self._idle_timeout_s = limits.SPAWNER_IDLE_TIMEOUT_S
+        self._idle_timeout_s = self._policy.get_idle_timeout_s()
         self._backlog_poller = select.poll()
         self._backlog_poller.register(spawn_listener, select.POLLIN)
         self._clone_budget = self._max_clone_count
         self._clone_pids: set[int] = set()
-        self._fork_count = 0
+        self._policy.fork_count = 0
         self._backlog_count = 0  # Of the consecutive requests behind which another has waited.
         self._clone_time = 0.0
         self._child_pids: set[int] = set()
         self._exit_codes: dict[int, int] = {}
-        self._client_spawners = ClientSpawners(self._socket_path, self._max_client_count)
+        self._client_spawners = ClientSpawners(
+            self._socket_path, self._max_client_count, self._policy
+        )
         self._own_end, self._client_end = socket.socketpair()
         self._control_listener = control_listener or open_listener(
             generate_socket_path(self._directory)
@@ -138,7 +144,13 @@ class Spawner:
             os.unlink(self._control_path)
         os._exit(self._client_code is not None and not self._client_code.is_forkable)
 
-    def use_huge_pages(self) -> None:
+    def prepare_large_heap(self) -> None:
+        """Collapse the heap now, unless a task waits for its executor."""
+        self._policy.has_large_heap = True
+        if not self._backlog_poller.poll(1000 * _FIRST_REQUEST_TIMEOUT_S):
+            self._use_huge_pages()
+
+    def _use_huge_pages(self) -> None:
         if not self._has_huge_pages:
             self._has_huge_pages = True
             collapse_heap()
@@ -152,7 +164,9 @@ class Spawner:
 
     def _accept_request(self, _: int) -> None:
         descriptor, address = self._spawn_listener._accept()  # type: ignore[attr-defined]
+        connection = socket.SocketType(socket.AF_UNIX, socket.SOCK_STREAM, 0, descriptor)
         try:
+            self._policy.record_worker(get_peer_pid(connection))
             if (code := self._client_code) is None:
                 self._serve_any_client(descriptor, address[CLIENT_DIGEST])
             elif address[CLIENT_DIGEST] == code.client_digest:
@@ -160,7 +174,7 @@ class Spawner:
                 code_path = self._control_path if code.count_request(function_id) else ""
                 self._spawn_executor(descriptor, code.has_function(function_id), code_path)
         finally:
-            os.close(descriptor)
+            connection.close()
         if len(self._clone_pids) >= self._clone_budget or not self._backlog_poller.poll(0):
             self._backlog_count = 0
             return
@@ -212,12 +226,12 @@ class Spawner:
         if self._client_code is not None:
             greeting.spawner_share_size = limits.CLIENT_SPAWNER_SIZE // len(self._child_pids)
         os.write(descriptor, _encode_message(greeting))
-        self._fork_count += 1
-        if self._fork_count == _COLLAPSE_FORK_COUNT:
-            self.use_huge_pages()
+        if not self._has_huge_pages and self._policy.count_fork():
+            self._use_huge_pages()
 
     def _fork_clones(self) -> None:
         """Clones have no clones, because each further ancestor makes a fork more expensive."""
+        self._use_huge_pages()  # Otherwise each clone would make its own copy.
         while len(self._clone_pids) < self._clone_budget and self._backlog_poller.poll(0):
             if pid := os.fork():
                 self._child_pids.add(pid)
@@ -312,7 +326,8 @@ def run_spawner(
     merge_library_mappings()
     # An executor's use of a free block then shows as growth, which its `HeapMonitor` undoes.
     release_free_pages()
-    if (size := measure_process_size()) >= _MIN_COLLAPSED_HEAP_SIZE:
-        spawner.use_huge_pages()
+    size = measure_process_size()
     registry_connection.sendall(encode_line(TemplateReady(frozenset(), None, size)))
+    if size >= LARGE_HEAP_SIZE:
+        spawner.prepare_large_heap()
     spawner.serve_requests()

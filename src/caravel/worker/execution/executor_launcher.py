@@ -11,6 +11,7 @@ import msgspec
 
 from caravel.executor.fork_server import read_fork_server_pid
 from caravel.executor.templates.pauses import kill_if_paused
+from caravel.executor.templates.sockets import get_peer_pid
 from caravel.executor.templates.spawn_requests import create_request_socket, get_client_socket_path
 from caravel.protocol.executor_messages import ExecutorGreeting
 from caravel.protocol.template_messages import SpawnerAddress, SpawnerRequest, encode_line
@@ -83,8 +84,7 @@ class ExecutorLauncher:
         connection, executor = create_request_socket(*names), None
         try:
             await connect_socket(connection, path)
-            # The first field of the credentials is the process ID.
-            with kill_if_paused(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)):
+            with kill_if_paused(get_peer_pid(connection)):
                 greeting = _decode_greeting(await self._receive_reply(connection))
             if order and greeting.code_socket_path:
                 self._coroutines.start_coroutine("code", self._send_code(greeting, order))
