@@ -128,9 +128,8 @@ def test_recent_rate_needs_several_samples_and_ignores_expired_ones():
     assert meter.get_recent_rate(now + 10) == 6 * MIB
 
 
-def test_reported_load_has_the_measured_link_rate_and_commit_latency():
+def test_reported_load_has_the_measured_link_rate():
     state, host = WorkerState(SLOW_ID, 8, GIB), Mock(get_time=lambda: 0.0)
-    state.commit_latencies_s[1] = 0.07
     LoadReporter(state, host, Mock(get_recent_link_rate=lambda _: SLOW_RATE), Mock()).send_load(1)
     shard_index, load = host.send_to_store.call_args.args
-    assert (shard_index, load.link_rate, load.commit_latency_s) == (1, SLOW_RATE, 0.07)
+    assert (shard_index, load.link_rate) == (1, SLOW_RATE)

@@ -18,11 +18,15 @@ class TaskEstimate(Record):
     duration_s: float = 0.0
     output_size: float = 0.0
     sample_count: int = 0  # With 0, the values come from other runs.
+    deviation_s: float = 0.0  # The mean distance of a duration from `duration_s`.
 
     def add_sample(self, duration_s: float, output_size: int) -> None:
         if self.sample_count < MAX_AVERAGED_SAMPLE_COUNT:
             self.sample_count += 1
         self.duration_s += (duration_s - self.duration_s) / self.sample_count
+        self.deviation_s += (
+            abs(duration_s - self.duration_s) - self.deviation_s
+        ) / self.sample_count
         self.output_size += (output_size - self.output_size) / self.sample_count
 
 
@@ -100,7 +104,6 @@ class Load(Message):
     age_s: float = 0.0  # Since the leader received the report.
     move_request: MoveRequest | None = None
     link_rate: int = 0  # Bytes per second of its recent fetches, or 0 if it has had too few.
-    commit_latency_s: float = 0.0  # Of its recent commits on the shard that gets this report.
 
     def is_idle(self) -> bool:
         return not self.slot_times_s[-1] and not self.backlogs

@@ -4,6 +4,9 @@ from bisect import insort
 
 from caravel.protocol.placement import URGENCY_MARGIN, Backlog, Load
 
+# From a decision until the recipient has the task.
+MOVE_LATENCY_S = 0.01
+
 
 def add_tasks(slot_times_s: list[float], slot_count: int, work_s: float) -> None:
     """Give `slot_count` equal parts of `work_s` to the slots that are free first."""
@@ -30,8 +33,7 @@ def estimate_slot_times(load: Load, urgency_key: float, is_owner: bool) -> list[
         elif backlog.slot_count and not is_owner:
             later_backlogs.append(backlog)
     if later_backlogs:
-        arrival_s = age_s + load.commit_latency_s  # A delegation takes one log round too.
-        _fill_slots(slot_times_s, later_backlogs, load.reservations_s, arrival_s)
+        _fill_slots(slot_times_s, later_backlogs, load.reservations_s, age_s + MOVE_LATENCY_S)
     if not age_s or not slot_times_s[-1]:
         return slot_times_s
     # A slot that has become free since the report has probably taken another task.

@@ -16,6 +16,8 @@ MAX_BATCH_TASKS_PER_SLOT = 16
 MAX_CUT_SHIFT = 8
 # With fewer tasks per slot, even queue lengths matter more than whole subtrees.
 MIN_SUBTREE_TASKS_PER_SLOT = 4
+# Siblings stay together if their fan-out must queue and exceeds this share of the slots.
+WHOLE_GROUP_SHARE = 0.5
 MAX_COMPARED_COPY_COUNT = 8
 
 
@@ -38,7 +40,7 @@ def assign_handles(
     readers: dict[int, list[Candidate]] = {}  # By input: the candidates that were to fetch it.
     total_slot_count = sum([candidate.load.slot_count for candidate in candidates])
     free_count = sum([candidate.slot_times_s.count(0.0) for candidate in candidates])
-    can_extend = len(handles) > free_count  # Some tasks must queue anyway.
+    can_extend = len(handles) > max(WHOLE_GROUP_SHARE * total_slot_count, free_count)
     previous, previous_join_index, position = None, -1, 0
     while position < len(handles):
         handle = handles[position]

@@ -19,13 +19,21 @@ CORRECTION_DELAY_PER_SHARD_S = 0.02
 
 def _measure_slot_times(state: WorkerState, now: float) -> list[float]:
     times_s: list[float] = []
-    for task in state.slot_holders:
+    holder_count = len(state.slot_holders)
+    for position, task in enumerate(state.slot_holders):
         estimate = task.estimate
         elapsed_s = 0.0 if task.state is RESERVING else now - task.started_at
-        if not estimate.sample_count:
+        if estimate.sample_count:
+            # Of several tasks, some end early and some late, so each gets a part of the range.
+            earliest_s = max(estimate.duration_s - 2 * estimate.deviation_s - elapsed_s, 0.0)
+            latest_s = abs(estimate.duration_s + 2 * estimate.deviation_s - elapsed_s)
+            time_s = earliest_s + (latest_s - earliest_s) * (position + 1) / (holder_count + 1)
+            # The first samples are the shortest tasks, so a late task is not about to end.
+            time_s = max(time_s, elapsed_s - estimate.duration_s)
+        else:
             estimate.duration_s = max(estimate.duration_s, 2 * elapsed_s)
-        # The first samples are the shortest tasks, so a late task is not about to end.
-        times_s += [abs(estimate.duration_s - elapsed_s)] * task.slot_count
+            time_s = estimate.duration_s - elapsed_s
+        times_s += [time_s] * task.slot_count
     times_s += [0.0] * (state.slot_count - len(times_s))
     return sorted(times_s)[-state.slot_count :]
 
@@ -130,7 +138,6 @@ class LoadReporter:
         now = self._report_times[shard_index] = self._host.get_time()
         self._reported_counts[shard_index] = self._count_spare_slots()
         load.link_rate = self._runner.get_recent_link_rate(now)
-        load.commit_latency_s = self._state.commit_latencies_s[shard_index]
         if request := load.move_request:
             self._move_requests[shard_index] = request.urgency_key, now + request.max_wait_s
         else:

@@ -115,7 +115,10 @@ class WorkerState:
         estimate = run.estimates.setdefault(reported.template_index, reported)
         if reported.sample_count > estimate.sample_count:
             estimate.duration_s, estimate.output_size = reported.duration_s, reported.output_size
-            estimate.sample_count = reported.sample_count
+            estimate.sample_count, estimate.deviation_s = (
+                reported.sample_count,
+                reported.deviation_s,
+            )
         cpu_count = self.slot_count if spec.is_isolated else template.cpu_count
         task = run.tasks[spec.task_index] = LocalTask(
             run,

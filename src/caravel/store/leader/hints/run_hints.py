@@ -146,6 +146,7 @@ class RunHints:
         cluster_time_s = (self.finished_work_s + self.backlog.compute_total_work_s()) / slot_count
         self._max_cluster_time_s = max(self._max_cluster_time_s, cluster_time_s)
         task_count = max(self.run.remaining_task_count, 1)
+        ready_share = max(len(record.assignments), 1) / task_count
         age_s = time.time() - record.submitted_at
         duration_s = age_s + max(path_s, self.work_s / slot_count)
         bound_s = max(
@@ -157,7 +158,7 @@ class RunHints:
             fair_work_s,
             max(duration_s, age_s + fair_time_s - self.backlog.compute_recent_usage_s()),
             max(bound_s, self._max_cluster_time_s, fair_time_s),
-            max(len(record.assignments), 1) / task_count,
+            ready_share,
         )
         return RunSummary(
             record.header.run_id,
@@ -165,7 +166,7 @@ class RunHints:
             record.header.priority,
             urgency_key,
             task_count / slot_count,
-            compute_urgency_key(self.work_s, duration_s, bound_s),
+            compute_urgency_key(self.work_s, duration_s, bound_s, ready_share),
         )
 
     def _estimate_path_s(self) -> float:
