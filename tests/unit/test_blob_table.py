@@ -1,12 +1,12 @@
-import sqlite3
+"""The SQLite table of small blobs."""
 
-from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.store.blobs.table import BlobTable
 
 
-def test_read_of_more_blobs_than_a_statement_has_parameters(tmp_path):
-    blobs = {compute_content_blob_id(bytes(size)): bytes(size) for size in range(1, 11)}
+def test_deleted_blob_leaves_no_bytes_in_the_table_files(tmp_path):
     table = BlobTable(tmp_path / "small.sqlite")
-    table.write_blobs(blobs)
-    table._reader.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 4)
-    assert table.read_blobs(list(blobs)) == blobs
+    blobs = {bytes([index]) * 33: b"password" * 10**index for index in range(1, 5)}
+    table.write_blobs({**blobs, bytes(33): b"other"})
+    table.delete_blobs(blobs)
+    assert table.read_blob(bytes(33)) == b"other"
+    assert [path for path in tmp_path.iterdir() if b"password" in path.read_bytes()] == []
