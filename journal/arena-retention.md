@@ -18,3 +18,5 @@ Short runs gain little, since their first touch dominates. With 32 workers for 2
 workers spent 20. At scale 0.085 on separate VMs there was no gain either: p50 1.83 against 1.71.
 
 Most zeroing happens in executors, for their heaps and for outputs in fresh extents. That is unchanged.
+
+While a machine sets a new peak, pages now [return sooner](idle-memory.md#full-payloads-each-arena-kept-its-own-peak).

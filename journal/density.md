@@ -127,3 +127,5 @@ Three larger changes remain, and none was built:
 - Immortal objects in templates halve a start's faults, but [need a newer Python and an unsupported write](executor-start.md#python-314).
 - Sharing idle executors between a machine's workers could approach the floor, which is 0.7 ms less.
 - A small fetch without a connection, as in 0.2.1, would save about 0.5 ms, and give up [forward secrecy](transfer-encryption.md).
+
+[idle-memory.md](idle-memory.md#fewer-spawners) has later runs of this mix. They take 6.0 to 7.5 ms per task.

@@ -182,3 +182,24 @@ their proportional set size, one run each:
 Idle spawners now exit, and templates that are two minutes idle share 384 MiB. The peak is higher, probably because each
 spawner copies its heap into huge pages. It counts against the templates' budget, an eighth of the memory of the machine or
 its cgroup. Twice the script ended at 0.13 GB, which was no gain: an unrelated mount had restarted the fork server.
+
+## A cluster's first run
+
+A first run of one task took 1.1 to 1.7 s in a script that had imported pandas and Dask. Its template imports the same packages, and began only at
+that run. Of 1.25 s of CPU time, those imports took 1.02, the copy into huge pages 0.13, and all other steps 0.1.
+
+A `LocalCluster` now requests its caller's template when the fork server starts. `experiments/idle-memory/first_run.py`, three alternating clusters of 4 x 8 slots,
+in two series between which the machine's speed changed:
+
+| Seconds | With NumPy: start; first run | With pandas and Dask too |
+|---|---|---|
+| Before | 0.70-0.77; 0.16-0.20 | 0.63-0.78; 1.28-1.38 |
+| That request, and the fork server starts before the launcher's imports | 0.75-0.83; 0.04-0.05 | 0.69-0.79; 1.09-1.36 |
+| Before, second series | 0.51-0.54; 0.12-0.15 | 0.53-0.58; 0.90-1.02 |
+| Also: the root template and the registry import concurrently, and a first task does not wait for huge pages | 0.49-0.61; 0.02-0.03 | 0.51-0.58; 0.64-0.77 |
+
+The last two changes were not timed apart. I expected the whole start to overlap with the imports. But the fork server needs most of that time for
+Caravel's own modules, so a second of imports gains only a quarter. A client of a running cluster gains only the huge pages' time.
+
+[idle-memory.md](idle-memory.md) changes when a client gets a spawner, and when a heap gets huge pages.
+A new profile of a start was as flat as the one above, and nothing was removed from it.

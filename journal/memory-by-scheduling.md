@@ -30,3 +30,6 @@ Sizes are unknown until a function has run once, so the first wave can overshoot
   waiting for it. With three folds, one worker held 16 outputs where 17 fit. They now count unless the task continues a local branch.
 - **A full disk was retried on random workers.** With six full workers and one with room, four tries failed the run, 3 of 3 times.
   The retry now goes to a worker with free memory.
+- **Slow loads spilled.** A slow task may exceed the budget by four outputs per slot, so that slots do not idle. That also applied to a run
+  which filled the budget by itself, and whose consumers were its limit. The fold's test was first given smaller outputs, which hid this.
+  The allowance now ends at the whole budget, or at two outputs per slot if that is more. 80 loads of 10 MiB and 0.5 s spilled 10 to 30 MiB, and now nothing.

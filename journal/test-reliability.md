@@ -27,7 +27,7 @@ The guess was that starving the tests of CPU would expose most races. Repetition
 | A blob test assumed a connection to the third replica after an upload to a majority. | It waits for the connection. |
 | A count of traced lines was 580 instead of 567. The likely cause is a garbage collection, whose callbacks the tracer counts. | No collection runs while it counts. |
 | A test killed a fork server, and then read the name of a child that had already exited. | One helper, which skips such a process |
-| The fold that must not spill wrote 50 MiB on busy cores. Slow tasks may exceed the budget by four outputs per slot, which was 80 MiB of 128, so the test asserted a speed. With loads of 0.5 s it spilled 30 MiB, and none without that allowance. | The same 800 MiB in outputs of 2 MiB instead of 10. Outputs of 4 MiB still spilled one. |
+| The fold that must not spill wrote 50 MiB on busy cores. Slow tasks may exceed the budget by four outputs per slot, which was 80 MiB of 128, so the test asserted a speed. With loads of 0.5 s it spilled 30 MiB, and none without that allowance. | At first, outputs of 2 MiB instead of 10. The original case is back, and [the allowance is bounded](memory-by-scheduling.md). |
 | An urgent fetch ended eleventh of 121 on busy cores, where the test allows ninth. A pause looks like an idle link, so the budget adds windows. With its holder's grants delayed by 0.3 s, it ended 41st. | The test allows one window. The fetch then ended second at each delay, and last without its urgency. |
 
 ## Remaining limits
