@@ -173,3 +173,62 @@ In `benchmarks.graph_building`, the ranges before and after overlap in all six w
 - A global that is one column of a dataframe argument. A read-only block would also refuse writes to its other columns.
 - With pandas 2, a write to a slice of a global dataframe does not reach the global. With pandas 3, neither does the direct call's.
 - Objects without a path, and arguments with a large collection, as in the second review.
+
+## Fourth pass
+
+### Who can read a password
+
+In `experiments/caveat-review/trace_secret.py`, a task uses a global `requests.Session` with a token, and fails with `raise_for_status()`.
+The run is shared. The script searches the store's replies to eleven client calls, and the cluster's files.
+
+**Nine of those calls gave another user the token, even `list_runs`.** The earlier passes had assumed that only the stored function holds it.
+Two more pickles can: an HTTP error holds its request, and the definitions of result classes hold their attributes and their methods' globals.
+The leader now removes both for other users, and no call has the token. Logs and `replay_task` never had it. The dashboard uses the same
+requests, and was not run.
+
+The cost: another user gets no `__cause__`, and needs their own definition of a result's class. Removing only the secrets from a class
+is not possible, since any default or literal may be one. No stored format changed.
+
+| File of a replica | After the run's deletion, the token stayed |
+|---|---|
+| A blob file | Less than 5 s |
+| The blob table | Until the test ended, in a page's free space. With `secure_delete = FAST`, less than 5 s. |
+| The history's SQLite log | For 8 to 16 MB of other runs' arguments |
+| Raft's WAL | For 24 to 32 MB |
+| A snapshot (by reading) | It has only unfinished runs, and lasts until the next one. |
+
+So an idle shard keeps the token without a time limit. That stays. Only the nodes' account can read those files, and it holds the
+cluster secret too. Three remedies were considered, and none was built:
+
+- A key for each run must itself be replicated outside the log, which adds a synced upload to each submission.
+- Keeping code in blobs has that cost too, and misses the exception.
+- A snapshot and an overwrite of both WAL files after deletions would change crash recovery, and miss a stopped replica and backups.
+
+### Fixed
+
+| Program | Choice | Rejected, and not built |
+|---|---|---|
+| A Numba global changes between the client's call and the first `bind` | Refused. If Numba's IR does not show that each global is the compiled object, a copy is compiled and the LLVM code compared. Callees, closures and ufuncs are covered too. | Sending machine code: it depends on the CPU, and holds addresses of large arrays. |
+| The client changes the settings of a setup function's connection | Refused. The table's settings are compared, without those that use changes. | Rebuilding it: that would store the password which the setup function keeps out of the run. |
+| It assigns an attribute of an unlisted setup object | Refused, if the attribute differs and the user's source assigns that name | Comparing all attributes: each use changes some. |
+| An installed module is edited | A `.py` file that is newer than its `RECORD` is hashed, once per process. | A check for each run: a `stat` of every module on each worker |
+| A generator follows 1,000 scalars in a setup value or a cached result | Refused. Scalars no longer count toward the search's limit. | |
+
+Wrong guess of the first two reviews: that Numba's compiled value cannot be read. Of 14 kinds of kernel, none was refused while unchanged,
+and 13 were after a change. The other, in object mode, reads the live array. The check took under 1 ms for scalar globals, and else
+one more compilation: 0.04 to 1.4 s.
+
+A `bind` that reads a setup connection costs more: 15 to 39 µs for httpx, and **13 to 535 µs for SQLite**, on a loaded machine.
+Listing SQLite's functions is 346 of those. A filtered query takes 98, but fails while another connection has locked the file.
+Omitting the list would miss a replaced built-in function.
+
+### What stays
+
+| Program | Why |
+|---|---|
+| A global lock around a file | No sound rule was found. A file lock covers one machine, and would serialize tasks whose lock guards a cache. Refusing a write under a lock would hit correct code that guards a library, and miss native writers. |
+| A method changes an unlisted setup object | It cannot be told from a use. |
+| Numba functions that call each other in a cycle (not run) | A compiled copy is no part of the cycle, so only changes between binds are refused. |
+| A package with native code is edited, and the nodes are not restarted (not run) | They report the old build. For a pure-Python package, a new client is refused. |
+| `mimetypes.init([path])`: got `None` for the file's type | It is package state with an unlisted name. One more table entry would not close that kind. |
+| `reuse=` after another seed gives the earlier numbers | Unseeded runs have new seeds too, so comparing seeds would reuse nothing. |
