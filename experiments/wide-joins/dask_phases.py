@@ -1,6 +1,12 @@
-"""Print the median phases of the Dask workloads in ms: dask_phases.py REPEAT_COUNT NAME..."""
+"""Compare the phases of the Dask workloads: dask_phases.py REPEAT_COUNT CHECKOUT...
 
+Each checkout keeps one cluster, and their runs alternate. Times are medians in ms.
+"""
+
+import json
+import os
 import statistics
+import subprocess
 import sys
 import time
 
@@ -26,14 +32,40 @@ def measure_phases(client, collection):
     }
 
 
-def main():
+def serve_requests():
     with caravel.LocalCluster(workers=4, slots=8) as cluster, cluster.connect() as client:
-        for name in sys.argv[2:]:
-            seeds = range(1 + int(sys.argv[1]))
-            first, *rows = [measure_phases(client, WORKLOADS[name](seed)) for seed in seeds]
-            medians = {key: round(statistics.median(row[key] for row in rows)) for key in first}
-            print(name, medians, "first", [round(value) for value in first.values()], flush=True)
+        for name, seed in map(str.split, sys.stdin):
+            print(json.dumps(measure_phases(client, WORKLOADS[name](int(seed)))), flush=True)
+
+
+def compare_checkouts(repeat_count, checkouts):
+    servers = {
+        checkout: subprocess.Popen(
+            [sys.executable, __file__],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            cwd=checkout,
+            env=os.environ | {"PYTHONPATH": f"{checkout}/src:{checkout}"},
+        )
+        for checkout in checkouts
+    }
+    for name in "tree_reduction", "tall_skinny_qr", "svd", "temporal_composite":
+        rows = {checkout: [] for checkout in checkouts}
+        for seed in range(1 + repeat_count):
+            for checkout, server in servers.items():
+                print(name, seed, file=server.stdin, flush=True)
+                rows[checkout].append(json.loads(server.stdout.readline()))
+        for checkout, (first, *repeats) in rows.items():
+            medians = {key: round(statistics.median(row[key] for row in repeats)) for key in first}
+            totals = [round(row["total"]) for row in rows[checkout]]
+            print(name, checkout, medians, totals, flush=True)
+    for server in servers.values():
+        server.communicate()
 
 
 if __name__ == "__main__":
-    main()
+    if sys.argv[1:]:
+        compare_checkouts(int(sys.argv[1]), sys.argv[2:])
+    else:
+        serve_requests()
