@@ -70,6 +70,22 @@ Two round trips and a sync take about 9 ms there, so a median of 10 ms is out of
 **Wrong guess: a commit waits half a round, so 4 ms.** It waited 8. The pause begins after the round's reads, large rounds
 delay its timer, and most commits are in the large ones.
 
+### On capped links of one machine
+
+Timestamps at each step of the mix at 500 Mbit/s, before [executors had their own session](cpu-priorities.md). One run each on 30 cores; p50 / p99 in ms.
+
+| Step | 32 workers | 128 workers |
+|---|---|---|
+| Allocating the output | 0.4 / 2.6 | 0.4 / 43 |
+| Writing it, with its fresh pages | 0.3 / 14 | 0.5 / 168 |
+| From the worker's send to the leader's read | 3.0 / 11 | 64 / 363 |
+| Until the proposal, where the mix's `commit_ms` ends | 0.5 / 4.6 | 6.4 / 74 |
+| Replicating and applying | 2.2 / 15 | 112 / 351 |
+| Until the worker has the result | 0.7 / 8.4 | 62 / 262 |
+
+The second run saturated the CPUs, and the replicas' links were 7% used. So that tail is a wait for a core, not for a link. In the first, the wait for the round is about 3 ms
+of a median of 5. Rounds without a pause were not tried: by the table below, they would add about 0.5 ms of CPU per task, and save about 20 ms of a run of 5 s.
+
 ## The interval between rounds
 
 `benchmarks.lone_commits --rate 2100 --duration 6`, which is one of eight shards at the peak:

@@ -108,3 +108,17 @@ with its own tree, and two readers with references of different generations can 
 reader timeouts had passed: 121.5 s with five nodes on loopback. A relay now fails a transfer after 8 s without a byte to forward, and the
 same case takes 8.3 s (one run each). Comparing generations would avoid that wait, but only for this cause of a cycle. Whether this cycle
 caused the two stalls is not proved. [Depths](stalls-after-faults.md) have since replaced the timeout.
+
+## A budget that has grown
+
+A stall looks like an idle link, and adds windows. The budget shrank only while it was exhausted, so one that admitted every source stayed, and an urgent input got an equal share
+of the link. It now also shrinks while the due times of its flows differ by over 1 s. These are the MiB that cross a simulated link until an urgent input of 16 MiB has arrived,
+beside 200 MiB of other inputs (`tests/unit/test_grown_fetch_budget.py`):
+
+| Holders | Granted before its request | Before | Now |
+|---|---|---|---|
+| 8 | 4 | 192 | 21 |
+| 40 | 20 | 212 | 37 |
+| 128, which exhaust the largest budget | 32 | 48 | 48 |
+
+Shrinking on every busy link needs no constant. It was not chosen, because a measured rate near one connection's would then limit all transfers. Neither form was timed on real links.

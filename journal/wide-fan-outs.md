@@ -96,6 +96,9 @@ Values are medians and ranges in ms.
 **Fan-outs remain slower than in 0.2.1.** Two ideas were not built. One spec per claim, with only the arguments of its siblings, might save the leader 17 ms, but only if
 the tasks have the same successors. Restoring an executor's context after a task, not before the next, would move 110 µs per task from fan-outs to joins.
 
+A later profile of `serial_path.py` was flat: building specs, annotating them and encoding results each had under a tenth of its samples, and nothing was changed.
+Loading a wide stage's function while its root runs was not built either. The benchmark's root lasts 100 ms, and the loads need 300 ms of all cores.
+
 ## Ordinary tasks on a new cluster
 
 `first_run_phases.py`, 16 workers, two clusters each.
