@@ -8,6 +8,8 @@ import subprocess
 import sys
 
 SCRIPT = """
+from click.testing import CliRunner
+
 from caravel.cli import main, output
 main.run_command.command("print-range")(lambda: output.print_json(list(range(200_000))))
 main.main()
@@ -22,3 +24,9 @@ def test_unbuffered_output_survives_an_interrupted_write():
         os.waitpid(process.pid, os.WUNTRACED)
         process.send_signal(signal.SIGCONT)
         assert len(json.load(process.stdout)) == 200_000
+
+
+def test_misspelled_command_gets_a_suggestion():
+    result = CliRunner().invoke(main.run_command, ["statu"])
+    assert result.exit_code == 2
+    assert "Did you mean 'status'?" in result.output

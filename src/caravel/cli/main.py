@@ -1,5 +1,6 @@
 """The entry point of the `caravel` command."""
 
+import difflib
 import gc
 import io
 import pkgutil
@@ -52,6 +53,8 @@ class _LazyGroup(CommandGroup):
         if cmd_name in _LINUX_COMMANDS and not can_run_nodes():
             raise_platform_error()
         if (location := (_PORTABLE_COMMANDS | _LINUX_COMMANDS).get(cmd_name)) is None:
+            if matches := difflib.get_close_matches(cmd_name, self.list_commands(ctx)):
+                ctx.fail(f"No such command {cmd_name!r}. Did you mean {matches[0]!r}?")
             return super().get_command(ctx, cmd_name)
         target = pkgutil.resolve_name(f"caravel.cli.{location}")
         return target if isinstance(target, click.Group) else click.command(cmd_name)(target)
