@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import functools
 import os
+import subprocess
+import sys
 from typing import Any
 
 import pytest
@@ -148,3 +150,26 @@ def test_shared_run_withholds_exceptions_and_class_definitions(owner, reader_fil
         assert reader.get_run(run.id).get_partial_result() == [None, 3]
         with pytest.raises(caravel.RunFailedError, match="OSError: the server refused"):
             reader.get_run(run.id).result()
+
+
+SHARING_SCRIPT = """
+import dataclasses, sys, caravel
+
+@dataclasses.dataclass
+class Area:
+    hectares: int
+
+client = caravel.connect(sys.argv[1])
+if sys.argv[2:]:
+    print(client.get_run(sys.argv[2]).result(120) == Area(3))
+else:
+    print(client.submit(caravel.task(lambda: Area(3)).bind(), shared=True).id)
+"""
+
+
+def test_reader_of_a_shared_run_gets_instances_of_its_own_script_classes(cluster, reader_file):
+    def run_script(*arguments):
+        command = [sys.executable, "-c", SHARING_SCRIPT, *arguments]
+        return subprocess.check_output(command, text=True).strip()
+
+    assert run_script(reader_file, run_script(cluster.cluster_file)) == "True"

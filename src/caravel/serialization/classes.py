@@ -221,7 +221,8 @@ def import_classes(tokens: list[str], definitions: bytes) -> None:
         # Another process of the same script has an equal class of its own.
         if isinstance(cls := getattr(sys.modules["__main__"], token.partition("-")[0], None), type):
             register_class(cls)
-    _definitions_by_token.update(dict.fromkeys(tokens, definitions))
+    if definitions:  # Another user's run has none.
+        _definitions_by_token.update(dict.fromkeys(tokens, definitions))
 
 
 _load_and_retain_classes = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(load_classes)

@@ -70,7 +70,7 @@ def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
     if isinstance(reply, RunInfo):
         return replace(reply, failure=reply.failure and _remove_exception(reply.failure))
     metadata = reply.metadata and encode_metadata(
-        replace(decode_metadata(reply.metadata), class_tokens=[], class_definitions=b"")
+        replace(decode_metadata(reply.metadata), class_definitions=b"")
     )
     return replace(reply, info=redact_code(principal, owner, reply.info), metadata=metadata)
 
