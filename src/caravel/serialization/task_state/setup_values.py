@@ -87,7 +87,9 @@ class _AttributeMonitor:
     def describe_change(self) -> str | None:
         for name, references in self._read_references().items():
             is_equal = list(map(id, references)) == list(map(id, self._references.get(name, ())))
-            if not is_equal and is_assigned_in_sources(public_name := name.lstrip("_")):
+            public_name = name.lstrip("_")  # A property may keep its value in a private attribute.
+            is_public = name == public_name or hasattr(type(self._resource), public_name)
+            if is_public and not is_equal and is_assigned_in_sources(public_name):
                 return f"it differs in its {public_name}"
         return None
 
