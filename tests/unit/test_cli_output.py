@@ -8,8 +8,6 @@ import subprocess
 import sys
 
 SCRIPT = """
-from click.testing import CliRunner
-
 from caravel.cli import main, output
 main.run_command.command("print-range")(lambda: output.print_json(list(range(200_000))))
 main.main()
@@ -27,6 +25,6 @@ def test_unbuffered_output_survives_an_interrupted_write():
 
 
 def test_misspelled_command_gets_a_suggestion():
-    result = CliRunner().invoke(main.run_command, ["statu"])
-    assert result.exit_code == 2
-    assert "Did you mean 'status'?" in result.output
+    result = subprocess.run([sys.executable, "-m", "caravel", "statu"], capture_output=True)
+    assert result.returncode == 2
+    assert b"Did you mean 'status'?" in result.stderr
