@@ -59,6 +59,14 @@ These are medians of six, in ms, as total (before the submission + in the cluste
 | Temporal composite | 570 (238 + 305) | 561 (248 + 297) | 573 (250 + 309) |
 
 **The tree reduction remains 6% slower than in 0.2.1, and QR 16%.** Both lose their time in the cluster, and none of the changes above had a clear effect on them.
+A second such comparison followed the critical path, in ms as now / 0.2.1:
+
+| | Functions | From their ends to their commits | From there to the successors' starts | Of that, fetches |
+|---|---|---|---|---|
+| QR, 18 tasks | 34 / 33 | 31 / 23 | 137 / 79 | 4 / 4 |
+| Tree reduction, 12 tasks | 0 / 0 | 83 / 38 | 100 / 76 | 0 / 0 |
+
+So transfers are not the cause. The [cost of isolating each task](short-task-cost.md) would explain the longer waits, but that was not shown, and nothing was changed.
 
 ## Wrong guesses
 
