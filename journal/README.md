@@ -11,6 +11,9 @@ entry's name.
 - [critical-path-waits](critical-path-waits.md): Why critical tasks wait at the peak, and 30 rules that did not help.
 - [slow-machines](slow-machines.md): Leaving workers with slow links out of placement.
 - [wide-fan-outs](wide-fan-outs.md): A fan-out of 5,000 and a join of 2,000 on an idle cluster.
+- [fairness-and-rules](fairness-and-rules.md): One user's backlog, recent usage, and what each scheduling rule gains.
+- [wide-joins](wide-joins.md): A join of 2,000 arrays.
+- [popular-inputs](popular-inputs.md): Short tasks that read a few large inputs.
 - [placement-in-seconds](placement-in-seconds.md): One cost function, the queue order and the worker's state machine. *Partly superseded* by placement-under-overload.
 - [relayed-delegation](relayed-delegation.md): Moving tasks through the shard leader.
 - [memory-by-scheduling](memory-by-scheduling.md): Loads that wait for their consumers.
@@ -67,6 +70,7 @@ entry's name.
 
 - [executor-start](executor-start.md): Starting an executor outside its slot's time.
 - [short-task-cost](short-task-cost.md): Skipping an executor's resets around pure calls.
+- [idle-memory](idle-memory.md): The memory of spawners and free arena pages, and a cluster's first run.
 - [density](density.md): The CPU time of a task on one machine.
 - [executor-templates](executor-templates.md): One executor per client.
 - [executor-cost](executor-cost.md): The cost of a fork and of a task. *Partly superseded* by executor-start.
@@ -90,6 +94,7 @@ entry's name.
 - [byte-stable-serialization](byte-stable-serialization.md): Equal bytes for equal values.
 - [code-shipping](code-shipping.md): Modules and classes. *Partly superseded* by live-state.
 - [module-values](module-values.md): Scanning for changed globals. *Superseded* by live-state.
+- [shared-data](shared-data.md): Data that a task reaches in two ways.
 - [task-state](task-state.md): Mutations, argument snapshots and generators. *Partly superseded* by live-state.
 - [code-versions](code-versions.md): Many code versions in one executor. *Partly superseded* by executor-templates.
 
@@ -113,6 +118,7 @@ entry's name.
 
 - [whole-peak-0.4](whole-peak-0.4.md): The whole peak load at once, in 0.4.0.
 - [release-timings-0.4](release-timings-0.4.md): 0.4.0 against earlier releases and the peers.
+- [command-latency](command-latency.md): Imports, commands and the start of a local cluster.
 - [release-timings-0.3](release-timings-0.3.md): 0.3.0 against 0.2.1 and the baseline.
 - [whole-peak](whole-peak.md): The whole peak load at once, in 0.3.0. *Superseded* by whole-peak-0.4.
 - [realistic-benchmarks](realistic-benchmarks.md): The mix, and capped links.
