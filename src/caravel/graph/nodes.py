@@ -46,7 +46,7 @@ _BRANCH_REMEDY = "its output is not computed yet, so test it inside a task that 
 class Binding:
     """A task, with its state and context at a `bind`. Consecutive equal binds share one."""
 
-    __slots__ = ("capture", "context", "task")
+    __slots__ = ("capture", "context", "indexed_binding", "task")
 
     def __init__(
         self, task: "Task[..., Any]", capture: FunctionCapture, context: ClientContext
@@ -54,6 +54,7 @@ class Binding:
         self.task = task
         self.capture = capture
         self.context = context
+        self.indexed_binding: Binding | None = None  # With `capture.indexed_capture`.
 
 
 class Node(Dependency, Generic[R_co]):
@@ -178,8 +179,8 @@ class Task(Generic[P, R_co]):
         if _IMMUTABLE_TYPES.issuperset(map(type, args)):
             return Node(self, args, keyword_names, None, self.create_binding(()))
         arguments, root_sets = _capture_arguments(args, {})
-        binding = self.create_binding(root_sets)
-        return Node(self, _link_copies(args, arguments, binding), keyword_names, None, binding)
+        args, binding = _link_copies(args, arguments, self.create_binding(root_sets))
+        return Node(self, args, keyword_names, None, binding)
 
     def map(self, /, *iterables: Iterable[Any], **shared_arguments: Any) -> list[Node[R_co]]:
         """Return `[self.bind(*items, **shared_arguments) for items in zip(*iterables)]`.
@@ -208,7 +209,7 @@ class Task(Generic[P, R_co]):
         is_current = all(isinstance(item, Collection) for item in iterables)
 
         @functools.cache
-        def link_shared_arguments(binding: Binding) -> tuple[Any, ...]:
+        def link_shared_arguments(binding: Binding) -> tuple[tuple[Any, ...], Binding]:
             return _link_copies(shared_values, shared_copies.copy(), binding)
 
         nodes = []
@@ -216,11 +217,12 @@ class Task(Generic[P, R_co]):
             copies, root_sets = _capture_arguments(items, dict.fromkeys(shared_roots))
             binding = create_binding(root_sets)
             if ArgumentSnapshot in map(type, copies) or list in map(type, copies):
-                arguments = _link_copies(
+                arguments, binding = _link_copies(
                     items + shared_values, copies + shared_copies, binding, is_current
                 )
             else:
-                arguments = (*copies, *link_shared_arguments(binding))
+                arguments, binding = link_shared_arguments(binding)
+                arguments = (*copies, *arguments)
             nodes.append(Node(self, arguments, keyword_names, None, binding))
         return nodes
 
@@ -331,14 +333,18 @@ def _capture_arguments(
 
 def _link_copies(
     values: tuple[Any, ...], arguments: list[Any], binding: Binding, is_current: bool = True
-) -> tuple[Any, ...]:
+) -> tuple[tuple[Any, ...], Binding]:
     """Account for what the copies of `values` share with each other and with the function."""
     if ArgumentSnapshot in map(type, arguments):
-        link_arguments(values, arguments, binding.capture, is_current)
+        capture = link_arguments(values, arguments, binding.capture, is_current)
+        if capture is not binding.capture:
+            if binding.indexed_binding is None:
+                binding.indexed_binding = Binding(binding.task, capture, binding.context)
+            binding = binding.indexed_binding
     if len(values) > 1 and len(set(map(id, values))) < len(values):  # One object stays one object.
         copies: dict[int, Any] = {}
-        return tuple(map(copies.setdefault, map(id, values), arguments))
-    return tuple(arguments)
+        return tuple(map(copies.setdefault, map(id, values), arguments)), binding
+    return tuple(arguments), binding
 
 
 def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:

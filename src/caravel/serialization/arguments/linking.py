@@ -3,33 +3,25 @@
 Each argument is first copied by itself, so that calls can share its snapshot.
 """
 
-import collections
-import contextlib
-import copy
 import operator
-import types
 import weakref
 from collections.abc import Sequence
 from typing import Any
 
-from caravel.serialization.arguments.pickler import Override, SharedValue, is_buffer
-from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects, is_mutable
+from caravel.serialization.arguments.global_links import (
+    MissingPathError,
+    find_global_path,
+    is_linkable,
+    reduce_global_objects,
+)
+from caravel.serialization.arguments.pickler import is_buffer
+from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects
 from caravel.serialization.arguments.snapshots import (
     ArgumentSnapshot,
     LinkedArgument,
     snapshot_argument,
 )
-from caravel.serialization.modules.setup_registry import get_members
-from caravel.serialization.pickler import Dependency
-from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.capture import FunctionCapture
-from caravel.serialization.task_state.global_paths import resolve_global_object
-from caravel.serialization.task_state.references import is_plain_user_class
-
-_COPYABLE_TYPES = frozenset(
-    {dict, list, set, types.SimpleNamespace}
-    | {collections.Counter, collections.OrderedDict, collections.defaultdict, collections.deque}
-)
 
 _Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
 """By the `id` of each mutable argument, that value, its copy and the copy's `object_groups`."""
@@ -40,20 +32,32 @@ _linked_snapshots = weakref.WeakValueDictionary[tuple[object, FunctionCapture], 
 
 def link_arguments(
     values: Sequence[Any], arguments: list[Any], capture: FunctionCapture, is_current: bool
-) -> None:
+) -> FunctionCapture:
     """Replace those of `arguments`, the copies of `values`, that share objects or memory.
 
-    `is_current` is false if the globals may have changed since `capture`.
+    Return the capture that they refer to. `is_current` is false if the globals may have changed.
     """
+    try:
+        _link_to_capture(values, arguments, capture, is_current)
+    except MissingPathError:
+        _link_to_capture(values, arguments, capture := capture.indexed_capture, is_current)
+    return capture
+
+
+def _link_to_capture(
+    values: Sequence[Any], arguments: list[Any], capture: FunctionCapture, is_current: bool
+) -> None:
     copies: _Copies = {}
     has_state = has_global = has_buffers = False
     holders: _Copies = {}  # The arguments that hold an object of the function's state.
     for index, argument in enumerate(arguments):
         if type(argument) is ArgumentSnapshot:
-            groups = argument.object_groups
-            copies[id(values[index])] = values[index], argument, groups
-            if not argument.is_repeated:
-                argument.object_groups = ()  # A node must not keep the originals alive.
+            value = values[index]
+            groups = argument.object_groups or (
+                {id(value): value},
+                argument.collect_containers(value),
+            )
+            copies[id(value)] = value, argument, groups
             if (
                 argument.arrays
                 or (argument.references and capture.instance_indices)
@@ -63,10 +67,11 @@ def link_arguments(
             if argument.has_buffers:
                 has_buffers = True
             for object_ids in capture.global_paths.id_sets:
-                if id(values[index]) in object_ids:
+                if id(value) in object_ids:
                     has_global = is_current
-                if groups and is_current and not groups[0].keys().isdisjoint(object_ids):
-                    holders[id(values[index])] = values[index], argument, groups
+                for group in groups if is_current else ():
+                    if not group.keys().isdisjoint(object_ids):
+                        holders[id(value)] = value, argument, groups
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
     buffers = _list_buffers(copies) if has_state and has_buffers else ()
@@ -79,11 +84,11 @@ def link_arguments(
         snapshot = _snapshot_jointly(joint_values, tuple(item[1] for item in members.values()))
         copies[id(joint_values)] = joint_values, snapshot, ()
         if not holders.keys().isdisjoint(members):
-            holders[id(joint_values)] = joint_values, snapshot, _merge_groups(members, capture)
+            holders[id(joint_values)] = joint_values, snapshot, _merge_groups(members)
     overrides = {}
     for key, (_, argument, groups) in holders.items():
         is_separate = key in copies and not (links and key in links)
-        if is_separate and (items := _reduce_global_objects(argument, groups, capture)):
+        if is_separate and (items := reduce_global_objects(argument, groups, capture)):
             overrides[key] = items
     replacements = (
         _link_state(copies, capture, overrides, buffers) if has_state or overrides else {}
@@ -94,6 +99,9 @@ def link_arguments(
             replacements[id(value)] = LinkedArgument(snapshot, index)
     if links:
         replacements |= links
+    for argument in arguments:
+        if type(argument) is ArgumentSnapshot and not argument.is_repeated:
+            argument.object_groups = ()  # A node must not keep the originals alive.
     if replacements:
         arguments[:] = map(replacements.get, map(id, values), arguments)
 
@@ -121,8 +129,8 @@ def _find_sharing_values(copies: _Copies) -> tuple[Any, ...]:
     """Return the values that hold a mutable object which another one holds too."""
     groups: list[Objects] = []
     keys: list[int] = []
-    for key, (value, argument, own_groups) in copies.items():
-        for group in own_groups or ({key: value}, argument.collect_containers(value)):
+    for key, (_, _, own_groups) in copies.items():
+        for group in own_groups:
             if group:
                 groups.append(group)
                 keys.append(key)
@@ -144,8 +152,8 @@ def _link_globals(
         if (
             type(argument) is ArgumentSnapshot
             and any(key in object_ids for object_ids in capture.global_paths.id_sets)
-            and _is_linkable(argument, capture)
-            and (path := capture.global_paths.find_path(value))
+            and is_linkable(argument, capture)
+            and (path := capture.global_paths.find_path(value) or find_global_path(value, capture))
         ):
             links[key] = LinkedArgument(argument, path)
     if not all(id(value) in links for value in joint_values):
@@ -154,62 +162,13 @@ def _link_globals(
     return links
 
 
-def _reduce_global_objects(
-    argument: ArgumentSnapshot, groups: Sequence[Objects], capture: FunctionCapture
-) -> list[Override]:
-    """Return overrides that load the globals' objects in `argument` as the task's own.
-
-    It links all or none, so that the objects within the argument still share what they did.
-    """
-    if len(groups) != 1 or not _is_linkable(argument, capture):
-        return []
-    objects, id_sets = groups[0], capture.global_paths.id_sets
-    items = {key: objects[key] for object_ids in id_sets for key in objects.keys() & object_ids}
-    for item in list(items.values()):
-        if type(item) is not dict:
-            with contextlib.suppress(AttributeError, TypeError):  # It is linked with its instance.
-                items.pop(id(object.__getattribute__(item, "__dict__")), None)
-    overrides: list[Override] = []
-    for key, item in items.items():
-        if key in capture.instance_indices or is_array(item) or not is_mutable(item):
-            continue
-        item_copy = _copy_object(item, argument)
-        if item_copy is None or (path := capture.global_paths.find_path(item)) is None:
-            return []
-        overrides.append((item, (resolve_global_object, (path, item_copy))))
-    return overrides
-
-
-def _is_linkable(argument: ArgumentSnapshot, capture: FunctionCapture) -> bool:
-    # Each task holds all of the globals, so a generator among them would count as shared.
-    if argument.references and argument.references.generators:
-        return False
-    parts = argument.parts if capture.has_refused_nodes else None  # Only arguments have outputs.
-    return not (parts and any(isinstance(part, Dependency) for part in parts))
-
-
-def _copy_object(item: object, argument: ArgumentSnapshot) -> object:
-    """Return another object that loads as a copy of `item`, or None if its type has hooks."""
-    cls: type = type(item)
-    if argument.has_part(item) or any(frame() is item for frame in argument.frames):
-        return SharedValue(item)
-    if cls in _COPYABLE_TYPES:
-        return copy.copy(item)
-    if not is_plain_user_class(cls) or issubclass(cls, dict) or hasattr(cls, "__del__"):
-        return None
-    item_copy: object = object.__new__(cls)
-    object.__getattribute__(item_copy, "__dict__").update(get_members(item))
-    return item_copy
-
-
-def _merge_groups(members: _Copies, capture: FunctionCapture) -> Sequence[Objects]:
-    """Return one group with the objects of all `members`, or none if a member has unlisted ones."""
-    objects: Objects = {}
-    for key, (value, _, groups) in members.items():
-        if len(groups) > 1 or not (groups or capture.global_paths.find_path(value)):
-            return ()
-        objects |= groups[0] if groups else {key: value}
-    return [objects]
+def _merge_groups(members: _Copies) -> Sequence[Objects]:
+    """Return the groups of one pickle of all `members`."""
+    groups: list[Objects] = [{}]
+    for _, _, (own_objects, *part_objects) in members.values():
+        groups[0] |= own_objects
+        groups += part_objects
+    return groups
 
 
 def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> ArgumentSnapshot:

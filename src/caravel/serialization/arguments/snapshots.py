@@ -19,7 +19,7 @@ from caravel.serialization.arguments.shared_objects import (
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.context.capture import register_shipped_code
 from caravel.serialization.pickler import Dependency
-from caravel.serialization.task_state.capture import RootSet, intern_roots
+from caravel.serialization.task_state.capture import FunctionCapture, RootSet, intern_roots
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.global_paths import ObjectPath
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -41,6 +41,7 @@ class ArgumentSnapshot:
         "error",
         "frame_owner_ids",
         "frames",
+        "global_links",
         "has_buffers",
         "is_repeated",
         "is_unchanged_input",
@@ -63,6 +64,7 @@ class ArgumentSnapshot:
         self.has_buffers = False  # Whether it is or holds a `bytearray` or an Arrow buffer.
         # The originals of what `data` and each part hold, while binds may use this snapshot.
         self.object_groups: Sequence[Objects] = ()
+        self.global_links: tuple[FunctionCapture, list[Override]] | None = None  # If repeated.
         self.containers: Objects | None = None
         self.paths: dict[int, tuple[Any, ...]] | None = None
         self.references: ReferenceCollector | None = None

@@ -6,7 +6,7 @@ import pickle
 import sys
 import types
 import weakref
-from collections.abc import Hashable, Iterable
+from collections.abc import Collection, Hashable, Iterable
 from copy import copy as copy_object
 from typing import Any
 
@@ -72,6 +72,7 @@ class FunctionCapture:
         root_sets: tuple[RootSet, ...],
         imports_modules: bool = True,
         placeholders: dict[GlobalName, int] | None = None,
+        indexed_ids: Collection[int] = (),
     ) -> None:
         self.function = function
         self.root_sets = root_sets
@@ -86,7 +87,9 @@ class FunctionCapture:
         self.collector = StateCollector((), None)
         self.monitor: ChangeMonitor | None = None
         self._error: Exception | None = None
-        self._shares_collections = True
+        self._indexed_ids = indexed_ids
+        self.is_indexed = bool(indexed_ids)
+        self._shares_collections = not indexed_ids
         self._copies: list[CollectionCopy] = []
         self._is_shallow = False
         self._placeholders = placeholders or {}
@@ -112,6 +115,14 @@ class FunctionCapture:
 
         pandas_arrays = list_pandas_arrays(self._pandas_objects)
         return self.arrays_by_owner.keys() - group_by_owner(pandas_arrays).keys()
+
+    @functools.cached_property
+    def indexed_capture(self) -> "FunctionCapture":
+        """Return an equivalent in which every pickled object has a path. Its pickle is larger."""
+        object_ids = set[int]().union(*self.global_paths.id_sets) - self.instance_indices.keys()
+        return FunctionCapture(
+            self.function, self.root_sets, imports_modules=False, indexed_ids=object_ids
+        )
 
     def is_current(self) -> bool:
         return self.monitor is not None and self.monitor.is_current()
@@ -146,6 +157,7 @@ class FunctionCapture:
             stored.pickle = capture._template.build_pickle(numbers)
         capture.data, capture._encoded_numbers = encode_function(stored), numbers
         capture.monitor = ChangeMonitor(successor[0])
+        vars(capture).pop("indexed_capture", None)
         vars(capture).pop("blob_id", None)
         return capture if len(capture.data) <= MAX_TEMPLATE_SIZE else None
 
@@ -204,18 +216,22 @@ class FunctionCapture:
         roots: dict[ObjectPath, object] = {
             (index,): item
             for index, item in enumerate(collector.instances.values())
-            if type(item) is types.CellType
+            if type(item) is types.CellType or id(item) in self._indexed_ids
         }
         self.global_paths = GlobalPaths(collector.global_values | roots, id_sets)
         self.has_refused_nodes = search.has_refused_nodes
         self.output_roots = intern_roots(collector.output_roots)
-        self.instance_indices = {key: index for index, key in enumerate(collector.instances)}
+        self.instance_indices = {
+            key: index
+            for index, key in enumerate(collector.instances)
+            if key not in self._indexed_ids
+        }
 
     def _pickle_state(self, search: ResourceSearch | None, aliases: Any = None) -> StatePickler:
         roots = [root for root_set in self.root_sets for root in root_set.roots]
         self.collector = StateCollector(roots, search, self._is_shallow)
         self.collector.placeholders = self._placeholders
-        pickler = StatePickler(self.collector, self._shares_collections)
+        pickler = StatePickler(self.collector, self._shares_collections, self._indexed_ids)
         pickler.aliases = aliases
         try:
             pickler.dump(self.collector.build_payload(self.function))

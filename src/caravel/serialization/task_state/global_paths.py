@@ -11,7 +11,10 @@ from caravel.serialization.task_state.live_state import ABSENT, active, resolve_
 from caravel.serialization.task_state.references import is_plain_class
 
 ObjectPath = tuple[Any, ...]
-"""A module's name or a cell's index in `LiveState.instances`, then names, keys and indices."""
+"""A module's name or an index in `LiveState.instances`, then names, keys and indices.
+
+The key None stands for an object's `__dict__`.
+"""
 
 _KEY_TYPES = (str, int)
 
@@ -49,13 +52,16 @@ def _get_items(value: Any) -> Any:
 @functools.lru_cache
 def _has_only_attributes(cls: type) -> bool:
     """With a hook, an attribute might load as another value than the argument."""
-    return is_plain_class(cls) and not issubclass(cls, dict)
+    return cls is types.SimpleNamespace or (is_plain_class(cls) and not issubclass(cls, dict))
 
 
 def _iterate_items(value: object) -> Iterator[tuple[Any, object]]:
     if type(items := _get_items(value)) is dict:
-        return (item for item in list(items.items()) if type(item[0]) in _KEY_TYPES)
-    return enumerate(items if type(items) in (list, tuple) else ())
+        yield from (item for item in list(items.items()) if type(item[0]) in _KEY_TYPES)
+    elif type(items) in (list, tuple):
+        yield from enumerate(items)
+    if _has_only_attributes(type(value)):  # type: ignore[arg-type]
+        yield None, items
 
 
 def resolve_global_object(path: ObjectPath, copy: object) -> object:
@@ -70,5 +76,5 @@ def resolve_path(path: ObjectPath) -> object:
     root = path[0]
     value = active.state.instances[root] if type(root) is int else resolve_namespace(root)
     for key in path[1:]:
-        value = _get_items(value)[key]
+        value = _get_items(value) if key is None else _get_items(value)[key]
     return value

@@ -3,6 +3,7 @@
 import pickle
 import types
 import weakref
+from collections.abc import Iterable
 from typing import Any
 
 from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
@@ -11,7 +12,7 @@ from caravel.serialization.process_constants import normalize_schema_reference
 from caravel.serialization.task_state.buffers import copy_buffer, is_array
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
-from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import Assignment, Call
 from caravel.serialization.values import deserialize_value, serialize_value
 
@@ -49,9 +50,13 @@ def _is_constructor(function: types.FunctionType) -> bool:
 
 
 class StatePickler(ValuePickler):
-    def __init__(self, references: ReferenceCollector, shares_collections: bool) -> None:
+    def __init__(
+        self, references: ReferenceCollector, shares_collections: bool, indexed_ids: Iterable[int]
+    ) -> None:
+        """Each pickled object of `indexed_ids` is added to `references.instances`."""
         super().__init__(references, flattens_mutable_items=False)
         self._instances = references.instances
+        self._indexed_ids = set(indexed_ids)
         self.copies: list[CollectionCopy] = []
         self._shared_types = _COLLECTION_TYPES if shares_collections else frozenset()
         self._reduction_parts: dict[int, object] = {}  # Each entry keeps its `id` in use.
@@ -64,6 +69,9 @@ class StatePickler(ValuePickler):
             return self._representatives.setdefault(value, value)
         if value_type in _UNREPLACED_TYPES or id(value) in self._reduction_parts:
             return None
+        if self._indexed_ids and id(value) in self._indexed_ids:
+            self._instances[id(value)] = value
+            self._indexed_ids.discard(id(get_instance_dict(value)))  # A load copies its items.
         if value_type in self._shared_types and len(value) >= _MIN_LENGTH:
             if id(value) not in self._calls:
                 self._calls[id(value)] = self._share_collection(value), value

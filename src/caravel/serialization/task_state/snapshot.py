@@ -246,13 +246,8 @@ class StateSnapshot(Comparison):
             return []
         if value_type is types.FunctionType:
             return self._add_function(value)
-        has_dict = value_type.__dictoffset__
         # The dict is created lazily, which would otherwise count as a change.
-        referents = (
-            [object.__getattribute__(value, "__dict__")]
-            if has_dict and _has_dict(value_type)
-            else []
-        )
+        referents: list[Any] = [] if (items := get_instance_dict(value)) is None else [items]
         if value_type is CACHED_FUNCTION_TYPE:
             self.cached_functions.append(value)
         elif value_type is contextvars.ContextVar:
@@ -284,6 +279,13 @@ class StateSnapshot(Comparison):
                     self.add_lookup(function.__globals__, path.names[0])
                     referents.append(function.__globals__.get(path.names[0]))
         return [*referents, function.__closure__]
+
+
+def get_instance_dict(value: object) -> dict[str, Any] | None:
+    """Return the `__dict__` of `value`, without calling its hooks."""
+    cls: type = type(value)
+    has_dict = cls.__dictoffset__ and _has_dict(cls)
+    return object.__getattribute__(value, "__dict__") if has_dict else None
 
 
 @functools.lru_cache(1024)
