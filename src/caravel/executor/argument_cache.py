@@ -8,6 +8,7 @@ from caravel.protocol.executor_messages import ExecuteTask
 from caravel.protocol.limits import MIN_EXECUTOR_GROWTH_LIMIT
 from caravel.serialization.arguments.decoder import Literals, ReferenceLoader
 from caravel.serialization.generators import generator_tracker
+from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_classes import scope_classes
 from caravel.serialization.task_state.live_state import active
 from caravel.serialization.task_state.snapshot import StateSnapshot
@@ -78,6 +79,7 @@ class ArgumentCache:
         start_time = time.thread_time()
         # A snapshot omits memoized results, and a class of the scope lasts for one task.
         is_stable = snapshot.is_current() and not (snapshot.cached_functions or scope_classes.get())
+        is_stable &= not shared_state.guarded_views  # Only a load registers those.
         if is_stable and time.thread_time() - start_time < min(entry.load_times_s):
             entry.cached = _CachedValue(value, size, snapshot, active.state, generators)
         entry.is_refused = entry.cached is None

@@ -241,6 +241,7 @@ class Executor:
         finally:
             running_task.inputs, running_task.input_positions = (), None
             shared_state.generators.clear()
+            shared_state.guarded_views.clear()
             release_defined_classes()
 
     def _prepare_function(self, task: ExecuteTask) -> tuple[Callable[..., Any], bool]:

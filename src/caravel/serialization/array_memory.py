@@ -75,7 +75,7 @@ def describe_view(view: Array, base: Array) -> tuple[Any, ...] | None:
     """Return the other arguments of `build_view`, or None if `base` cannot be its first one."""
     if not (_can_be_base(base) and view.nbytes) or view.dtype.hasobject:
         return None
-    (start, stop), (base_start, base_stop) = _get_bounds(view), _get_bounds(base)
+    (start, stop), (base_start, base_stop) = get_bounds(view), get_bounds(base)
     return _describe_layout(view, base_start) if base_start <= start <= stop <= base_stop else None
 
 
@@ -133,7 +133,7 @@ class AliasTable:
         self._reductions[_get_layout(array)] = build_read_only_view, (substitute,)
 
     def _add_group(self, group: list[Array]) -> None:
-        bounds = list(map(_get_bounds, group))
+        bounds = list(map(get_bounds, group))
         start, stop = min(bounds)[0], max(item[1] for item in bounds)
         is_sparse = sum(item.nbytes for item in group) < (stop - start) * _MIN_FILLED_FRACTION
         if is_sparse or any(
@@ -161,7 +161,7 @@ def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
         if len(views) < 2:
             continue
         entries = [
-            (*_get_bounds(item), index, item)
+            (*get_bounds(item), index, item)
             for index, item in enumerate(views)
             if item.nbytes and not is_writable_map(item)
         ]
@@ -190,10 +190,16 @@ def _get_layout(array: Array) -> object:
     return type(array), address, is_read_only, array.dtype, array.shape, array.strides
 
 
-def _get_bounds(array: Array) -> tuple[int, int]:
+def get_bounds(array: Array) -> tuple[int, int]:
     extents = [(size - 1) * step for size, step in zip(array.shape, array.strides, strict=True)]
     start = array.ctypes.data + sum(extent for extent in extents if extent < 0)
     return start, start + sum(map(abs, extents)) + array.itemsize
+
+
+def list_blocks(frame: Any) -> list[tuple[int, Array]]:
+    """Return the NumPy arrays that hold the data of a pandas object, with their indices."""
+    arrays = (getattr(block.values, "_ndarray", block.values) for block in frame._mgr.blocks)
+    return [(index, item) for index, item in enumerate(arrays) if isinstance(item, np.ndarray)]
 
 
 def list_pandas_arrays(pandas_objects: Iterable[object]) -> list[Array]:

@@ -139,7 +139,8 @@ def call_task_function(
 ) -> Any:
     """The caller clears `shared_state.generators` once it has serialized the result."""
     loaded_generators = generator_tracker.loaded_generators
-    if not (loaded_generators or shared_state.generators or shared_state.has_read_only_arrays):
+    has_arrays = shared_state.has_read_only_arrays or shared_state.guarded_views
+    if not (loaded_generators or shared_state.generators or has_arrays):
         return function(*args, **kwargs)
     add_shared_generators(item for key, item in loaded_generators if key == SHARED_GENERATOR_KEY)
     try:

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from caravel.protocol.errors import SerializationError, SharedGeneratorError
+from caravel.serialization.task_state.buffers import ArrayMonitor
 
 
 class _SharedState(threading.local):
@@ -19,6 +20,7 @@ class _SharedState(threading.local):
     def __init__(self) -> None:
         self.generators: dict[int, object] = {}  # By `id`, those of which other tasks have a copy.
         self.has_read_only_arrays = False  # It stays set, since a function's state is cached.
+        self.guarded_views: list[Any] = []  # Arrays whose memory the client shared with a copy.
 
 
 shared_state = _SharedState()
@@ -28,10 +30,11 @@ shared_state = _SharedState()
 def isolate_shared_state() -> Iterator[None]:
     """Enclose a task that runs in a client, or inside another task."""
     outer_generators, shared_state.generators = shared_state.generators, {}
+    outer_views, shared_state.guarded_views = shared_state.guarded_views, []
     try:
         yield
     finally:
-        shared_state.generators = outer_generators
+        shared_state.generators, shared_state.guarded_views = outer_generators, outer_views
 
 
 def call_with_checks(
@@ -39,6 +42,8 @@ def call_with_checks(
 ) -> Any:
     generators = list(shared_state.generators.values())
     initial_states = list(map(serialize_generator_state, generators))
+    views = [view for view in shared_state.guarded_views if not view.dtype.hasobject]
+    initial_digests = [ArrayMonitor(view).compute_digest() for view in views]
     try:
         result = function(*args, **kwargs)
     except (TypeError, ValueError) as error:
@@ -50,6 +55,13 @@ def call_with_checks(
             "map, or shares its memory with another argument or a global, since a write would not "
             "reach those; write to value.copy(), or pass the map's path and open it in the task"
         ) from error
+    for view, digest in zip(views, initial_digests, strict=True):
+        if ArrayMonitor(view).compute_digest() != digest:
+            raise SerializationError(
+                f"the task changed a value (dtype={view.dtype}, shape={view.shape}) that shares "
+                "its memory with another argument or global, which the write did not reach; "
+                "write to a copy of it"
+            )
     for generator, initial_state in zip(generators, initial_states, strict=True):
         if serialize_generator_state(generator) != initial_state:
             raise SharedGeneratorError(

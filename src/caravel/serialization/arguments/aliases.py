@@ -14,10 +14,14 @@ from caravel.serialization.array_memory import (
     build_read_only_view,
     build_view,
     describe_view,
+    list_blocks,
     may_overlap,
 )
 from caravel.serialization.shared_state import shared_state
-from caravel.serialization.task_state.buffers import find_memory_owner, group_by_owner
+from caravel.serialization.task_state.buffers import (
+    find_memory_owner,
+    group_by_owner,
+)
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.live_state import resolve_instance
 from caravel.serialization.task_state.state_reducers import Call
@@ -26,14 +30,9 @@ from caravel.serialization.task_state.state_reducers import Call
 def reduce_aliases(
     argument_arrays: Mapping[int, Sequence[Any]],
     argument_frames: Mapping[int, Sequence[Any]],
-    buffers: Sequence[Any],
     capture: FunctionCapture,
 ) -> Iterator[tuple[int, Any, tuple[Any, ...]]]:
-    """Yield the key of an argument, one of its arrays or frames, and the reduction for that.
-
-    `buffers` are the bytearrays and Arrow buffers of all arguments.
-    """
-    buffer_views = [np.frombuffer(item, np.uint8) for item in buffers if len(item)]
+    """Yield the key of an argument, one of its arrays or frames, and the reduction for that."""
     groups = {key: group_by_owner(arrays) for key, arrays in argument_arrays.items()}
     groups_by_owner: dict[int, list[Sequence[Any]]] = {}
     for owner_id, arrays in itertools.chain.from_iterable(map(dict.items, groups.values())):
@@ -43,7 +42,7 @@ def reduce_aliases(
     for key, frames in argument_frames.items():
         for frame in frames:
             block_indices, global_views = [], []
-            for index, block in _list_blocks(frame):
+            for index, block in list_blocks(frame):
                 owner_id = id(find_memory_owner(block))
                 # pandas copies memory that a global frame uses too, before either one's write.
                 is_linkable = owner_id in capture.plain_owner_ids
@@ -65,27 +64,21 @@ def reduce_aliases(
         for owner_id, arrays in own_groups.items():
             owner_groups = groups_by_owner[owner_id]
             others = [item for group in owner_groups if group is not arrays for item in group]
-            others += *wrapped_arrays.get(owner_id, ()), *buffer_views
+            others += wrapped_arrays.get(owner_id, ())
             for array in arrays:
-                if reduction := _reduce_global_view(array, owner_groups[0], capture):
+                if reduction := reduce_global_view(array, owner_groups[0], capture):
                     yield key, array, reduction
                 elif array.flags.writeable and any(may_overlap(array, item) for item in others):
                     yield key, array, (build_read_only_view, (SharedValue(array),))
 
 
-def _list_blocks(frame: Any) -> list[tuple[int, Any]]:
-    """Return the NumPy arrays that hold the data of a pandas object, with their indices."""
-    arrays = (getattr(block.values, "_ndarray", block.values) for block in frame._mgr.blocks)
-    return [(index, item) for index, item in enumerate(arrays) if isinstance(item, np.ndarray)]
-
-
 def collect_owner_ids(frames: Sequence[Any]) -> set[int]:
-    return {id(find_memory_owner(block)) for frame in frames for _, block in _list_blocks(frame)}
+    return {id(find_memory_owner(block)) for frame in frames for _, block in list_blocks(frame)}
 
 
 def build_read_only_frame(frame: Any, *block_indices: int) -> Any:
     shared_state.has_read_only_arrays = True
-    for index, block in _list_blocks(frame):
+    for index, block in list_blocks(frame):
         if index in block_indices:
             block.flags.writeable = False
     return frame
@@ -96,7 +89,7 @@ def _describe_global_block(
 ) -> tuple[int, Call, bool] | None:
     """Return an item of `build_linked_frame`'s `views`, if the block views a global array."""
     block = frame._mgr.blocks[index]
-    reduction = _reduce_global_view(block.values, capture.arrays_by_owner[owner_id], capture)
+    reduction = reduce_global_view(block.values, capture.arrays_by_owner[owner_id], capture)
     if reduction is None:
         return None
     return index, Call(reduction[0], *reduction[1]), block.refs.has_reference()
@@ -115,7 +108,7 @@ def build_linked_frame(
     return build_read_only_frame(frame, *read_only_indices) if read_only_indices else frame
 
 
-def _reduce_global_view(array: Any, global_arrays: Sequence[Any], capture: FunctionCapture) -> Any:
+def reduce_global_view(array: Any, global_arrays: Sequence[Any], capture: FunctionCapture) -> Any:
     for base in global_arrays if type(array) is np.ndarray else ():
         if base is array:
             return resolve_instance, (capture.instance_indices[id(base)],)

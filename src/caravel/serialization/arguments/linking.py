@@ -14,13 +14,13 @@ from caravel.serialization.arguments.global_links import (
     is_linkable,
     reduce_global_objects,
 )
-from caravel.serialization.arguments.pickler import is_buffer
 from caravel.serialization.arguments.shared_objects import Objects, find_shared_objects
 from caravel.serialization.arguments.snapshots import (
     ArgumentSnapshot,
     LinkedArgument,
     snapshot_argument,
 )
+from caravel.serialization.task_state.buffers import is_buffer_type
 from caravel.serialization.task_state.capture import FunctionCapture
 
 _Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
@@ -74,7 +74,7 @@ def _link_to_capture(
                         holders[id(value)] = value, argument, groups
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
-    buffers = _list_buffers(copies) if has_state and has_buffers else ()
+    has_state |= has_buffers or bool(capture.buffers)
     joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
     links = _link_globals(copies, joint_values, capture) if has_global else None
     if links and joint_values and id(joint_values[0]) in links:
@@ -82,17 +82,15 @@ def _link_to_capture(
     if joint_values:
         members = {id(value): copies.pop(id(value)) for value in joint_values}
         snapshot = _snapshot_jointly(joint_values, tuple(item[1] for item in members.values()))
-        copies[id(joint_values)] = joint_values, snapshot, ()
+        copies[id(joint_values)] = joint_values, snapshot, _merge_groups(members)
         if not holders.keys().isdisjoint(members):
-            holders[id(joint_values)] = joint_values, snapshot, _merge_groups(members)
+            holders[id(joint_values)] = copies[id(joint_values)]
     overrides = {}
     for key, (_, argument, groups) in holders.items():
         is_separate = key in copies and not (links and key in links)
         if is_separate and (items := reduce_global_objects(argument, groups, capture)):
             overrides[key] = items
-    replacements = (
-        _link_state(copies, capture, overrides, buffers) if has_state or overrides else {}
-    )
+    replacements = _link_state(copies, capture, overrides) if has_state or overrides else {}
     if joint_values:
         snapshot = replacements.get(id(joint_values)) or copies[id(joint_values)][1]
         for index, value in enumerate(joint_values):
@@ -114,15 +112,6 @@ def _wraps_global_array(argument: ArgumentSnapshot, capture: FunctionCapture) ->
 
         argument.frame_owner_ids = collect_owner_ids(_dereference(argument.frames))
     return not argument.frame_owner_ids.isdisjoint(capture.plain_owner_ids)
-
-
-def _list_buffers(copies: _Copies) -> list[object]:
-    return [
-        item
-        for value, argument, groups in copies.values()
-        if type(argument) is ArgumentSnapshot and argument.has_buffers
-        for item in filter(is_buffer, groups[0].values() if groups else [value])
-    ]
 
 
 def _find_sharing_values(copies: _Copies) -> tuple[Any, ...]:
@@ -184,30 +173,45 @@ def _link_state(
     copies: _Copies,
     capture: FunctionCapture,
     overrides: dict[int, list[Any]],
-    buffers: Sequence[Any],
 ) -> dict[int, Any]:
     """Return new snapshots for the values that hold the function's objects, or others' memory."""
     instance_indices = capture.instance_indices
     replacements, arrays, frames, aliased_keys = {}, {}, {}, set()
+    buffers: dict[int, list[object]] = {}
     wraps_global_array = False
-    for key, (value, argument, _) in copies.items():
+    for key, (value, argument, groups) in copies.items():
         if type(argument) is ArgumentSnapshot:
             instances = argument.references.instances if argument.references else {}
             if instances and not instances.keys().isdisjoint(instance_indices.keys()):
                 argument = replacements[key] = snapshot_argument(value, instance_indices)
             if argument.arrays:
                 arrays[key] = _dereference(argument.arrays)
+            if argument.has_buffers:
+                buffers[key] = [x for x in groups[0].values() if is_buffer_type(type(x))]  # type: ignore[arg-type]
             if argument.frames:
                 frames[key] = _dereference(argument.frames)
                 wraps_global_array |= _wraps_global_array(argument, capture)
-    if len(arrays) + bool(capture.arrays_by_owner or frames or buffers) > 1 or wraps_global_array:
+    if len(arrays) + bool(capture.arrays_by_owner or frames) > 1 or wraps_global_array:
         from caravel.serialization.arguments.aliases import reduce_aliases
 
-        for key, *override in reduce_aliases(arrays, frames, buffers, capture):
+        for key, *override in reduce_aliases(arrays, frames, capture):
             overrides.setdefault(key, []).append(override)
             aliased_keys.add(key)
+    has_arrays, has_global_alias = arrays or frames, aliased_keys or wraps_global_array
+    guarded_values = {}
+    if (has_arrays and (buffers or capture.buffers)) or (
+        capture.arrays_by_owner and (buffers or has_global_alias)
+    ):
+        from caravel.serialization.arguments.unlinked_memory import guard_arguments
+
+        views = {key: arrays.get(key, []) + frames.get(key, []) for key in (*arrays, *frames)}
+        values = {key: item[0] for key, item in copies.items()}
+        guarded_values = guard_arguments(values, views, buffers, capture)
+        aliased_keys.update(guarded_values)
+        overrides = {key: overrides.get(key, []) for key in (*overrides, *guarded_values)}
     for key, items in overrides.items():
         value, argument, _ = copies[key]
+        value = guarded_values.get(key, value)
         if key in aliased_keys:
             replacements[key] = snapshot_argument(value, instance_indices, items)
             continue

@@ -12,7 +12,7 @@ from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
-from caravel.serialization.task_state.buffers import is_array
+from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.state_reducers import Call
 
 _MIN_SHARED_COLLECTION_LENGTH = 128
@@ -24,7 +24,6 @@ _VALUE_BASE_CLASSES = frozenset(
     | {("datetime", "date"), ("datetime", "timedelta"), ("builtins", "complex")}
     | {("numpy", "generic"), ("numpy", "ndarray"), ("shapely", "Geometry")}
 )
-_BUFFER_MODULE_NAMES = {"bytearray": "builtins", "Buffer": "pyarrow.lib"}  # By class name.
 
 Override = tuple[Any, tuple[Any, ...] | None]
 """An object, and the reduction to use for it. With None it is pickled as usual, but as no part."""
@@ -51,7 +50,7 @@ class ArgumentPickler(CodePickler):
         self._replacements: dict[int, Call | None] = {}
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
-        self.has_buffers = False  # Whether `is_buffer` is true for one of `objects`.
+        self.has_buffers = False  # Whether `is_buffer_type` is true for one of `objects`.
         # Each entry holds its object, so that the `id` is not reused.
         self.checked_collections: dict[int, tuple[list[Any] | None, object]] = {}
 
@@ -109,7 +108,7 @@ class ArgumentPickler(CodePickler):
         return result
 
     def persistent_id(self, value: Any) -> int | Call | None:
-        value_type = type(value)
+        value_type: type = type(value)
         if value_type in NUMBER_TYPES or (
             value_type is str and len(value) <= MAX_INLINE_LITERAL_SIZE
         ):
@@ -128,7 +127,7 @@ class ArgumentPickler(CodePickler):
             if self._replacements and id(value) in self._replacements:
                 return self._replacements[id(value)]
             self.objects[id(value)] = value
-            if value_type.__name__ in _BUFFER_MODULE_NAMES and is_buffer(value):
+            if is_buffer_type(value_type):
                 self.has_buffers = True
             if not self.is_shareable(value) or self._has_aliases(value):
                 return None
@@ -181,11 +180,6 @@ class _PlainDataPickler(pickle.Pickler):
         if is_frozen_dataclass(cls):
             return tuple, ([getattr(value, field.name) for field in dataclasses.fields(cls)],)
         raise TypeError(f"{cls} has an identity")
-
-
-def is_buffer(value: object) -> bool:
-    """Return whether `value` is no array, but a writable array may use its memory."""
-    return _BUFFER_MODULE_NAMES.get(type(value).__name__, "") == type(value).__module__
 
 
 @functools.lru_cache

@@ -5,6 +5,7 @@ import mmap
 import pickle
 import sys
 import weakref
+from array import ArrayType
 from collections.abc import Iterable
 from typing import Any
 
@@ -17,6 +18,7 @@ from caravel.serialization.task_state.write_tracking import (
 )
 
 MIN_TRACKED_SIZE = 128 * KIB
+_ARROW_CLASS_NAMES = frozenset({"Array", "Buffer", "ChunkedArray", "RecordBatch", "Table"})
 
 private_mappings = weakref.WeakSet[Any]()
 """The `mmap` objects to which no other process writes."""
@@ -74,6 +76,18 @@ _copies_by_data_id = weakref.WeakValueDictionary[int, BufferCopy]()
 def is_array(value: object) -> bool:
     numpy = sys.modules.get("numpy")
     return numpy is not None and issubclass(type(value), numpy.ndarray)
+
+
+def is_arrow_type(cls: type) -> bool:
+    return cls.__module__ == "pyarrow.lib" and any(
+        base.__name__ in _ARROW_CLASS_NAMES for base in cls.__mro__
+    )
+
+
+@functools.lru_cache(1024)
+def is_buffer_type(cls: type) -> bool:
+    """Return whether an instance is no NumPy array, but may share memory with a writable one."""
+    return cls is bytearray or cls is ArrayType or is_arrow_type(cls)
 
 
 def get_array_monitor(array: Any) -> ArrayMonitor:

@@ -2,13 +2,14 @@
 
 import copyreg
 import functools
+import itertools
 import pickle
 import sys
 import types
 import weakref
 from collections.abc import Collection, Hashable, Iterable
 from copy import copy as copy_object
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MAX_PACKED_LITERAL_SIZE
@@ -41,6 +42,9 @@ from caravel.serialization.task_state.stored_function import (
     encode_function,
 )
 from caravel.serialization.values import BUFFER_ALIGNMENT
+
+if TYPE_CHECKING:
+    from caravel.serialization.memory_guards import RegionTable
 
 _PICKLING_HOOK_NAMES = frozenset(
     {"__getstate__", "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"}
@@ -80,6 +84,9 @@ class FunctionCapture:
         self.literals: list[BufferCopy] = []
         self.output_roots: RootSet | None = None  # The code that its result may refer to.
         self.instance_indices: dict[int, int] = {}
+        self.memory_indices: dict[int, int] = {}  # The same, for arrays and writable buffers.
+        self.buffers: list[object] = []  # Of the types of `is_buffer_type`.
+        self._arrays: list[object] = []
         self.arrays_by_owner: dict[int, list[Any]] = {}
         self._pandas_objects: list[object] = []
         self.global_paths = GlobalPaths({}, [])
@@ -115,6 +122,14 @@ class FunctionCapture:
 
         pandas_arrays = list_pandas_arrays(self._pandas_objects)
         return self.arrays_by_owner.keys() - group_by_owner(pandas_arrays).keys()
+
+    @functools.cached_property
+    def array_regions(self) -> "RegionTable":
+        return _build_region_table(self._arrays)
+
+    @functools.cached_property
+    def buffer_regions(self) -> "RegionTable":
+        return _build_region_table(self.buffers)
 
     @functools.cached_property
     def indexed_capture(self) -> "FunctionCapture":
@@ -209,10 +224,16 @@ class FunctionCapture:
         stored = StoredFunction(sorted(collector.sources), data, buffers, blob_ids)
         stored.submodule_names = list(collector.submodule_names)
         stored.unimported_names = sorted(collector.unimported_names)
+        id_sets = [snapshot.mutable_ids, *(item.mutable_ids for item in self._copies)]
+        self.memory_indices = {key: index for index, key in enumerate(collector.instances)}
+        # The others are temporary results of reducers.
+        self._arrays = [item for item in pickler.arrays if id(item) in snapshot.mutable_ids]
+        buffer_objects = pickler.buffer_objects.items()
+        self.buffers = [item for key, item in buffer_objects if key in snapshot.mutable_ids]
+        stored.guarded_regions = self._list_guarded_regions()
         self.data = encode_function(stored)
         self.arrays_by_owner = group_by_owner(pickler.arrays)
         self._pandas_objects = pickler.pandas_objects
-        id_sets = [snapshot.mutable_ids, *(item.mutable_ids for item in self._copies)]
         roots: dict[ObjectPath, object] = {
             (index,): item
             for index, item in enumerate(collector.instances.values())
@@ -224,8 +245,17 @@ class FunctionCapture:
         self.instance_indices = {
             key: index
             for index, key in enumerate(collector.instances)
-            if key not in self._indexed_ids
+            if key not in self._indexed_ids and key not in pickler.buffer_objects
         }
+
+    def _list_guarded_regions(self) -> list[tuple[int, int]]:
+        if not (self.buffers and self._arrays):
+            return []
+        from caravel.serialization.memory_guards import is_writable
+
+        regions = itertools.chain.from_iterable(self.array_regions.find_overlaps(self.buffers))
+        indices = self.memory_indices
+        return sorted({(indices[id(x)], index) for x, index in regions if is_writable(x, index)})
 
     def _pickle_state(self, search: ResourceSearch | None, aliases: Any = None) -> StatePickler:
         roots = [root for root_set in self.root_sets for root in root_set.roots]
@@ -286,6 +316,12 @@ class FunctionCapture:
             snapshot.add_fingerprint(copy.monitor.is_current)
         snapshot.record_references()
         return snapshot
+
+
+def _build_region_table(values: Iterable[object]) -> "RegionTable":
+    from caravel.serialization.memory_guards import RegionTable  # It imports NumPy.
+
+    return RegionTable(values)
 
 
 _captures = weakref.WeakValueDictionary[Hashable, FunctionCapture]()

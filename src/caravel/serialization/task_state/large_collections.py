@@ -9,7 +9,12 @@ from typing import Any
 from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
 from caravel.serialization.pickler import CodePickler
 from caravel.serialization.process_constants import normalize_schema_reference
-from caravel.serialization.task_state.buffers import copy_buffer, is_array
+from caravel.serialization.task_state.buffers import (
+    copy_buffer,
+    is_array,
+    is_arrow_type,
+    is_buffer_type,
+)
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
@@ -57,13 +62,14 @@ class StatePickler(ValuePickler):
         super().__init__(references, flattens_mutable_items=False)
         self._instances = references.instances
         self._indexed_ids = set(indexed_ids)
+        self.buffer_objects: dict[int, object] = {}  # By `id`.
         self.copies: list[CollectionCopy] = []
         self._shared_types = _COLLECTION_TYPES if shares_collections else frozenset()
         self._reduction_parts: dict[int, object] = {}  # Each entry keeps its `id` in use.
         self._calls: dict[int, tuple[Call | None, object]] = {}
 
     def persistent_id(self, value: Any) -> object:
-        value_type = type(value)
+        value_type: type = type(value)
         if value_type is str:
             value = normalize_schema_reference(value) if ":" in value else value
             return self._representatives.setdefault(value, value)
@@ -72,6 +78,10 @@ class StatePickler(ValuePickler):
         if self._indexed_ids and id(value) in self._indexed_ids:
             self._instances[id(value)] = value
             self._indexed_ids.discard(id(get_instance_dict(value)))  # A load copies its items.
+        if is_buffer_type(value_type):
+            self.buffer_objects[id(value)] = value
+            if not is_arrow_type(value_type):  # A task may write to it.
+                self._instances[id(value)] = value
         if value_type in self._shared_types and len(value) >= _MIN_LENGTH:
             if id(value) not in self._calls:
                 self._calls[id(value)] = self._share_collection(value), value

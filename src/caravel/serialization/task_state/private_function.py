@@ -73,6 +73,12 @@ class PrivateFunction:
             self._load_function()
         if self._stored is not None:
             generator_tracker.run_generators = self._generators
+            if regions := self._stored.guarded_regions:
+                from caravel.serialization.memory_guards import guard_regions  # It imports NumPy.
+
+                guard_regions(
+                    None, *[(self._state.instances[key], index) for key, index in regions]
+                )
         if self._miss_counts or setups.values:
             self._mark_persistent_generators()
         function: Callable[..., Any] = self._function

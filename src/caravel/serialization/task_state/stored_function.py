@@ -23,6 +23,8 @@ class StoredFunction(Record):
     submodule_names: list[str] = []
     source_names: list[str] = []  # Only 0.3.0 wrote these, and nothing reads them.
     unimported_names: list[str] = []  # Local modules that only a call would import.
+    # Each is an index into the payload's instances, and one into its `memory_guards.list_views`.
+    guarded_regions: list[tuple[int, int]] = []
 
 
 _decode_function = msgspec.msgpack.Decoder(StoredFunction).decode

@@ -1,0 +1,74 @@
+"""Guards the memory that a call's values share, where `aliases` cannot keep it shared."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from caravel.serialization.arguments.aliases import collect_owner_ids, reduce_global_view
+from caravel.serialization.memory_guards import (
+    Region,
+    RegionTable,
+    guard_regions,
+    is_writable,
+    list_views,
+)
+from caravel.serialization.task_state.buffers import find_memory_owner
+from caravel.serialization.task_state.capture import FunctionCapture
+from caravel.serialization.task_state.live_state import resolve_instance
+from caravel.serialization.task_state.state_reducers import Call
+
+
+def guard_arguments(
+    arguments: Mapping[int, object],
+    arrays: Mapping[int, Sequence[Any]],
+    buffers: Mapping[int, Sequence[Any]],
+    capture: FunctionCapture,
+) -> dict[int, Call]:
+    """Return a replacement for each of `arguments` whose load must register a guard.
+
+    `arrays` has each argument's arrays and frames.
+    """
+    regions: dict[int, dict[tuple[int, int], Region]] = {}
+
+    def add_region(key: int, value: object, index: int, is_global: bool = False) -> None:
+        if is_writable(value, index):
+            region_key = id(value), index
+            if is_global:
+                value = Call(resolve_instance, capture.memory_indices[id(value)])
+            regions.setdefault(key, {})[region_key] = value, index
+
+    def add_global_overlaps(key: int, overlaps: Iterable[tuple[Region, Region]]) -> None:
+        for region, global_region in overlaps:
+            add_region(key, *region)
+            add_region(key, *global_region, is_global=True)
+
+    for buffer_key, own_buffers in buffers.items():
+        add_global_overlaps(buffer_key, capture.array_regions.find_overlaps(own_buffers))
+        table = RegionTable(own_buffers if arrays else ())
+        for key, values in arrays.items():
+            for region, buffer_region in table.find_overlaps(values):
+                add_region(key, *region)
+                add_region(buffer_key, *buffer_region)
+    for key, values in arrays.items():
+        if capture.buffers:
+            add_global_overlaps(key, capture.buffer_regions.find_overlaps(values))
+        if values := [item for item in values if _may_overlap_unlinked(item, capture)]:
+            overlaps = capture.array_regions.find_overlaps(values)
+            add_global_overlaps(key, [x for x in overlaps if not _is_linked(*x[0], capture)])
+    return {
+        key: Call(guard_regions, arguments[key], *items.values()) for key, items in regions.items()
+    }
+
+
+def _may_overlap_unlinked(value: Any, capture: FunctionCapture) -> bool:
+    if isinstance(value, np.ndarray):
+        is_global = id(find_memory_owner(value)) in capture.arrays_by_owner
+        return is_global and not _is_linked(value, 0, capture)
+    return not capture.plain_owner_ids.isdisjoint(collect_owner_ids([value]))
+
+
+def _is_linked(value: object, index: int, capture: FunctionCapture) -> bool:
+    view = list_views(value)[index]
+    global_arrays = capture.arrays_by_owner.get(id(find_memory_owner(view)), ())
+    return reduce_global_view(view, global_arrays, capture) is not None
