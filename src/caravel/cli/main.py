@@ -1,6 +1,7 @@
 """The entry point of the `caravel` command."""
 
 import difflib
+import functools
 import gc
 import io
 import pkgutil
@@ -43,6 +44,12 @@ _LINUX_COMMANDS = {
 }
 
 
+@functools.cache  # `click.command` removes the options from the function.
+def _load_command(name: str, location: str) -> click.Command:
+    target = pkgutil.resolve_name(f"caravel.cli.{location}")
+    return target if isinstance(target, click.Group) else click.command(name)(target)
+
+
 class _LazyGroup(CommandGroup):
     """Imports only the command that is invoked. See journal/command-latency.md."""
 
@@ -56,8 +63,7 @@ class _LazyGroup(CommandGroup):
             if matches := difflib.get_close_matches(cmd_name, self.list_commands(ctx)):
                 ctx.fail(f"No such command {cmd_name!r}. Did you mean {matches[0]!r}?")
             return super().get_command(ctx, cmd_name)
-        target = pkgutil.resolve_name(f"caravel.cli.{location}")
-        return target if isinstance(target, click.Group) else click.command(cmd_name)(target)
+        return _load_command(cmd_name, location)
 
     def invoke(self, ctx: click.Context) -> object:
         try:
