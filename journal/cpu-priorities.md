@@ -100,7 +100,9 @@ These 26 runs offer 107% of the slots, and the ideal is 1.06 / 2.71. One measure
 
 - A worker that shares its executors' session waits behind other workers' executors. Fetches took 508 ms per run, against 179 in the last row.
 - One session works only if one shell starts every node, and would leave tasks that shell's terminal.
-- So the fork server has its own session. Its cost: other programs' sessions now outweigh tasks by 15 to 1, as they already did without autogroup scheduling.
+- So the fork server of `caravel worker` has its own session. Its cost: other programs' sessions now outweigh tasks by 15 to 1, as they already did without autogroup scheduling.
+- A local cluster keeps one session, in which niceness already works. A first version separated its executors too. On 250 workers, two alternating pairs had
+  1.26 / 2.66 and 1.25 / 2.35 with that, and 1.30 / 2.92 and 1.23 / 2.51 without. That is within the noise, and not worth tasks that wait for the user's other programs.
 
 The kernel accepts one unprivileged change of a session's niceness per 100 ms, so the launcher repeats a refused one. 128 launchers need 13 s.
 

@@ -1,9 +1,12 @@
 """Tasks yield the CPU to the nodes of their machine, whichever commands started those."""
 
 import os
+import subprocess
+import sys
 from pathlib import Path
 from unittest import mock
 
+import psutil
 import pytest
 
 import caravel
@@ -19,17 +22,32 @@ def read_session_niceness(pid):
     return int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1])
 
 
-def test_executors_have_their_own_session_with_a_lower_priority():
-    client_niceness = read_session_niceness(os.getpid())
-    with caravel.LocalCluster(workers=1, slots=1, shards=1) as cluster, cluster.connect() as client:
-        session_id = client.submit(caravel.task(os.getsid).bind(0)).result(120)
-        wait_until(lambda: read_session_niceness(session_id) == 12)
-        assert {read_session_niceness(node.pid) for node in cluster.list_nodes()} == {0}
-    assert read_session_niceness(os.getpid()) == client_niceness
+def get_task_session(cluster):
+    with cluster.connect() as client:
+        return client.submit(caravel.task(os.getsid).bind(0)).result(120)
+
+
+def test_executors_of_a_separate_worker_have_a_session_with_a_lower_priority():
+    with caravel.LocalCluster(workers=0, shards=1) as cluster:
+        arguments = "worker", "--slots=1", f"--cluster={cluster.cluster_file}"
+        with subprocess.Popen([sys.executable, "-m", "caravel", *arguments]) as worker:
+            try:
+                session_id = get_task_session(cluster)
+                wait_until(lambda: read_session_niceness(session_id) == 12)
+                assert read_session_niceness(psutil.Process(session_id).ppid()) == 0
+            finally:
+                worker.kill()
+
+
+def test_executors_of_a_local_cluster_keep_its_share_of_the_cpu():
+    with caravel.LocalCluster(workers=1, slots=1, shards=1) as cluster:
+        session_id = get_task_session(cluster)
+        assert {os.getsid(node.pid) for node in cluster.list_nodes()} == {session_id}
+        assert read_session_niceness(session_id) == 0
 
 
 def test_rate_limited_change_of_priority_is_repeated():
-    fork_server = ForkServer()
+    fork_server = ForkServer(has_own_session=True)
     try:
         for _ in range(2):
             with mock.patch.object(Path, "write_text", side_effect=BlockingIOError):

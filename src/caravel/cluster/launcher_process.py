@@ -61,7 +61,7 @@ class _NodeForker:
         become_subreaper()
         self._permission_guard = create_permission_guard()
         self._mount_monitor = MountMonitor()
-        self._fork_server = ForkServer()
+        self._fork_server = ForkServer(has_own_session=not settings.holds_directory_lock)
         if settings.expected_request is not None:
             self._fork_server.prepare_template(settings.expected_request)
         # This import takes as long as the fork server's start, so the two run concurrently.

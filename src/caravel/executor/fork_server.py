@@ -28,7 +28,9 @@ class ForkServer:
     It exits when its standard input closes, that is, with this process and all forks of it.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, has_own_session: bool = False) -> None:
+        """Executors need their own session to yield the CPU to replicas of other launchers."""
+        self._has_own_session = has_own_session
         parent_directory = tempfile.gettempdir()
         if len(os.fsencode(parent_directory)) > _MAX_SOCKET_PARENT_SIZE:
             parent_directory = "/tmp"
@@ -74,11 +76,12 @@ class ForkServer:
             stdout=subprocess.DEVNULL,
             pass_fds=[descriptor],
             env=_build_environment(),
-            start_new_session=True,
+            start_new_session=self._has_own_session,
+            process_group=None if self._has_own_session else 0,
         )
         self.pid: int | None = self._process.pid
         self._started_at = time.monotonic()
-        self._has_low_priority = False
+        self._has_low_priority = not self._has_own_session
         staging_path = self._directory / f"{_PID_FILE_NAME}.new"
         staging_path.write_text(str(self.pid))
         staging_path.replace(self._directory / _PID_FILE_NAME)
