@@ -29,7 +29,7 @@ _PURE_CALLABLE = re.compile(
     r"|object|property|range|round|set|slice|sorted|staticmethod|str|sum|tuple|zip)(\.\w+)?"
     r"|(abc|collections|dataclasses|datetime|decimal|enum|fractions|math|posixpath|re|typing):.*"
     r"|contextlib:contextmanager|functools:(?!reduce).*|types:\w+|random:Random|os:getenv"
-    r"|logging:getLogger|(_thread|threading):(allocate_lock|R?Lock)"
+    r"|logging:getLogger|_struct:Struct|(_thread|threading):(allocate_lock|R?Lock)"
     r"|pathlib[\w.]*:(\w*Path|Path\.resolve)|caravel\.graph\.nodes:(task|Task\.options)"
     r"|numpy[\w.]*:(arange|array|dtype|full|linspace|ones|zeros)"
 )
