@@ -3,7 +3,7 @@
 Imported only by processes that have loaded NumPy. See journal/shared-data.md.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -30,8 +30,12 @@ def list_views(value: Any) -> list[Array]:
     return [view for part in parts for view in list_views(part)]
 
 
+def get_view(value: object, index: int) -> Array:
+    return list_views(value)[index]
+
+
 def is_writable(value: object, index: int) -> bool:
-    return not is_arrow_type(type(value)) and list_views(value)[index].flags.writeable
+    return not is_arrow_type(type(value)) and get_view(value, index).flags.writeable
 
 
 class RegionTable:
@@ -46,19 +50,20 @@ class RegionTable:
                 bounds.append(get_bounds(view))
         self._starts, self._stops = np.array(bounds, np.int64).reshape(-1, 2).T
 
-    def find_overlaps(self, values: Iterable[object]) -> Iterator[tuple[Region, Region]]:
-        """Yield a region of `values`, and one of this table that shares memory with it."""
-        for value in values if self._regions else ():
-            for index, view in enumerate(list_views(value)):
-                start, stop = get_bounds(view)
-                for position in np.flatnonzero((self._starts < stop) & (start < self._stops)):
-                    other, other_index = region = self._regions[position]
-                    if other is not value and may_overlap(view, list_views(other)[other_index]):
-                        yield (value, index), region
+    def find_overlaps(self, other: "RegionTable") -> list[tuple[Region, Region]]:
+        """Return each region of this table with each of `other` that shares memory with it."""
+        if len(self._regions) > len(other._regions):
+            return [(region, item) for item, region in other.find_overlaps(self)]
+        return [
+            (region, other._regions[index])
+            for region, start, stop in zip(self._regions, self._starts, self._stops, strict=True)
+            for index in np.flatnonzero((other._starts < stop) & (start < other._stops))
+            if may_overlap(get_view(*region), get_view(*other._regions[index]))
+        ]
 
 
 def guard_regions(result: object, *regions: Region) -> object:
     """Have the running task fail if it changes `regions`. Stored pickles call this by name."""
     for value, index in regions if active.state else ():
-        shared_state.guarded_views.append(list_views(value)[index])
+        shared_state.guarded_views.append(get_view(value, index))
     return result

@@ -20,7 +20,6 @@ from caravel.serialization.arguments.snapshots import (
     LinkedArgument,
     snapshot_argument,
 )
-from caravel.serialization.task_state.buffers import is_buffer_type
 from caravel.serialization.task_state.capture import FunctionCapture
 
 _Copies = dict[int, tuple[Any, Any, Sequence[Objects]]]
@@ -177,7 +176,7 @@ def _link_state(
     """Return new snapshots for the values that hold the function's objects, or others' memory."""
     instance_indices = capture.instance_indices
     replacements, arrays, frames, aliased_keys = {}, {}, {}, set()
-    buffers: dict[int, list[object]] = {}
+    buffers = {}
     wraps_global_array = False
     for key, (value, argument, groups) in copies.items():
         if type(argument) is ArgumentSnapshot:
@@ -187,7 +186,7 @@ def _link_state(
             if argument.arrays:
                 arrays[key] = _dereference(argument.arrays)
             if argument.has_buffers:
-                buffers[key] = [x for x in groups[0].values() if is_buffer_type(type(x))]  # type: ignore[arg-type]
+                buffers[key] = argument, groups[0].values()
             if argument.frames:
                 frames[key] = _dereference(argument.frames)
                 wraps_global_array |= _wraps_global_array(argument, capture)
@@ -202,11 +201,15 @@ def _link_state(
     if (has_arrays and (buffers or capture.buffers)) or (
         capture.arrays_by_owner and (buffers or has_global_alias)
     ):
-        from caravel.serialization.arguments.unlinked_memory import guard_arguments
+        from caravel.serialization.arguments.unlinked_memory import (
+            get_buffer_regions,
+            guard_arguments,
+        )
 
         views = {key: arrays.get(key, []) + frames.get(key, []) for key in (*arrays, *frames)}
         values = {key: item[0] for key, item in copies.items()}
-        guarded_values = guard_arguments(values, views, buffers, capture)
+        tables = {key: get_buffer_regions(*item) for key, item in buffers.items()}
+        guarded_values = guard_arguments(values, views, tables, capture)
         aliased_keys.update(guarded_values)
         overrides = {key: overrides.get(key, []) for key in (*overrides, *guarded_values)}
     for key, items in overrides.items():

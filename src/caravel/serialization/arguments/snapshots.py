@@ -36,6 +36,7 @@ class ArgumentSnapshot:
     __slots__ = (
         "__weakref__",
         "arrays",
+        "buffer_regions",
         "containers",
         "data",
         "error",
@@ -62,6 +63,7 @@ class ArgumentSnapshot:
         self.frames: tuple[weakref.ref[Any], ...] = ()  # The same for pandas objects.
         self.frame_owner_ids: set[int] | None = None  # Of their memory, once a bind needs them.
         self.has_buffers = False  # Whether it is or holds a `bytearray` or an Arrow buffer.
+        self.buffer_regions: Any = None  # Their `RegionTable`, if repeated.
         # The originals of what `data` and each part hold, while binds may use this snapshot.
         self.object_groups: Sequence[Objects] = ()
         self.global_links: tuple[FunctionCapture, list[Override]] | None = None  # If repeated.

@@ -6,23 +6,35 @@ from typing import Any
 import numpy as np
 
 from caravel.serialization.arguments.aliases import collect_owner_ids, reduce_global_view
+from caravel.serialization.arguments.snapshots import ArgumentSnapshot
 from caravel.serialization.memory_guards import (
     Region,
     RegionTable,
+    get_view,
     guard_regions,
     is_writable,
-    list_views,
 )
-from caravel.serialization.task_state.buffers import find_memory_owner
+from caravel.serialization.task_state.buffers import find_memory_owner, is_buffer_type
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.live_state import resolve_instance
 from caravel.serialization.task_state.state_reducers import Call
 
 
+def get_buffer_regions(argument: ArgumentSnapshot, objects: Iterable[object]) -> RegionTable:
+    """`objects` are the originals of what `argument` holds."""
+    table = argument.buffer_regions or RegionTable(
+        item
+        for item in objects
+        if is_buffer_type(type(item))  # type: ignore[arg-type]
+    )
+    argument.buffer_regions = table if argument.is_repeated else None
+    return table
+
+
 def guard_arguments(
     arguments: Mapping[int, object],
     arrays: Mapping[int, Sequence[Any]],
-    buffers: Mapping[int, Sequence[Any]],
+    buffers: Mapping[int, RegionTable],
     capture: FunctionCapture,
 ) -> dict[int, Call]:
     """Return a replacement for each of `arguments` whose load must register a guard.
@@ -43,18 +55,17 @@ def guard_arguments(
             add_region(key, *region)
             add_region(key, *global_region, is_global=True)
 
-    for buffer_key, own_buffers in buffers.items():
-        add_global_overlaps(buffer_key, capture.array_regions.find_overlaps(own_buffers))
-        table = RegionTable(own_buffers if arrays else ())
-        for key, values in arrays.items():
-            for region, buffer_region in table.find_overlaps(values):
+    for key, table in buffers.items():
+        add_global_overlaps(key, table.find_overlaps(capture.array_regions))
+    for key, values in arrays.items():
+        table = RegionTable(values if buffers or capture.buffers else ())
+        add_global_overlaps(key, table.find_overlaps(capture.buffer_regions))
+        for buffer_key, buffer_table in buffers.items():
+            for region, buffer_region in table.find_overlaps(buffer_table):
                 add_region(key, *region)
                 add_region(buffer_key, *buffer_region)
-    for key, values in arrays.items():
-        if capture.buffers:
-            add_global_overlaps(key, capture.buffer_regions.find_overlaps(values))
         if values := [item for item in values if _may_overlap_unlinked(item, capture)]:
-            overlaps = capture.array_regions.find_overlaps(values)
+            overlaps = RegionTable(values).find_overlaps(capture.array_regions)
             add_global_overlaps(key, [x for x in overlaps if not _is_linked(*x[0], capture)])
     return {
         key: Call(guard_regions, arguments[key], *items.values()) for key, items in regions.items()
@@ -69,6 +80,6 @@ def _may_overlap_unlinked(value: Any, capture: FunctionCapture) -> bool:
 
 
 def _is_linked(value: object, index: int, capture: FunctionCapture) -> bool:
-    view = list_views(value)[index]
+    view = get_view(value, index)
     global_arrays = capture.arrays_by_owner.get(id(find_memory_owner(view)), ())
     return reduce_global_view(view, global_arrays, capture) is not None

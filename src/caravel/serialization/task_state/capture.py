@@ -253,7 +253,7 @@ class FunctionCapture:
             return []
         from caravel.serialization.memory_guards import is_writable
 
-        regions = itertools.chain.from_iterable(self.array_regions.find_overlaps(self.buffers))
+        regions = itertools.chain(*self.array_regions.find_overlaps(self.buffer_regions))
         indices = self.memory_indices
         return sorted({(indices[id(x)], index) for x, index in regions if is_writable(x, index)})
 
