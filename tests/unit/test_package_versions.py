@@ -139,6 +139,7 @@ def test_first_commit_pins_a_package_that_no_worker_had_at_submission():
 
 def test_digest_of_a_new_process_covers_an_edited_module(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     file_hash = base64.urlsafe_b64encode(hashlib.sha256(b"GAIN = 2").digest()).decode().rstrip("=")
     version = install_package(tmp_path, f"crop_index.py,sha256={file_hash},8")
     script = (
@@ -148,5 +149,5 @@ def test_digest_of_a_new_process_covers_an_edited_module(tmp_path, monkeypatch):
     for text, is_original in (("GAIN = 3", False), ("GAIN = 2", True)):
         (path := tmp_path / "crop_index.py").write_text(text)
         os.utime(path, (0, time.time() + 1))
-        output = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True)
+        output = subprocess.check_output([sys.executable, "-c", script], text=True)
         assert (output == version) == is_original
