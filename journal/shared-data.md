@@ -17,7 +17,13 @@ The 37 were objects without a path: in a slot, a deque, a partial, a default val
 | **That index, only once a shared object lacks a path** | |
 
 Only the last was built. `FunctionCapture.indexed_capture` pickles the state again, and lists each mutable object that the pickler visits. It knows no types.
-An argument's large collection is pickled in place if its rows are the state's. An object that cannot be copied without its hooks shows only its type in previews.
+An argument's large collection loads as usual, and then has the state's rows put in. An object that cannot be copied without its hooks shows only its type in previews.
+
+The independent check found three regressions in the first version, each in a program that only reads. All are tests now.
+
+- It pickled such a large collection into every call: 40 calls took 20.9 s and 21 MB instead of 0.27 s and 0.3 MB. They now take 0.3 s and 0.7 MB.
+- A row with an array, from a large global, made `bind` raise `KeyError`.
+- An argument that was a global's `__getstate__` result was linked to the dict that `__setstate__` had consumed.
 
 ## Memory
 
@@ -37,13 +43,17 @@ CPU µs per `bind`: the minimum of four loops, in two alternating processes on a
 | A new dict | 40, 37 | 57, 45 |
 | An unchanged array; dataframe | 68, 39; 56, 31 | 56, 39; 58, 33 |
 | One row of the global | 998, 947 | 966, 800 |
-| **A new slice of 200 of those rows** | 1,926, 1,504 | **14,248, 11,039** |
+| **A new slice of 200 of those rows** | 1,926, 1,504 | **14,248, 11,039; then 4,040,** with rows put in after the load |
 | An unchanged Arrow table of 20 columns | 45, 44 | 2,440, 2,040; then 56, once its addresses were kept |
 
 ## What stays silent
 
-- Memory that another library's object shares, such as a tensor's, and that of two dataframes before pandas 3.
-- An argument with a random generator is not linked, since every task would then hold the global's generator. Nor are the items of an iterator in `map`, which may change the globals.
+A second set of model-written programs, made without seeing this code, found the first three and the last.
+
+- Memory that two dataframes share without copy-on-write. The same holds for another library's object, such as a tensor.
+- An object that a `__getstate__` copies.
+- An object inside a large collection of named tuples. Arrays of objects and frozen dataclasses are not searched either.
+- A global's objects in an argument with a random generator, since every task would then hold the global's generator.
 - An array and a buffer on its memory within one output. A mark would change the output's bytes.
 
 The paths remain beside the index, because a sweep's states share their large collections only with paths. So this added code, where the goal was to remove some.

@@ -19,7 +19,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.plan import ConcurrencyLimit
 from caravel.protocol.structs import convert_to_exact_str
-from caravel.serialization.arguments.linking import link_arguments
+from caravel.serialization.arguments.linking import StaleCaptureError, link_arguments
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import (
     DEFERRED_TYPES,
@@ -217,9 +217,13 @@ class Task(Generic[P, R_co]):
             copies, root_sets = _capture_arguments(items, dict.fromkeys(shared_roots))
             binding = create_binding(root_sets)
             if ArgumentSnapshot in map(type, copies) or list in map(type, copies):
-                arguments, binding = _link_copies(
-                    items + shared_values, copies + shared_copies, binding, is_current
-                )
+                try:
+                    arguments, binding = _link_copies(
+                        items + shared_values, copies + shared_copies, binding, is_current
+                    )
+                except StaleCaptureError:
+                    nodes.append(self.bind(*items, **shared_arguments))
+                    continue
             else:
                 arguments, binding = link_shared_arguments(binding)
                 arguments = (*copies, *arguments)

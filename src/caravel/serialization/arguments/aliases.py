@@ -111,9 +111,9 @@ def build_linked_frame(
 def reduce_global_view(array: Any, global_arrays: Sequence[Any], capture: FunctionCapture) -> Any:
     for base in global_arrays if type(array) is np.ndarray else ():
         if base is array:
-            return resolve_instance, (capture.instance_indices[id(base)],)
+            return resolve_instance, (capture.memory_indices[id(base)],)
         if layout := describe_view(array, base):
-            return build_global_view, (capture.instance_indices[id(base)], *layout)
+            return build_global_view, (capture.memory_indices[id(base)], *layout)
     return None
 
 

@@ -24,7 +24,7 @@ from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.serialization.task_state.global_paths import resolve_path
-from caravel.serialization.task_state.live_state import ABSENT
+from caravel.serialization.task_state.live_state import ABSENT, active
 from caravel.serialization.values import deserialize_value, is_plain_value
 
 DIRECT_FORMAT = 1
@@ -137,6 +137,33 @@ def load_with_parts(data: bytes | memoryview, referenced_values: list[Any]) -> A
 
 def get_nested_item(container: Any, *keys: Any) -> Any:
     return functools.reduce(operator.getitem, keys, container)
+
+
+def link_rows(collection: Any, links: bytes) -> Any:
+    """Replace the containers inside `collection` that are objects of the function's globals.
+
+    `links` is a serialized list of each one's keys in `collection`, and its path.
+    """
+    if active.state is None:
+        return collection
+    # Each entry holds the original, so that its `id` is not reused.
+    replacements = {
+        id(item := get_nested_item(collection, *keys)): (resolve_path(path), item)
+        for keys, path in deserialize_value(links)
+    }
+
+    def replace_items(value: Any) -> Any:
+        if id(value) in replacements:
+            return replacements[id(value)][0]
+        if type(value) is tuple:
+            return tuple(map(replace_items, value))
+        if type(value) in (dict, list):
+            replacements[id(value)] = value, value
+            for key, item in value.items() if type(value) is dict else enumerate(value):
+                value[key] = replace_items(item)
+        return value
+
+    return replace_items(collection)
 
 
 def load_bundle(data: memoryview, *parts: memoryview) -> Any:

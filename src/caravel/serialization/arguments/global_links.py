@@ -3,17 +3,26 @@
 import collections
 import copy
 import types
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from typing import Any, TypeVar
 
-from caravel.serialization.arguments.pickler import Override, SharedValue
+from caravel.serialization.arguments.decoder import link_rows
+from caravel.serialization.arguments.pickler import (
+    MIN_SHARED_COLLECTION_LENGTH,
+    Override,
+    SharedValue,
+)
 from caravel.serialization.arguments.shared_objects import Objects, is_mutable
-from caravel.serialization.arguments.snapshots import ArgumentSnapshot
+from caravel.serialization.arguments.snapshots import ArgumentSnapshot, find_part_snapshot
 from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.global_paths import ObjectPath, resolve_global_object
 from caravel.serialization.task_state.references import is_plain_user_class
+from caravel.serialization.values import serialize_value
+
+T = TypeVar("T")
 
 _COLLECTION_TYPES = frozenset({dict, list, tuple})
 _COPYABLE_TYPES = frozenset(
@@ -47,26 +56,51 @@ def reduce_global_objects(
     argument: ArgumentSnapshot, groups: Sequence[Objects], capture: FunctionCapture
 ) -> list[Override]:
     """`groups` has the objects of the argument's own pickle, then those of its large parts."""
-    if argument.global_links and argument.global_links[0] is capture:
-        return argument.global_links[1].copy()
-    if argument.global_links and argument.global_links[0] is vars(capture).get("indexed_capture"):
-        raise MissingPathError
-    overrides: dict[int, Override] = {}
-    for objects in groups if is_linkable(argument, capture) else ():
-        for object_ids in capture.global_paths.id_sets:
-            for item in map(objects.get, objects.keys() & object_ids):
-                if path := find_global_path(item, capture):
-                    reduction = resolve_global_object, (path, _copy_object(item, argument))
-                    overrides[id(item)] = item, reduction
-    if not all(overrides.keys().isdisjoint(objects) for objects in groups[1:]):
-        # A part has no links, so the large collections go into the argument's own pickle.
-        for objects in groups:
-            for key, item in objects.items():
-                if type(item) in _COLLECTION_TYPES:
-                    overrides.setdefault(key, (item, None))
+    if (cached_overrides := _read_cache(argument.global_links, capture)) is not None:
+        return cached_overrides.copy()
+    if not is_linkable(argument, capture):
+        return []
+    overrides: dict[int, Override] = {
+        id(item): (item, (resolve_global_object, (path, _copy_object(item, argument))))
+        for item, path in _iterate_global_objects(groups[0], capture)
+    }
+    for key, item in groups[0].items() if any(groups[1:]) else ():
+        if key not in overrides and (links := _serialize_row_links(item, capture)):
+            overrides[key] = item, (link_rows, (SharedValue(item), links))
     if argument.is_repeated:
         argument.global_links = capture, list(overrides.values())
     return list(overrides.values())
+
+
+def _read_cache(entry: tuple[FunctionCapture, T] | None, capture: FunctionCapture) -> T | None:
+    if entry and entry[0] is vars(capture).get("indexed_capture"):
+        raise MissingPathError
+    return entry[1] if entry and entry[0] is capture else None
+
+
+def _iterate_global_objects(
+    objects: Objects, capture: FunctionCapture
+) -> Iterator[tuple[object, ObjectPath]]:
+    """The order does not depend on addresses, so that equal programs give equal bytes."""
+    for object_ids in capture.global_paths.id_sets:
+        for key in filter(object_ids.__contains__, objects):
+            if path := find_global_path(objects[key], capture):
+                yield objects[key], path
+
+
+def _serialize_row_links(value: Any, capture: FunctionCapture) -> bytes:
+    """Return the `links` of `link_rows`, or b"" unless `value` is a large part that needs them."""
+    if type(value) not in _COLLECTION_TYPES or len(value) < MIN_SHARED_COLLECTION_LENGTH:
+        return b""
+    if (part := find_part_snapshot(value)) is None:
+        return b""
+    if (links := _read_cache(part.row_links, capture)) is None:
+        links = b""
+        if items := list(_iterate_global_objects(part.collect_containers(value), capture)):
+            keys = part.find_container_paths(value)
+            links = b"".join(serialize_value([(keys[id(item)], path) for item, path in items]))
+        part.row_links = (capture, links) if part.is_repeated else None
+    return links
 
 
 def _copy_object(item: object, argument: ArgumentSnapshot) -> object:

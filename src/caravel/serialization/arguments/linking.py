@@ -29,6 +29,10 @@ _joint_snapshots = weakref.WeakValueDictionary[tuple[ArgumentSnapshot, ...], Arg
 _linked_snapshots = weakref.WeakValueDictionary[tuple[object, FunctionCapture], ArgumentSnapshot]()
 
 
+class StaleCaptureError(Exception):
+    """An argument shares an object with globals that have changed since their capture."""
+
+
 def link_arguments(
     values: Sequence[Any], arguments: list[Any], capture: FunctionCapture, is_current: bool
 ) -> FunctionCapture:
@@ -67,12 +71,14 @@ def _link_to_capture(
                 has_buffers = True
             for object_ids in capture.global_paths.id_sets:
                 if id(value) in object_ids:
-                    has_global = is_current
-                for group in groups if is_current else ():
+                    has_global = True
+                for group in groups:
                     if not group.keys().isdisjoint(object_ids):
                         holders[id(value)] = value, argument, groups
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
+    if holders and not (is_current or capture.is_current()):
+        raise StaleCaptureError
     has_state |= has_buffers or bool(capture.buffers)
     joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
     links = _link_globals(copies, joint_values, capture) if has_global else None

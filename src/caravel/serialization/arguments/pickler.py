@@ -15,7 +15,7 @@ from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeRefe
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.state_reducers import Call
 
-_MIN_SHARED_COLLECTION_LENGTH = 128
+MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
 # NumPy's own pickle of a record loads as one that ignores writes.
 _ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("numpy", "void"), ("pandas", "NDFrame")})
@@ -115,7 +115,7 @@ class ArgumentPickler(CodePickler):
             return None
         if (
             value_type in _COLLECTION_TYPES
-            and len(value) < _MIN_SHARED_COLLECTION_LENGTH
+            and len(value) < MIN_SHARED_COLLECTION_LENGTH
             and not (self._replacements or self.shares_small_collections)
         ):
             self.objects[id(value)] = value
@@ -145,7 +145,7 @@ class ArgumentPickler(CodePickler):
             if value_type is types.FunctionType:
                 return value.__module__ == "__main__" or "<" in value.__qualname__
             return _is_array_type(value_type)
-        if len(value) < _MIN_SHARED_COLLECTION_LENGTH:
+        if len(value) < MIN_SHARED_COLLECTION_LENGTH:
             return False
         entry = self.checked_collections.get(id(value))
         if entry is None:

@@ -52,6 +52,7 @@ class ArgumentSnapshot:
         "paths",
         "references",
         "root_sets",
+        "row_links",
         "value",
     )
 
@@ -67,6 +68,7 @@ class ArgumentSnapshot:
         # The originals of what `data` and each part hold, while binds may use this snapshot.
         self.object_groups: Sequence[Objects] = ()
         self.global_links: tuple[FunctionCapture, list[Override]] | None = None  # If repeated.
+        self.row_links: tuple[FunctionCapture, bytes] | None = None  # If repeated.
         self.containers: Objects | None = None
         self.paths: dict[int, tuple[Any, ...]] | None = None
         self.references: ReferenceCollector | None = None
@@ -172,6 +174,12 @@ def snapshot_argument(
         snapshot = ArgumentSnapshot(b"", None)
         snapshot.error = error  # Submission raises it, and names the task.
         return snapshot
+
+
+def find_part_snapshot(value: object) -> ArgumentSnapshot | None:
+    """Return the snapshot of a value that a live argument holds as a part, or that it is."""
+    snapshot = _snapshots_by_id.get(id(value))
+    return snapshot if snapshot and snapshot.parts is None else None
 
 
 def _take_snapshot(value: object) -> ArgumentSnapshot:
@@ -289,7 +297,7 @@ def _serialize_argument(
                     snapshot.object_groups = [*snapshot.object_groups, containers]
         links = _link_containers(snapshot.object_groups, collections) if collections else {}
         if links and not links.keys() <= {id(item) for item, _ in overrides}:
-            return _serialize_argument(value, picklers, [*overrides, *links.values()])
+            return _serialize_argument(value, picklers, [*links.values(), *overrides])
     if root_sets:
         snapshot.root_sets = tuple(filter(None, dict.fromkeys(root_sets)))
     if len(snapshot.data) > MAX_INLINE_LITERAL_SIZE:

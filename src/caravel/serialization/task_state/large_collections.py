@@ -1,5 +1,6 @@
 """Serializes a large collection once for all the states that hold it, as those of a sweep do."""
 
+import contextlib
 import pickle
 import types
 import weakref
@@ -7,7 +8,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
-from caravel.serialization.pickler import CodePickler
+from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler
 from caravel.serialization.process_constants import normalize_schema_reference
 from caravel.serialization.task_state.buffers import (
     copy_buffer,
@@ -54,6 +55,14 @@ def _is_constructor(function: types.FunctionType) -> bool:
     return package_name in _CONSTRUCTOR_PACKAGE_NAMES and function.__closure__ is None
 
 
+def _get_custom_state(value: Any) -> object:
+    """A load only consumes this object, as it does a `__dict__`, so no link may refer to it."""
+    if type(getattr(type(value), "__setstate__", None)) is types.FunctionType:
+        with contextlib.suppress(Exception):  # Another reducer may replace the object's own.
+            return value.__reduce_ex__(PICKLE_PROTOCOL)[2]
+    return None
+
+
 class StatePickler(ValuePickler):
     def __init__(
         self, references: ReferenceCollector, shares_collections: bool, indexed_ids: Iterable[int]
@@ -77,7 +86,7 @@ class StatePickler(ValuePickler):
             return None
         if self._indexed_ids and id(value) in self._indexed_ids:
             self._instances[id(value)] = value
-            self._indexed_ids.discard(id(get_instance_dict(value)))  # A load copies its items.
+            self._indexed_ids -= {id(get_instance_dict(value)), id(_get_custom_state(value))}
         if is_buffer_type(value_type):
             self.buffer_objects[id(value)] = value
             if not is_arrow_type(value_type):  # A task may write to it.
