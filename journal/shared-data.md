@@ -19,11 +19,13 @@ The 37 were objects without a path: in a slot, a deque, a partial, a default val
 Only the last was built. `FunctionCapture.indexed_capture` pickles the state again, and lists each mutable object that the pickler visits. It knows no types.
 An argument's large collection loads as usual, and then has the state's rows put in. An object that cannot be copied without its hooks shows only its type in previews.
 
-The independent check found three regressions in the first version, each in a program that only reads. All are tests now.
+The independent check found five faults in the first two versions. All are tests now.
 
 - It pickled such a large collection into every call: 40 calls took 20.9 s and 21 MB instead of 0.27 s and 0.3 MB. They now take 0.3 s and 0.7 MB.
 - A row with an array, from a large global, made `bind` raise `KeyError`.
 - An argument that was a global's `__getstate__` result was linked to the dict that `__setstate__` had consumed.
+- Rows were found by their keys, which failed for a NaN. They now have indices.
+- Of two overlapping large selections of a global's rows, one stayed partly unlinked.
 
 ## Memory
 

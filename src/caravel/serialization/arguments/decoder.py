@@ -33,6 +33,7 @@ INDIRECT_FORMAT = 2
 Location = bytes | tuple[int, int, int]
 Literals = Sequence[memoryview] | Mapping[int, memoryview]
 
+_ROW_TYPES = frozenset({dict, list, tuple, set, bytearray})
 _MAX_ARGUMENT_TEXT_LENGTH = 400
 _MAX_DESCRIBED_ARGUMENT_COUNT = 20
 
@@ -139,26 +140,34 @@ def get_nested_item(container: Any, *keys: Any) -> Any:
     return functools.reduce(operator.getitem, keys, container)
 
 
+def list_rows(collection: Any) -> list[Any]:
+    """Return the mutable containers inside `collection`, in an order that a load preserves."""
+    containers = {id(collection): collection}
+    for container in (pending := [collection]):
+        for item in container.values() if type(container) is dict else container:
+            if type(item) in _ROW_TYPES and id(item) not in containers:
+                containers[id(item)] = item
+                pending += [item] if type(item) in (dict, list, tuple) else ()
+    return [item for item in containers.values() if type(item) is not tuple]
+
+
 def link_rows(collection: Any, links: bytes) -> Any:
     """Replace the containers inside `collection` that are objects of the function's globals.
 
-    `links` is a serialized list of each one's keys in `collection`, and its path.
+    `links` is a serialized list of each one's index in `list_rows(collection)`, and its path.
     """
     if active.state is None:
         return collection
-    # Each entry holds the original, so that its `id` is not reused.
-    replacements = {
-        id(item := get_nested_item(collection, *keys)): (resolve_path(path), item)
-        for keys, path in deserialize_value(links)
-    }
+    rows = list_rows(collection)  # It keeps each `id` in use.
+    replacements = {id(rows[index]): resolve_path(path) for index, path in deserialize_value(links)}
 
     def replace_items(value: Any) -> Any:
         if id(value) in replacements:
-            return replacements[id(value)][0]
+            return replacements[id(value)]
         if type(value) is tuple:
             return tuple(map(replace_items, value))
         if type(value) in (dict, list):
-            replacements[id(value)] = value, value
+            replacements[id(value)] = value
             for key, item in value.items() if type(value) is dict else enumerate(value):
                 value[key] = replace_items(item)
         return value

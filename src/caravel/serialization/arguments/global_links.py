@@ -6,7 +6,7 @@ import types
 from collections.abc import Iterator, Sequence
 from typing import Any, TypeVar
 
-from caravel.serialization.arguments.decoder import link_rows
+from caravel.serialization.arguments.decoder import link_rows, list_rows
 from caravel.serialization.arguments.pickler import (
     MIN_SHARED_COLLECTION_LENGTH,
     Override,
@@ -97,8 +97,8 @@ def _serialize_row_links(value: Any, capture: FunctionCapture) -> bytes:
     if (links := _read_cache(part.row_links, capture)) is None:
         links = b""
         if items := list(_iterate_global_objects(part.collect_containers(value), capture)):
-            keys = part.find_container_paths(value)
-            links = b"".join(serialize_value([(keys[id(item)], path) for item, path in items]))
+            indices = {id(row): index for index, row in enumerate(list_rows(value))}
+            links = b"".join(serialize_value([(indices[id(row)], path) for row, path in items]))
         part.row_links = (capture, links) if part.is_repeated else None
     return links
 

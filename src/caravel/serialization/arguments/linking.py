@@ -87,7 +87,7 @@ def _link_to_capture(
     if joint_values:
         members = {id(value): copies.pop(id(value)) for value in joint_values}
         snapshot = _snapshot_jointly(joint_values, tuple(item[1] for item in members.values()))
-        copies[id(joint_values)] = joint_values, snapshot, _merge_groups(members)
+        copies[id(joint_values)] = joint_values, snapshot, snapshot.object_groups
         if not holders.keys().isdisjoint(members):
             holders[id(joint_values)] = copies[id(joint_values)]
     overrides = {}
@@ -96,15 +96,15 @@ def _link_to_capture(
         if is_separate and (items := reduce_global_objects(argument, groups, capture)):
             overrides[key] = items
     replacements = _link_state(copies, capture, overrides) if has_state or overrides else {}
+    for argument in (*arguments, *replacements.values(), joint_values and snapshot):
+        if type(argument) is ArgumentSnapshot and not argument.is_repeated:
+            argument.object_groups = ()  # A node must not keep the originals alive.
     if joint_values:
         snapshot = replacements.get(id(joint_values)) or copies[id(joint_values)][1]
         for index, value in enumerate(joint_values):
             replacements[id(value)] = LinkedArgument(snapshot, index)
     if links:
         replacements |= links
-    for argument in arguments:
-        if type(argument) is ArgumentSnapshot and not argument.is_repeated:
-            argument.object_groups = ()  # A node must not keep the originals alive.
     if replacements:
         arguments[:] = map(replacements.get, map(id, values), arguments)
 
@@ -154,15 +154,6 @@ def _link_globals(
         for value in joint_values:
             links.pop(id(value), None)
     return links
-
-
-def _merge_groups(members: _Copies) -> Sequence[Objects]:
-    """Return the groups of one pickle of all `members`."""
-    groups: list[Objects] = [{}]
-    for _, _, (own_objects, *part_objects) in members.values():
-        groups[0] |= own_objects
-        groups += part_objects
-    return groups
 
 
 def _snapshot_jointly(values: tuple[Any, ...], snapshots: tuple[Any, ...]) -> ArgumentSnapshot:

@@ -8,7 +8,7 @@ from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.identifiers import compute_digest
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.arguments.decoder import get_nested_item
-from caravel.serialization.arguments.pickler import ArgumentPickler, Override, SharedValue
+from caravel.serialization.arguments.pickler import ArgumentPickler, Override
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.shared_objects import (
     Objects,
@@ -167,9 +167,7 @@ def snapshot_argument(
         if instance_indices is None:
             return _take_snapshot(value)
         pickler = _SnapshotPickler(ReferenceCollector(instance_indices))
-        snapshot = _serialize_argument(value, [pickler], overrides)
-        snapshot.object_groups = ()
-        return snapshot
+        return _serialize_argument(value, [pickler], overrides)
     except Exception as error:
         snapshot = ArgumentSnapshot(b"", None)
         snapshot.error = error  # Submission raises it, and names the task.
@@ -242,7 +240,7 @@ def _link_containers(
     paths = snapshot.find_container_paths(owner)
     for object_id, _, _ in conflicts:
         if (item := groups[owner_index].get(object_id)) is not None:
-            overrides[object_id] = item, (get_nested_item, (SharedValue(owner), *paths[object_id]))
+            overrides[object_id] = item, (get_nested_item, (owner, *paths[object_id]))
     return overrides
 
 
