@@ -1,4 +1,4 @@
-"""Usage: `upgrade.py create DIRECTORY` in a checkout of 0.2.1, then `upgrade.py open DIRECTORY`."""
+"""Usage: `upgrade.py create DIRECTORY` in an earlier release, then `upgrade.py open DIRECTORY`."""
 
 import json
 import os
@@ -57,12 +57,16 @@ def verify_runs(cluster, client, recorder, directory):
     (directory / "barrier").touch()
     for key, run_id in runs:
         recorder.read_final_state(key, run_id, 60)
-        assert client.submit(caravel.task(int).bind(), idempotency_key=key).id == run_id
-    print(check_history([directory]))
+        try:
+            assert client.submit(caravel.task(int).bind(), idempotency_key=key).id == run_id
+        except caravel.IdempotencyKeyError as error:  # Since 0.3.0, a key is bound to its graph.
+            assert error.run_id == run_id
+    print(report := check_history([directory]))
     for factory, run_id in zip(VALUE_FACTORIES, value_run_ids, strict=True):
         run = client.get_run(run_id)
         assert run.result(60) == describe_after_barrier(directory, factory())
         print("restore_count:", run.list_tasks()[0].restore_count)
+    assert not report.violations
 
 
 if __name__ == "__main__":

@@ -191,7 +191,8 @@ def _patch_method(failpoint, owner, method_name, condition=lambda *arguments: Tr
 def _trigger_failpoint(failpoint):
     path = Path(os.environ["FAULT_DIRECTORY"], failpoint.__name__)
     try:
-        triggered_path = path.rename(f"{path}.{os.getpid()}")
+        signal_number = int(os.readlink(path))  # A campaign may remove the renamed link at once.
+        path.rename(f"{path}.{os.getpid()}")
     except FileNotFoundError:
         return
-    os.kill(os.getpid(), int(os.readlink(triggered_path)))
+    os.kill(os.getpid(), signal_number)
