@@ -130,6 +130,22 @@ CASES = {
         "G = [{'i': index, 't': [index]} for index in range(3000)]; VALUE = G[::2]",
         "len(value), value[-1], len(G)",
     ),
+    "overlapping_rows": (
+        "G = [{'i': index, 't': {index}} for index in range(3000)]; A = G[::2]\n"
+        "VALUE = A, G[::3], A, G[6], {(row['i'], None): (row, [row['t']]) for row in A}",
+        "value[0][3], value[1][2] is value[0][3] is value[3] is G[6], value[4][6, None]",
+    ),
+    "nested_rows": (
+        "C = {'a': [1]}; G = [list(range(200)) for _ in range(200)]\n"
+        "VALUE = G[:150], [[{'c': C, 'a': C['a']} for _ in range(130)] for _ in range(130)]",
+        "sum(map(sum, value[0])), value[1][5][7], value[1][9][9]['c'] is C, len(G)",
+    ),
+    "rows_with_objects": (
+        "import datetime, pathlib\nR = collections.namedtuple('R', 'tags')\n"
+        "G = [{'p': pathlib.Path('a'), 'd': datetime.date.min, 't': [i]} for i in range(300)]\n"
+        "VALUE = G[1:], [R(row['t']) for row in G], {float('nan'): row for row in G}",
+        "value[0][5], value[1][5], list(value[2].values())[5], len(G)",
+    ),
     "memory_map": (
         "np.save('a.npy', np.arange(9.0)); M = np.load('a.npy', mmap_mode='r')\n"
         "B = array.array('d', [1, 2]); VALUE = M[2:], pa.array(M), np.frombuffer(B)",
