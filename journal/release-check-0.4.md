@@ -1,7 +1,8 @@
 # Independent check of 0.4.0
 
 By models that wrote none of the system. No recorded history gave a wrong result. Of the [eleven findings](#findings), two made a run
-hang forever, and four were wrong values from unusual code, without a fault. Findings 4, 9 and 10 remain open. The last fix is e7d22e5.
+hang forever, and four were wrong values from unusual code, without a fault. Findings 4 and 10 remain open.
+The [check of the later changes](#check-after-24dd90e) ends at 1d140a9, and has findings 12 to 23. Of those, 14, 20 and 22 are open.
 
 ## Repeated check
 
@@ -170,7 +171,7 @@ Four reports came from the check itself:
 | 6 | **A wrong value.** After `band = BANDS.pop(); BANDS.add(band)` on a global set, the executor's next task popped another item. | Fixed in 3a2c5e0. |
 | 7 | **A wrong value, from 9943942.** A derived capture kept the old result of a `copyreg` reducer that read the swept global. | Fixed in 3a2c5e0. |
 | 8 | **Wrong values.** A sweep over an item of a setup value gave `[3, 2, 3]` for `[1, 2, 3]` in `run_sequential`. Two setup values could also stop sharing a list. | Refused since 4ace560, and fixed in edd0ce4. |
-| 9 | **A wrong value.** A global `SimpleNamespace` or `OrderedDict` that holds a list is copied if it is inside another argument. A task's write through that argument then misses the global. | **Open**, and documented. |
+| 9 | **A wrong value.** A global `SimpleNamespace` or `OrderedDict` that holds a list is copied if it is inside another argument. A task's write through that argument then misses the global. | Fixed in e862d5d. |
 | 10 | After a power loss of all nodes, a run took 19.0 s to fail with a permitted `DigestMismatch`, and its bound was 10.5 s. The election took 4 s. The new leader had not seen the holder exit, so the documented wait of 12 s applied. | **Open.** As in finding 3, the harness's bound lacks that term. It is unchanged. |
 | 11 | **A saved blob became unreadable, with object storage.** A replica was killed before it could delete a damaged multipart upload. The retry stored an intact object beside it, but every read took the greatest key, which was the damaged one's. `damaged_duplicate.py` reproduces it. | Fixed in e7d22e5, with which that script passes. The fix needs objects with different bytes to have different ETags. |
 
@@ -238,8 +239,78 @@ Reading, and the trials named here, found findings 1 and 6 to 9.
 | Shared objects in arguments (edd0ce4) | Of 300 random cases, 84 differ from a direct call, against 205 before, and none newly. Without the types of finding 9, none differs. |
 | Slow links (d969fc0) | By reading only: it changes placement samples, for about a tenth of a pool at most. No history has a slow link. |
 
+## Check after 24dd90e
+
+**Separate machines were not available, so no real power loss was repeated.** `run_checks.sh` has each campaign's options.
+A campaign lasted 110 to 130 s. The columns are those of the [repeated check](#repeated-check).
+
+| Campaign | Commit | Seed | Cores | Faults | Runs | Executions | Derived | Contract | Features | Taken over / restored | Longest run |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `failpoints`: **two replicas exited** (finding 23) | 98097a6 | 5100001 | 7 | 65 | 425 | 7,688 | 181 | 111 | 108 | 248 / 286 | 29 s |
+| `separate`: **5 runs over their time bound** | 98097a6 | 5100002 | 7 | 21 | 414 | 7,866 | 204 | 114 | 130 | 46 / 13 | 23 s |
+| `wide_joins` | 98097a6 | 5100003 | 7 | 32 | 128 | 15,763 | 209 | 126 | | 42 / 379 | 23 s |
+| `fan_outs` | 98097a6 | 5100004 | 7 | 32 | 271 | 5,844 | 213 | 123 | 38 | 41 / 15 | 9 s |
+| `slow_store` | 98097a6 | 5100005 | 7 | 32 | 475 | 9,731 | 135 | 72 | | 92 / 48 | 33 s |
+| `uploads`, 294 damaged | 98097a6 | 5100011 | 7 | 32 | 291 | 5,452 | 43 | 60 | | 11 / 6 | 21 s |
+| `operations`, 16 procedures | 98097a6 | 5100012 | 7 | 18 | 521 | 10,894 | 193 | 87 | | 28 / 13 | 18 s |
+| `executors` | 98097a6 | 5100013 | 7 | 65 | 390 | 6,872 | 234 | 135 | 201 | 8 / 3 | 11 s |
+| `failpoints` | b1b8dfe | 5200001 | 8 | 60 | 567 | 10,747 | 259 | 165 | 180 | 58 / 233 | 30 s |
+| `wide_joins` | b1b8dfe | 5200002 | 8 | 30 | 118 | 16,589 | 453 | 342 | | 0 / 486 | 11 s |
+| `uploads`, 641 damaged | b1b8dfe | 5200003 | 8 | 30 | 364 | 7,657 | 136 | 195 | | 15 / 106 | 26 s |
+| `operations`, 28 procedures | b1b8dfe | 5200011 | 6 | 15 | 464 | 8,634 | 333 | 258 | | 5 / 7 | 5 s |
+| `separate`, with the seed that failed | 4eb24af | 5100002 | 10 | 43 | 506 | 9,799 | 338 | 228 | 261 | 26 / 76 | 9 s |
+| `failpoints` | 4eb24af | 5100003 | 10 | 65 | 762 | 13,969 | 382 | 288 | 349 | 87 / 77 | 10 s |
+| `failpoints` | 1d140a9 | 5400001 | 9 | 65 | 746 | 14,201 | 367 | 219 | 307 | 69 / 104 | 10 s |
+
+On 98097a6 the test suite shared these cores, the load average reached 131, and the host's steal time was reported at 25 to 33%.
+Four of the five late runs began during the first Dask run, which took 35 s instead of about 5. The worst took 22.0 s against 10.7 s.
+The late runs on f89e91c had the same pattern. The later row supports a lack of CPU as the cause, but differs in commit and cores,
+and does not replace the failed one. A missing bytecode cache was a wrong guess, and so were imports in each executor.
+
+Both `operations` campaigns exit with 1, as before: the derived load could not read 41 and 49 old runs, each of which is in the record
+of a `delete --older-than`. Six faults and two procedures replaced a store machine.
+
+| Other check | Commit | Result |
+|---|---|---|
+| Each simulator scenario, 1,000 seeds from 5,200,000 | b1b8dfe | None failed. |
+| The same, 500 seeds from 5,300,000 | 4eb24af | None failed. |
+| 68 reproducers of known faults and regression cases | 98097a6, 4eb24af, 1d140a9 | 65 pass, and 3 are refused with their cause. |
+| A store of 0.2.1, with 65 of 168 runs unfinished | 98097a6 | It opens, but **57 runs fail** (finding 21). |
+| Another, with 63 unfinished | b1b8dfe | No violation |
+| A store of 0.3.0 | 98097a6 | `upgrade.py` stopped: it expected a key to match any graph, as only earlier keys do. It now checks the error's run ID. |
+| Another, with 56 unfinished | b1b8dfe | It opens, but **48 runs fail** (finding 22). |
+| Another, with 47 unfinished, and no unpicklable global | b1b8dfe | No violation |
+| `alias_programs.py`: 162 writes to shared data | 1d140a9 | None differs from a direct call, against 37 before e862d5d. 18 are refused, as documented. |
+| `reader_programs.py`: 24 programs | 1d140a9 | 22 are equal, and one is finding 20. In one returned graph, a `__setstate__` empties part of another global, as on 98097a6. |
+| `fuzz_shared_rows.py` | 1d140a9 | All 750 seeds are equal. Of the first 150, 104 had other identities on 98097a6, and 43 on 4eb24af. |
+| `setup_programs.txt`: 10 programs | 1d140a9 | All are equal. |
+| Click: 35 invocations, and the options of 149 documented command lines | Before 98097a6 | Only finding 15 |
+
+| | Finding | Outcome |
+|---|---|---|
+| 12 | Another user could not read a shared run's instances, even with the owner's script. | Fixed in 1e921cb. |
+| 13 | An unrelated `payment.transaction = 7` caused the refusal of a setup function's SQLAlchemy session. | Fixed in b816d66. |
+| 14 | `bind` queries a setup function's PostgreSQL connection, and rolls back if it was idle. That races with another thread that uses it. Found by reading. | **Open** |
+| 15 | A command lost its options at its second lookup in one process. | Fixed in bd7fde6. |
+| 16 | `bind` raised `KeyError` for a row with an array from a large global. | Fixed in 4eb24af. |
+| 17 | A large list of a global's rows was pickled for each call. 40 binds took 20.9 s and 21 MB, against 0.27 s and 0.3 MB. | 0.42 s and 0.7 MB since 4eb24af |
+| 18 | **A wrong value.** An argument was linked to the state that a global's `__setstate__` consumes. | Fixed in 4eb24af. |
+| 19 | **A wrong value.** Of two overlapping selections of a global's rows, one kept copies. | Fixed in 1d140a9. |
+| 20 | A task fails with `KeyError` if a dictionary of 128 or more rows has a shared row under the key NaN. | Fixed for a global's rows in 1d140a9. **Open** if another part of the arguments has that row, which also failed on 98097a6. |
+| 21 | An unfinished run of 0.2.1 failed because its module creates a `struct.Struct`. | Fixed in c42a08e. |
+| 22 | An unfinished run of 0.3.0 fails if it uses an unpicklable global. | **Open.** The changelog now says so. |
+| 23 | A race in the check: a campaign removed a failpoint's link before the node had read it. | The node now reads it first. No limit or timing changed, and another model reviewed it. |
+
+| Changed test | Verdict |
+|---|---|
+| `test_fold_spills_nothing` | Stricter: 80 outputs of 10 MiB are restored, also with slow loads. |
+| `test_task_of_a_wide_run_waits_longer...`, `test_splitting_work...` | Stricter: both sides of each threshold, and no gain of one second |
+| `test_client_spawners.py` starts 17 executors instead of 8 | **Looser, as an intended change of policy.** The count follows the product's constant, so raising that would relax the test. |
+| `test_executors_have_their_own_session...` was split | As strict for a separate worker. A local cluster's case asserts the new behavior. |
+| `test_slow_links.py` reads the reported load. Others follow renames, Click and the runner's new event. | As strict |
+
 ## Not covered
 
 Recorded histories at 1,000 workers or at peak load, fan-outs and damaged uploads on separate VMs, a storage service other than SeaweedFS,
-the values of `slot_s`, `wait_s` and `stored_size`, clock skew, and a soak. Stores of earlier releases were not opened in this check.
+the values of `slot_s`, `wait_s` and `stored_size`, clock skew, and a soak.
 The VMs were not repeated after bb3216a.
