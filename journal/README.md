@@ -117,7 +117,8 @@ entry's name.
 ## Measurements
 
 - [whole-peak-0.4](whole-peak-0.4.md): The whole peak load at once, in 0.4.0.
-- [release-timings-0.4](release-timings-0.4.md): 0.4.0 against earlier releases and the peers.
+- [final-timings-0.4](final-timings-0.4.md): The final source of 0.4.0 against earlier releases and the peers.
+- [release-timings-0.4](release-timings-0.4.md): 0.4.0 against earlier releases and the peers. *Partly superseded* by final-timings-0.4.
 - [command-latency](command-latency.md): Imports, commands and the start of a local cluster.
 - [release-timings-0.3](release-timings-0.3.md): 0.3.0 against 0.2.1 and the baseline.
 - [whole-peak](whole-peak.md): The whole peak load at once, in 0.3.0. *Superseded* by whole-peak-0.4.
