@@ -16,7 +16,9 @@ The 37 were objects without a path: in a slot, a deque, a partial, a default val
 | An index of all objects in every state | Every function's pickle and load would grow |
 | **That index, only once a shared object lacks a path** | |
 
-Only the last was built. `FunctionCapture.indexed_capture` pickles the state again, and lists each mutable object that the pickler visits. It knows no types.
+The third exists as an unfinished draft for 24dd90e, `experiments/shared-data/memo-indices.patch`, with two failing tests and no timings. It also has the second set of programs below.
+
+`FunctionCapture.indexed_capture` pickles the state again, and lists each mutable object that the pickler visits. It knows no types.
 An argument's large collection loads as usual, and then has the state's rows put in. An object that cannot be copied without its hooks shows only its type in previews.
 
 The independent check found five faults in the first two versions. All are tests now.
