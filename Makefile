@@ -1,13 +1,16 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo test test-dask lint benchmark
+.PHONY: demo test test-slow test-dask lint benchmark
 
 demo: .venv/installed-examples
 	$(BIN)/python examples/satellite_maps.py $(if $(SCENE),"$(SCENE)")
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal
+	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal -m 'not slow'
+
+test-slow: .venv/installed-dev
+	$(BIN)/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -m slow
 
 test-dask: .venv/installed-dev
 	$(BIN)/python -m tests.dask_suite

@@ -1,0 +1,68 @@
+# known-issue: K6
+"""K6: a follower whose WAL or snapshot was overwritten in place is still reported as healthy.
+
+With --control, the files are deleted instead, which the health check detects.
+"""
+
+import json
+import os
+import signal
+import time
+
+from _support import (
+    IS_CONTROL,
+    TIMEOUT_S,
+    exit_with_verdict,
+    list_nodes,
+    run_command,
+    start_cluster,
+    stop_node,
+    wait_until,
+)  # fmt: skip
+
+import caravel
+
+
+def get_state(cluster, node):
+    (line,) = [line for line in run_command(cluster, "shard").splitlines() if node.address in line]
+    return next(
+        word for word in line.split() if word in ("leader", "follower", "unverified", "down")
+    )
+
+
+def damage_file(path):
+    if IS_CONTROL:
+        return path.unlink()
+    with open(path, "r+b") as file:
+        file.write(os.urandom(min(path.stat().st_size, 1 << 20)))
+        os.fsync(file.fileno())
+
+
+def list_files(node, kind):
+    pattern = "wal.?" if kind == "wal" else "snapshot*/**/*"
+    return [path for path in node.directory.glob(pattern) if path.is_file()]
+
+
+with start_cluster() as (cluster, _), cluster.connect() as client:
+    followers = [node for node in list_nodes(cluster, "store") if not node.is_leader]
+    for _ in range(400):
+        if list_files(followers[1], "snapshot"):
+            break
+        client.submit(caravel.task(os.urandom).map([4000] * 200)).wait(TIMEOUT_S)
+    time.sleep(3)
+    states = {}
+    for node, kind in zip(followers, ("wal", "snapshot"), strict=False):
+        paths = list_files(node, kind)
+        print(kind, [str(path.relative_to(node.directory)) for path in paths])
+        for path in paths:
+            damage_file(path)
+        time.sleep(10)
+        states[kind] = get_state(cluster, node)
+        if states[kind] != "down":
+            stop_node(cluster, node, signal.SIGTERM)
+        cluster.restart_node(node.name)
+        wait_until(lambda: get_state(cluster, node) == "follower", 10)
+        for line in (cluster.directory / "logs" / f"{node.name}.log").read_text().splitlines():
+            if line.startswith("{") and "unverified" in (message := json.loads(line)["message"]):
+                print("log:", message[:250])
+exit_with_verdict({"wal": "unverified", "snapshot": "unverified"}, states)

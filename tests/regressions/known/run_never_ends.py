@@ -1,0 +1,99 @@
+# known-issue: K48 K49 K50
+"""K48, K49 and K50: runs that neither complete nor fail. Each case has its own cluster.
+
+With --control, each case omits its trigger.
+"""
+
+import multiprocessing
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from _support import (
+    IS_CONTROL,
+    exit_with_verdict,
+    list_nodes,
+    run_command,
+    start_cluster,
+    stop_node,
+)
+
+import caravel
+
+WAIT_TIMEOUT_S = 90
+
+
+def describe_end(label, run):
+    try:
+        print(f"{label}: {run.wait(WAIT_TIMEOUT_S).value}")
+        return None
+    except caravel.RunTimeoutError:
+        print(
+            f"{label}: not final after {WAIT_TIMEOUT_S=}, stall_reason={run.get_info().stall_reason!r}"
+        )
+        return label
+
+
+def submit_nested_run(cluster_file):
+    time.sleep(1)
+    with caravel.connect(cluster_file) as client:
+        return client.submit(caravel.task(abs).bind(-1)).result()
+
+
+def check_nested_runs():
+    with start_cluster(slots=2) as (cluster, directory), cluster.connect() as client:
+        run_command(cluster, "user", "issue", "ada", f"--output={directory}/ada.toml")
+        paths = [f"{directory}/ada.toml"] * (1 if IS_CONTROL else 2)
+        return describe_end(
+            "K48 nested runs", client.submit(caravel.task(submit_nested_run).map(paths))
+        )
+
+
+def sum_groups(*_):
+    import polars
+
+    frame = polars.DataFrame({"key": [1, 2] * 50_000, "value": range(100_000)})
+    return frame.group_by("key").sum().height
+
+
+def sum_groups_in_child(*_):
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        return pool.apply(sum_groups)
+
+
+def check_fork():
+    with start_cluster(slots=1) as (cluster, _), cluster.connect() as client:
+        first = caravel.task(int if IS_CONTROL else sum_groups).bind()
+        run = client.submit(caravel.task(sum_groups_in_child).bind(first))
+        return describe_end("K49 fork after Polars", run)
+
+
+def check_lost_blob():
+    with start_cluster(workers=0) as (cluster, _), cluster.connect() as client:
+        run = client.submit(caravel.task(len).bind(os.urandom(1_000_000)))
+        time.sleep(3)
+        for node in [] if IS_CONTROL else list_nodes(cluster, "store"):
+            stop_node(cluster, node, signal.SIGTERM)
+        for node in [] if IS_CONTROL else list_nodes(cluster, "store"):
+            paths = [path for path in node.directory.glob("blobs/**/*") if path.is_file()]
+            (path,) = [path for path in paths if 1_000_000 <= path.stat().st_size < 1_010_000]
+            path.unlink()
+        with ThreadPoolExecutor() as pool:
+            names = [node.name for node in list_nodes(cluster, "store") if not node.is_alive]
+            list(pool.map(cluster.restart_node, names))
+        cluster.add_worker(slots=1)
+        return describe_end("K50 no replica has a literal", run)
+
+
+def check_empty_pool():
+    with start_cluster() as (cluster, _), cluster.connect() as client:
+        run = client.submit(caravel.task(abs).bind(-1), pool=None if IS_CONTROL else "gpu")
+        return describe_end("K50 pool without workers", run)
+
+
+if __name__ == "__main__":
+    checks = [check_nested_runs, check_fork, check_lost_blob, check_empty_pool]
+    with ThreadPoolExecutor(len(checks)) as pool:
+        labels = list(filter(None, pool.map(lambda check: check(), checks)))
+    exit_with_verdict([], labels)

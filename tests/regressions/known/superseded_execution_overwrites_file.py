@@ -1,0 +1,51 @@
+# known-issue: K8
+"""K8: an execution on a paused worker resumes after its run has completed, and changes its file.
+
+With --control, the worker is killed instead of paused.
+"""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from _support import IS_CONTROL, TIMEOUT_S, exit_with_verdict, list_nodes, start_cluster, wait_until
+
+import caravel
+
+
+@caravel.task
+def write_map(directory, mode, text):
+    Path(directory, f"{mode}.{os.getpid()}.pid").touch()
+    time.sleep(2)  # The computation.
+    path = Path(directory, mode)
+    if mode == "atomic":
+        with caravel.write_atomically(path) as temporary_path:
+            Path(temporary_path).write_text(text)
+        return
+    with open(path, "a" if mode == "append" else "w") as file:
+        if mode == "direct":
+            time.sleep(3)  # The encoding of a large file.
+        file.write(text)
+
+
+MODES = ["direct", "atomic", "append"]
+with start_cluster(slots=3) as (cluster, directory), cluster.connect() as client:
+    run = client.submit([write_map.bind(str(directory), mode, "monday") for mode in MODES])
+    assert wait_until(lambda: len(list(directory.glob("*.pid"))) == len(MODES))
+    pids = [int(path.suffixes[0][1:]) for path in directory.glob("*.pid")]
+    pids.append(list_nodes(cluster, "worker")[0].pid)
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
+    try:
+        cluster.add_worker(slots=3)
+        run.result(TIMEOUT_S)
+        client.submit(write_map.bind(str(directory), "atomic", "tuesday")).result(TIMEOUT_S)
+        expected = {mode: (directory / mode).read_text() for mode in MODES}
+    finally:
+        for pid in [] if IS_CONTROL else pids:
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.3)  # The worker is last, and learns of the run's end within a second.
+    time.sleep(5)
+    got = {mode: (directory / mode).read_text() for mode in MODES}
+exit_with_verdict(expected, got)

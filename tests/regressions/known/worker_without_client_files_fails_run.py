@@ -1,0 +1,43 @@
+# known-issue: K42 K58
+# requires: root
+"""K42 and K58: runs fail on a worker that lacks a mount, or the client's files.
+
+With --control, that worker sees the same files as the client. Needs `unshare -rm`.
+"""
+
+from _support import IS_CONTROL, exit_with_lines, list_nodes, run_program, start_cluster, stop_node
+from _worker import start_worker
+
+MOUNT_PROGRAM = """
+    import pathlib, time
+    path = pathlib.Path({mount!r}, "scene.txt")
+    path.write_text("pixels")
+    @caravel.task(retries=0)
+    def read_scene(index):
+        time.sleep(0.3)
+        return len(path.read_text())
+    got = get_outcome(lambda: sum(client.submit(read_scene.map(range(12))).result(TIMEOUT_S)))
+    report_case("K42 one of two workers lacks the mount", 72, got)
+"""
+SPAWN_PROGRAM = """
+    import multiprocessing, joblib, bands
+    from concurrent.futures import ProcessPoolExecutor
+    def run_joblib():
+        return joblib.Parallel(2)(joblib.delayed(bands.scale_band)(index) for index in range(2))
+    def run_spawn():
+        context = multiprocessing.get_context("spawn")
+        with ProcessPoolExecutor(1, mp_context=context) as pool:
+            return pool.submit(bands.scale_band, 1).result()
+    if __name__ == "__main__":
+        compare_call("K58 joblib", client, run_joblib)
+        compare_call("K58 spawn", client, run_spawn)
+"""
+
+with start_cluster(slots=1) as (cluster, directory):
+    (mount := directory / "mount").mkdir()
+    (mount / "bands.py").write_text("def scale_band(value):\n    return 2 * value\n")
+    with start_worker(cluster, directory / "worker", None if IS_CONTROL else mount):
+        lines = run_program(cluster, directory, MOUNT_PROGRAM.format(mount=str(mount)))
+        stop_node(cluster, list_nodes(cluster, "worker")[0])
+        lines += run_program(cluster, mount, SPAWN_PROGRAM)
+exit_with_lines(lines)

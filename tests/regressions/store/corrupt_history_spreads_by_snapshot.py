@@ -1,0 +1,99 @@
+# known-issue: N2
+"""One corrupt byte in the leader's history file destroys the intact history of a follower.
+
+A follower is stopped for maintenance and falls behind the retained log. One byte of the leader's
+history.sqlite is then inverted. The follower returns, and receives a snapshot. Only one of three
+disks has a fault, so the shard must stay available and every run must stay readable.
+`--control` inverts the same byte, but the follower returns before it needs a snapshot.
+"""
+
+import os
+import tempfile
+
+from _cluster import (
+    IS_CONTROL,
+    describe_shards,
+    get_leader,
+    list_replicas,
+    log_message,
+    read_log_messages,
+    report_outcome,
+    restart_dead_replicas,
+    stop_node,
+    wait_until,
+)
+
+import caravel
+
+MARKER = b"flood-map-of-2026-" * 4
+
+
+@caravel.task
+def echo(value):
+    return value
+
+
+@caravel.task
+def generate_bytes(index):
+    return os.urandom(4000)  # An output of up to 4 KiB is saved in the log.
+
+
+def write_log_entries(client, run_count):
+    """Append 4 MB to the log per run."""
+    for _ in range(run_count):
+        run = client.submit(generate_bytes.map(range(1000)))
+        assert run.wait(60) == "completed"
+
+
+def invert_marker_byte(path):
+    data = path.read_bytes()
+    assert MARKER in data, f"{path=} lacks the marker"
+    with path.open("r+b") as file:
+        offset = data.find(MARKER)
+        file.seek(offset)
+        file.write(bytes([data[offset] ^ 0xFF]))
+
+
+def main():
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        caravel.LocalCluster(2, 2, directory=f"{directory}/cluster", memory_limit=2**29) as cluster,
+        cluster.connect() as client,
+    ):
+        old_run = client.submit(echo.bind(MARKER))
+        assert old_run.result(60) == MARKER
+        write_log_entries(client, 3)  # The history's row reaches the main file at a checkpoint.
+        leader = get_leader(cluster)
+        follower = next(node for node in list_replicas(cluster) if not node.is_leader)
+        stop_node(cluster, follower.name)
+        write_log_entries(client, 0 if IS_CONTROL else 14)
+        leader = get_leader(cluster)
+        invert_marker_byte(leader.directory / "history.sqlite")
+        log_message(f"inverted one byte on {leader.name}; starting {follower.name}")
+
+        def read_old_run():
+            if names := restart_dead_replicas(cluster):
+                log_message(f"started {names}")
+            try:
+                return old_run.result(timeout=3) == MARKER
+            except caravel.CaravelError as error:
+                log_message(f"read: {type(error).__name__}")
+                return False
+
+        restart_dead_replicas(cluster)
+        wait_until(lambda: not all(node.is_alive for node in list_replicas(cluster)), 8)
+        for message in read_log_messages(cluster, follower.name)[-2:]:
+            log_message(f"{follower.name}: {message:.200}")
+        restart_dead_replicas(cluster)
+        is_readable = wait_until(read_old_run, 45)
+        log_message(f"caravel shard:\n{describe_shards(cluster)}")
+        follower_messages = read_log_messages(cluster, follower.name, ("critical",))
+    report_outcome(
+        "the run is readable, and the follower with the intact disk does not exit",
+        f"{is_readable=}, follower_exit_count={len(follower_messages)}",
+        is_readable and not follower_messages,
+    )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,85 @@
+# known-issue: N11
+# requires: root
+"""Deleting all runs does not shrink history.sqlite, so a full disk stays full.
+
+Each replica has a file system of 400 MiB. Runs with outputs of 4 kB, which are saved in
+history.sqlite, fill it until `submit` reports a full disk. `caravel delete --older-than` then
+deletes all of them. Their space must be freed within seconds, and `submit` must succeed.
+`--control` deletes only the five oldest runs, one at a time, whose page moves cause a checkpoint.
+Needs `unshare` and `mount`.
+"""
+
+import os
+import tempfile
+import time
+from pathlib import Path
+
+from _cluster import (
+    IS_CONTROL,
+    MIB,
+    enter_mount_namespace,
+    list_free_sizes,
+    log_message,
+    mount_small_disks,
+    report_outcome,
+    run_command,
+    wait_until,
+)
+
+import caravel
+
+DISK_SIZE = 400 * MIB
+TIMEOUT_S = 30
+
+
+@caravel.task
+def generate_bytes(index):
+    return os.urandom(4000)
+
+
+def submit_run(client, output_count):
+    """Return the completed run, or None if the store refuses it."""
+    try:
+        run = client.submit(generate_bytes.map(range(output_count)), timeout=3)
+    except caravel.ClusterOverloadedError:
+        return None
+    assert run.wait(60) == "completed"
+    time.sleep(0.6)  # The history is written every 0.5 s.
+    return run
+
+
+def list_history_sizes(paths):
+    return [(path / "history.sqlite").stat().st_size // MIB for path in paths]
+
+
+def check_deletion(directory, paths):
+    with (
+        caravel.LocalCluster(2, 2, directory=directory, memory_limit=2**29) as cluster,
+        cluster.connect() as client,
+    ):
+        runs = list(iter(lambda: submit_run(client, 2000), None))
+        sizes_before = list_history_sizes(paths)
+        log_message(f"{len(runs)} runs fill the disks; free MiB: {list_free_sizes(paths)}")
+        for arguments in [[x.id] for x in runs[:5]] if IS_CONTROL else [["--older-than", "1s"]]:
+            time.sleep(1)
+            log_message(run_command(cluster, "delete", *arguments).stdout.strip())
+        accepts_runs = bool(wait_until(lambda: submit_run(client, 1), TIMEOUT_S))
+        log_message(f"after the deletion, free MiB: {list_free_sizes(paths)}")
+        return accepts_runs, sizes_before, list_history_sizes(paths)
+
+
+def main():
+    enter_mount_namespace()
+    with tempfile.TemporaryDirectory() as parent:
+        directory = Path(parent, "cluster")
+        with mount_small_disks(directory, DISK_SIZE) as paths:
+            accepts_runs, sizes_before, sizes_after = check_deletion(directory, paths)
+    report_outcome(
+        f"the history shrinks, and `submit` succeeds within {TIMEOUT_S} s",
+        f"history_mib={sizes_before} before and {sizes_after} after, {accepts_runs=}",
+        accepts_runs and max(sizes_after) < min(sizes_before) - 30,
+    )
+
+
+if __name__ == "__main__":
+    main()
