@@ -35,6 +35,12 @@ class FakeConnection:
         for frame in [] if self.is_closed else frames:
             self._send_frame(frame)
 
+    def poll_transfer_progress(self):
+        return False
+
+    async def wait_for_send_window(self):
+        pass
+
     def close(self):
         if not self.is_closed:
             self.is_closed = True

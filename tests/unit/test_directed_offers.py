@@ -3,7 +3,8 @@ from unittest.mock import Mock
 import pytest
 
 from caravel.protocol.limits import DECLINED_RUN_TIMEOUT_S
-from caravel.protocol.worker_messages import Register
+from caravel.protocol.worker_messages import ClaimTasks, Register, RestoreOutputs
+from caravel.store.leader import directed_offers
 from caravel.store.leader.directed_offers import DirectedOffers
 from caravel.store.leader.sessions import WorkerRegistry
 from tests.run_driver import RunDriver
@@ -73,3 +74,32 @@ def test_retry_waits_for_a_disconnected_worker_before_it_returns_to_the_failed_o
     offers.record_disconnect()
     offers.send_due_offers()
     assert (recipient_ids, commands) == (["faulty"], [])
+
+
+def test_offers_of_many_lost_outputs_are_bounded_and_all_tasks_get_one(clock, monkeypatch):
+    monkeypatch.setattr(directed_offers, "MAX_TASK_COUNT_PER_TICK", 20)
+    monkeypatch.setattr(directed_offers, "MAX_TASK_COUNT_PER_TURN", 5)
+    monkeypatch.setattr(directed_offers, "MAX_UNCLAIMED_TASK_COUNT", 30)
+    run, registry, handles = RunDriver([*[[]] * 200, range(200)]), WorkerRegistry(), []
+    for task_index in range(200):
+        run.commit_task("producer:0/0+avx512", task_index)
+    run.apply_command(RestoreOutputs, "reader", [(index, 0) for index in range(200)])
+    registry.add_session(Mock(), Register("reader", "reader", 1, "3.11"))
+    offers = DirectedOffers(run.table, registry, lambda *call: handles.extend(call[2]), Mock())
+
+    def run_tick():
+        clock.return_value += 0.1
+        start = len(handles)
+        offers.handle_tick()
+        offers.send_due_offers()
+        assert len(handles) - start <= 20
+
+    for _ in range(100):
+        run_tick()
+    assert len({handle.task_index for handle in handles}) == 30
+    assert 30 < len(handles) <= 7 * 30
+    for _ in range(20):
+        tasks = [(handle.task_index, handle.epoch) for handle in handles]
+        run.apply_command(ClaimTasks, "reader", tasks)
+        run_tick()
+    assert run.get_active_run().ownership.count_tasks("reader") == 200

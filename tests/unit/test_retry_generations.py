@@ -26,6 +26,38 @@ def test_retry_discards_the_readers_of_a_graph_that_derives_from_a_mismatched_ou
     assert (run.record.outputs, list(run.record.assignments)) == ([None] * 4, [0])
 
 
+def test_retry_keeps_and_renumbers_the_graphs_that_do_not_derive_from_a_mismatched_output():
+    run = RunDriver([[], [0], [], [0, 1]], ["sample", "expand", "order", "compare"])
+    run.commit_task("holder", 0)
+    commit_graph(run, 1, [[]])
+    commit_graph(run, 2, [[], [0]])
+    run.commit_task("w1", 4, inline_data=b"derived")
+    run.commit_task("w1", 5, inline_data=b"first")
+    commit_graph(run, 6, [[]])
+    run.commit_task("w1", 7, inline_data=b"second")
+    run.table.release_worker("holder", True)
+    run.report_output("w1", 0)
+    run.commit_task("w1", 0, b"other")
+    run.retry_run()
+    outputs = {item.task_index: item.inline_data for item in run.record.outputs if item}
+    assert outputs == {2: b"", 4: b"first", 5: b"", 6: b"second"}
+    assert [item.parent_index for item in run.record.expansions] == [2, 5]
+    assert list(run.get_active_run().get_inputs(5)) == [4]
+    assert list(run.record.assignments) == [0]
+
+
+def test_retry_checkpoints_a_function_whose_mismatch_was_not_the_first_failure():
+    run = RunDriver([[], [0], []], ["sample", "read", "broken"])
+    run.record.header.finish_branches = True
+    run.fail_attempt("w1", 2, "serialization")
+    run.commit_task("holder", 0)
+    run.table.release_worker("holder", True)
+    run.report_output("w1", 0)
+    run.commit_task("w1", 0, b"other")
+    run.retry_run()
+    assert run.record.checkpointed_names == ["sample"]
+
+
 class RandomRun:
     """Executes a random graph with expansions, lost workers and failures, and retries it."""
 

@@ -108,8 +108,10 @@ def test_retry_discards_an_expansion_that_derives_from_a_mismatched_output():
     run.report_output("w1", 1)
     run.commit_task("w1", 1, b"other")
     run.retry_run()
-    assert run.record.outputs == [None]
-    assert commit_graph(run, 0, [[], [0]], template=template).specs[0].is_durable
+    assert run.record.outputs[0] and run.record.outputs[1:] == [None, None]
+    assert run.claim_task("w1", 1).is_durable
+    run.commit_task("w1", 1)
+    assert commit_graph(run, 2, [[], [0]], template=template).specs[0].is_durable
 
 
 def test_cost_of_a_round_does_not_grow_with_the_run():

@@ -265,6 +265,61 @@ def test_write_buffer_is_bounded(credentials, monkeypatch):
 
 
 @both_loops
+@pytest.mark.parametrize("waits", [False, True])
+def test_burst_above_the_write_buffer_limit_arrives_in_order(
+    credentials, monkeypatch, run_loop, waits
+):
+    monkeypatch.setattr(connection_module, "MAX_WRITE_BUFFER_SIZE", 4 * MIB)
+    monkeypatch.setattr(connection_module, "SEND_WINDOW_SIZE", MIB)
+
+    async def send_burst(server):
+        _, events = await server.connect()
+        (sender,) = await wait_until_async(lambda: server.connections)
+        sender.has_send_window = not waits
+        expected = [bytes([index]) * (MIB if index % 3 else 1) for index in range(90)]
+        for message in expected:
+            if waits:
+                await sender.wait_for_send_window()
+            sender.send(message)
+        await wait_until_async(lambda: len(events) == len(expected) or "closed" in events)
+        assert events == expected
+
+    run_with_server(send_burst, credentials, run_loop)
+
+
+def test_transfer_has_progress_only_while_the_peer_reads(credentials, monkeypatch):
+    monkeypatch.setattr(connection_module, "_READ_STALL_TIMEOUT_S", 0.2)
+
+    async def stall_transfer(server):
+        receiver, _ = await server.connect()
+        (sender,) = await wait_until_async(lambda: server.connections)
+        sender.send(bytes(60 * MIB))
+        assert not sender.poll_transfer_progress()
+        for connection in (sender, receiver):
+            while not connection.poll_transfer_progress():
+                assert sender.get_write_buffer_size()
+                await asyncio.sleep(0)
+        receiver.pause_reading()
+        await sender.wait_for_send_window()
+        assert sender.is_closed
+        await wait_until_async(lambda: not receiver.poll_transfer_progress())
+
+    run_with_server(stall_transfer, credentials)
+
+
+def test_handled_send_error_keeps_the_connection():
+    async def send_oversized_message(server):
+        connection, events = await server.connect()
+        connection.on_send_error = Mock(return_value=True)
+        connection.send(bytes(MAX_FRAME_SIZE + 1))
+        connection.send(b"next")
+        assert await wait_until_async(lambda: events) == [b"next"]
+        connection.on_send_error.assert_called_once()
+
+    run_with_server(send_oversized_message)
+
+
+@both_loops
 @pytest.mark.parametrize("is_drained", [True, False])
 def test_tls_burst_waits_outside_the_tls_buffer(tmp_path, run_loop, is_drained):
     async def send_burst(server):

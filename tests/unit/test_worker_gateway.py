@@ -5,12 +5,14 @@ from unittest.mock import Mock, call
 import pytest
 
 from caravel.graph.compiler import compile_keyed_graph
+from caravel.protocol import limits
 from caravel.protocol.placement import Backlog, TaskHandle
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.worker_messages import (
     ClaimTasks,
     CodeBlobs,
     CommandResult,
+    FailAttempt,
     Heartbeat,
     HoldersSuspected,
     Offer,
@@ -26,6 +28,7 @@ from caravel.store.leader.worker_gateway import (
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.record import RunHeader
 from caravel.store.runs.table import RunTable
+from caravel.transport.framing import FrameError
 
 RUN_ID = "00" * 14
 
@@ -41,7 +44,7 @@ def create_table():
 def register_worker(gateway, worker_id, python_version="3.11"):
     """Return the list of the messages that the worker receives."""
     messages = []
-    connection = Mock(send=messages.append)
+    connection = Mock(send=messages.append, poll_transfer_progress=lambda: False)
     gateway.accept_connection(connection)
     connection.on_message(Register(worker_id, "worker", 8, python_version))
     return messages
@@ -202,3 +205,31 @@ def test_heartbeat_reply_waits_for_its_own_command_but_not_past_a_tick(sender_id
     connection.on_message(Heartbeat([], 0, 0, 0))
     gateway.handle_tick()
     assert [name for name, *_ in connection.mock_calls] == expected_names
+
+
+def test_worker_is_not_suspected_while_a_long_transfer_advances():
+    gateway, (stalled, advancing) = start_busy_workers(2)
+    advancing.connection.poll_transfer_progress = lambda: True
+    run_ticks(gateway, 10 * ACTIVE_SILENCE_TICK_COUNT, {})
+    assert (stalled.is_suspected, advancing.is_suspected) == (True, False)
+
+
+def test_spec_above_the_frame_size_fails_its_run():
+    table, batcher = create_table(), Mock()
+    gateway = WorkerGateway(Mock(table=table), batcher, list)
+    register_worker(gateway, "host:1/a")
+    table.apply_command(ClaimTasks("host:1/a", 0, RUN_ID, [(0, 1)]))
+    connection = gateway.registry.sessions["host:1/a"].connection
+    assert connection.on_send_error(table.context.outbox[-1][1], FrameError("message_size=70"))
+    (command,) = batcher.add_command.call_args.args
+    assert type(command) is FailAttempt
+    table.apply_command(command)
+    assert "message_size=70" in table.context.finished_records[0].failure.failure.message
+
+
+def test_result_has_handles_for_the_specs_beyond_its_size(monkeypatch):
+    monkeypatch.setattr(limits, "MAX_RESULT_SIZE", 1)
+    table = create_table()
+    table.apply_command(ClaimTasks("host:1/a", 0, RUN_ID, [(0, 1), (1, 1)]))
+    result = table.context.outbox[-1][1]
+    assert (len(result.specs), len(result.handles)) == (1, 1)

@@ -40,6 +40,8 @@ MAX_REPLICA_COUNT = 5
 MAX_FRAME_SIZE = 64 * MIB
 MAX_USER_NAME_SIZE = 64  # Part of the handshake layout.
 MAX_WRITE_BUFFER_SIZE = 4 * MAX_FRAME_SIZE
+# Between a leader and its workers and clients, a message waits while more than this is unsent.
+SEND_WINDOW_SIZE = 8 * MIB
 MAX_PENDING_HANDSHAKES = 4096
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_METRICS_CONNECTION_COUNT = 64
@@ -80,8 +82,11 @@ MAX_INLINE_OUTPUT_SIZE = 512
 MAX_INLINE_DURABLE_OUTPUT_SIZE = 4 * KIB
 # Both are lower in a run where the inputs of one task, or the durable outputs, could exceed this.
 MAX_TOTAL_INLINE_OUTPUT_SIZE = 24 * MIB
-# A command result adds no further spec once its specs have this many inputs.
+# A command result adds no further spec once its specs have this many inputs, or this many bytes
+# of arguments, literal IDs and inline inputs.
 MAX_RESULT_INPUT_COUNT = 8192
+MAX_RESULT_SIZE = 8 * MIB
+MAX_HANDED_OVER_OUTPUT_COUNT = 100_000  # In one reply to a draining worker.
 MAX_ERROR_SIZE = 32 * KIB
 # Of a task's standard output and standard error, the first and last half of this size are kept.
 MAX_TASK_LOG_SIZE = 16 * KIB

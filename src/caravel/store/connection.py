@@ -26,6 +26,7 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.store.leader_link import LeaderLink
 from caravel.transport.credentials import Credentials
+from caravel.transport.framing import FrameError
 
 PING_INTERVAL_S = 0.4
 _PING = Request(0, PingLeader())
@@ -66,6 +67,7 @@ class ShardConnection:
             min_membership_version=min_membership_version,
         )
         self._link.on_fatal_error = lambda error: self._fail_calls(lambda call: error)
+        self._link.on_send_error = self._fail_unsendable_call
         self._calls: dict[int, _PendingCall] = {}
         self._request_ids = itertools.count(_PING.request_id + 1)
         self._ping_timer: asyncio.TimerHandle | None = None
@@ -127,6 +129,11 @@ class ShardConnection:
             if not call.future.done():
                 call.future.set_exception(build_error(call))
 
+    def _fail_unsendable_call(self, request: Request, error: FrameError) -> bool:
+        if (call := self._calls.get(request.request_id)) and not call.future.done():
+            call.future.set_exception(_build_unsendable_error(request.body, error))
+        return True
+
     def _send_call(self, call: _PendingCall, request: Request) -> None:
         if self.has_leader:
             call.was_sent = True
@@ -179,6 +186,14 @@ def _build_unavailable_error(call: _PendingCall, reason: str) -> errors.ClusterU
     return errors.ClusterUnavailableError(
         f"the run may have been saved (`caravel status {run_id}` reports it): {reason}", run_id
     )
+
+
+def _build_unsendable_error(body: RequestBody, error: FrameError) -> errors.CaravelError:
+    if isinstance(body, SubmitRun):
+        return errors.GraphTooLargeError(
+            f"the run was not saved: {error}; split it into several runs"
+        )
+    return errors.InvalidArgumentError(f"cannot send the request: {error}")
 
 
 def decode_error(reply: ErrorReply) -> errors.CaravelError:

@@ -13,6 +13,7 @@ from caravel.protocol.errors import CaravelError
 from caravel.store.standby import StandbyConnection
 from caravel.transport.connection import Connection, open_connection
 from caravel.transport.credentials import Credentials
+from caravel.transport.framing import FrameError
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +60,8 @@ class LeaderLink:
         self._refused_version: int | None = None
         # Called when most replicas reject the credentials or the version. The link keeps trying.
         self.on_fatal_error: Callable[[CaravelError], None] = lambda error: None
+        # See `Connection.on_send_error`.
+        self.on_send_error: Callable[[Any, FrameError], bool] = lambda message, error: False
         self._is_polled = is_polled
         self._credentials = credentials
         self._channel = channel
@@ -69,7 +72,7 @@ class LeaderLink:
         self._connection: Connection | None = None
         self._task: asyncio.Task[None] | None = None  # Connects, or searches for the leader.
         self._standbys: dict[str, StandbyConnection] = {}
-        self._renewed_at = 0.0
+        self._renewed_at = self._transfer_progress_at = 0.0
         self._silence_timer: asyncio.TimerHandle | None = None
         self._silent_since: float | None = None
         self._attempt_count = 0  # Since a leader last answered.
@@ -182,6 +185,8 @@ class LeaderLink:
 
     def _use_connection(self, connection: Connection) -> None:
         self._connection = connection
+        connection.has_send_window = True
+        connection.on_send_error = self.on_send_error
         connection.on_message = self._handle_message
         connection.on_close = functools.partial(self._handle_close, connection)
         self._rejecting_addresses.discard(self._address)
@@ -254,7 +259,9 @@ class LeaderLink:
                 if is_renewal_due or not standby.is_connected:
                     self._standbys.pop(address).close()
             self._update_standbys(is_urgent=True)
-        if now - silent_since > RECONNECT_AFTER_SILENCE_S:
+        if self._connection is not None and self._connection.poll_transfer_progress():
+            self._transfer_progress_at = now  # A new connection would restart the transfer.
+        if now - max(silent_since, self._transfer_progress_at) > RECONNECT_AFTER_SILENCE_S:
             self._switch_to(self._get_next_address())
 
     def _update_standbys(self, is_urgent: bool) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from caravel.protocol.errors import AuthenticationError, IncompatibleVersionError
-from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_WRITE_BUFFER_SIZE
+from caravel.protocol.limits import HANDSHAKE_TIMEOUT_S, MAX_WRITE_BUFFER_SIZE, SEND_WINDOW_SIZE
 from caravel.transport import handshake
 from caravel.transport.addresses import split_address
 from caravel.transport.congestion import select_congestion_control
@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 CONNECT_ERRORS = (OSError, AuthenticationError, IncompatibleVersionError)
 
 _CLOSE_TIMEOUT_S = 10.0
+_READ_STALL_TIMEOUT_S = 10.0
 # OpenSSL's output buffer never shrinks, so each connection would retain its largest burst.
 _TLS_WRITE_SIZE = 64 * 1024
 
@@ -46,6 +47,11 @@ class Connection(asyncio.Protocol):
 
     `on_close` is called exactly once, and never from inside `send` or `close`.
     `on_message` is not called once `is_closed` is true.
+    `on_send_error` gets a message that cannot be encoded, and returns whether it has failed the
+    message's request. Otherwise the connection closes.
+
+    Unsent data above `MAX_WRITE_BUFFER_SIZE` closes the connection. A sender whose own burst can
+    reach that size sets `has_send_window`, or awaits `wait_for_send_window`.
     """
 
     def __init__(
@@ -62,6 +68,13 @@ class Connection(asyncio.Protocol):
         self.is_writing_paused = False
         self.on_message: Callable[[Any], None] = _ignore_event
         self.on_close: Callable[[], None] = _ignore_event
+        self.on_send_error: Callable[[Any, FrameError], bool | None] = _ignore_event
+        # Messages beyond `SEND_WINDOW_SIZE` wait unencoded and in order, until the peer has read
+        # the earlier ones or the connection closes. The owner must detect an unresponsive peer.
+        self.has_send_window = False
+        self._waiting_messages: deque[Any] = deque()  # Not empty only while paused.
+        self._written_size = 0
+        self._polled_sizes = 0, 0, 0  # Unsent, sent, and of the partially received frame.
         self._loop = asyncio.get_running_loop()
         self._transport = transport
         self._encoder = FrameEncoder()
@@ -93,12 +106,55 @@ class Connection(asyncio.Protocol):
         """Encode `message`, and write it with the next `send` or `flush`."""
         if self.is_closed:
             return
+        if (
+            self.is_writing_paused
+            and self.has_send_window
+            and (self._waiting_messages or self._is_send_window_full())
+        ):
+            self._waiting_messages.append(message)
+        else:
+            self._encode_message(message)
+
+    def _encode_message(self, message: Any) -> None:
         try:
             if self._encoder.add_message(message) >= BATCH_SIZE:
                 self.flush()
-        except FrameError:
-            logger.exception("closing the connection to %s", self._describe_peer())
-            self.close()
+        except FrameError as error:
+            if not self.on_send_error(message, error):
+                logger.exception("closing the connection to %s", self._describe_peer())
+                self.close()
+
+    def _is_send_window_full(self) -> bool:
+        return self.is_writing_paused and self.get_write_buffer_size() > SEND_WINDOW_SIZE
+
+    def _write_waiting_messages(self) -> None:
+        while self._waiting_messages and not self._is_send_window_full():
+            self._encode_message(self._waiting_messages.popleft())
+        self.flush()
+
+    async def wait_for_send_window(self) -> None:
+        """Wait until at most `SEND_WINDOW_SIZE` is unsent. Close if the peer stops reading."""
+        while self._is_send_window_full():
+            sent_size = self._written_size - self.get_write_buffer_size()
+            try:
+                async with asyncio.timeout(_READ_STALL_TIMEOUT_S):
+                    await self.drain()
+            except TimeoutError:
+                if self._written_size - self.get_write_buffer_size() <= sent_size:
+                    self._abort(f"the peer has read nothing for timeout_s={_READ_STALL_TIMEOUT_S}")
+
+    def poll_transfer_progress(self) -> bool:
+        """Return whether a long read or write has advanced since the previous call.
+
+        The peer is then alive, although it may be unable to complete or answer a message yet.
+        """
+        previous_unsent_size, previous_sent_size, previous_partial_size = self._polled_sizes
+        unsent_size = self.get_write_buffer_size()
+        sent_size = self._written_size - unsent_size
+        partial_size = self._decoder.get_partial_frame_size()
+        self._polled_sizes = unsent_size, sent_size, partial_size
+        has_write_progress = previous_unsent_size > 0 and sent_size > previous_sent_size
+        return has_write_progress or partial_size not in (0, previous_partial_size)
 
     def flush(self) -> None:
         """Write the queued messages without waiting for the end of the loop iteration."""
@@ -112,6 +168,7 @@ class Connection(asyncio.Protocol):
             data, self._unsent_proof = self._unsent_proof + data, b""
         if not data or self._transport.is_closing():
             return
+        self._written_size += len(data)
         if self._tls_backlog is None or (
             len(data) <= _TLS_WRITE_SIZE and not self.is_writing_paused
         ):
@@ -190,6 +247,8 @@ class Connection(asyncio.Protocol):
         self.is_writing_paused = False
         writing_resumed = self._writing_resumed
         self._write_tls_backlog()
+        if self._waiting_messages:
+            self._write_waiting_messages()
         if self.is_writing_paused:
             self._writing_resumed = writing_resumed  # Its waiters continue to wait.
         elif writing_resumed is not None:
@@ -212,13 +271,14 @@ class Connection(asyncio.Protocol):
         if not self.is_closed:
             self.is_closed = True
             self._tls_backlog = None
+            self._waiting_messages.clear()
             self.resume_writing()
             self._loop.call_soon(self._report_close)
 
     def _report_close(self) -> None:
         on_close = self.on_close
         # The callbacks usually refer back to this object; dropping them avoids a reference cycle.
-        self.on_message = self.on_close = _ignore_event
+        self.on_message = self.on_close = self.on_send_error = _ignore_event
         on_close()
 
     def _describe_peer(self) -> str:

@@ -78,6 +78,9 @@ class FrameDecoder:
         self._decode = get_decoder(message_type).decode
         self._partial_frame = bytearray()
 
+    def get_partial_frame_size(self) -> int:
+        return len(self._partial_frame)
+
     def decode_messages(self, data: bytes) -> list[Any]:
         """Return the messages that `data` completes. The stream is unusable after `FrameError`."""
         try:

@@ -1,4 +1,3 @@
-# known-issue: N126
 """REU8, DYN5, DUR9: `retry` must keep the durable outputs that do not derive from a mismatch.
 
 One branch fails with `DigestMismatch` after a worker crash. Another branch, which shares no task

@@ -1,4 +1,3 @@
-# known-issue: N151
 """REU9: after `DigestMismatch`, `retry` must checkpoint the function that the failure names.
 
 With `finish_branches=True`, a corrupt tile fails first, and `DigestMismatch` is the run's second

@@ -1,4 +1,4 @@
-# known-issue: N128
+# marks: slow
 """Concurrent submissions that meet a short store outage all time out on a healthy cluster (STO2).
 
 On every new connection the client writes all of its unanswered requests at once, exceeds its own

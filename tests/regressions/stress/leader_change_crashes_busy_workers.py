@@ -1,4 +1,4 @@
-# known-issue: N118
+# marks: slow
 """A leader change makes a worker exit with code 70 (CLI11, STO1).
 
 The worker has more than 64 unfinished runs of one shard, and one task that waits for the

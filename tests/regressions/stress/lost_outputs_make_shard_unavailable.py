@@ -1,4 +1,4 @@
-# known-issue: N115
+# marks: slow
 """After one worker crash, a shard with three healthy replicas serves nobody (DUR1, WRK1, LIM1).
 
 The worker held 150,000 outputs of 600 bytes. The leader offers each recomputation again every 0.5 s

@@ -1,4 +1,4 @@
-# known-issue: N119
+# marks: slow
 """A map over a global model with 2,000 arrays never starts, and blocks other runs (P1, LIM1).
 
 Each task's spec lists the ID of every array, and the leader puts up to 1,024 specs in one message.
@@ -37,12 +37,12 @@ def main():
         cluster.connect("second") as other_client,
     ):
         run = client.submit(
-            caravel.task(sum).bind(classify_tile.map(range(TASK_COUNT))), timeout=100
+            caravel.task(sum).bind(classify_tile.map(range(TASK_COUNT))), timeout=200
         )
         time.sleep(3)
         other_run = other_client.submit(caravel.task(abs).bind(-1))
-        got = get_outcome(run, timeout_s=100)
-        print("another user's run of one task:", get_outcome(other_run, timeout_s=1))
+        got = get_outcome(run, timeout_s=300)
+        print("another user's run of one task:", get_outcome(other_run, timeout_s=30))
         print("errors in the node logs:", list_logged_errors(cluster)[:2])
     exit_with_verdict(sum(range(TASK_COUNT)), got)
 

@@ -1,4 +1,4 @@
-# known-issue: N116
+# marks: slow
 """After one worker restart, nearly all wide joins of 16 runs fail to start (P1, DUR1, WRK1).
 
 Each join has 6,000 checkpoints of 4 kB, which its spec carries inline. The leader writes all the

@@ -1,4 +1,4 @@
-# known-issue: N117
+# marks: slow
 """After a store outage, a worker never reconnects, and its runs never end (STO2, P1, DUR1).
 
 During the outage its tasks return graphs of 4 MB each. On every new connection the worker writes all

@@ -121,6 +121,7 @@ class ClientGateway:
         else:
             if isinstance(value, messages.RunResult):
                 value = add_read_tokens(connection.signing_key, connection.principal, value)
+            await connection.wait_for_send_window()
             send_reply(connection, request.request_id, value)
 
     async def _execute_request(self, connection: Connection, body: messages.RequestBody) -> Any:

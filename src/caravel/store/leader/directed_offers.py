@@ -1,10 +1,11 @@
 """Offers retries, declined tasks and restores, each when it is due and to a suitable worker."""
 
+import dataclasses
 import heapq
 import itertools
 import math
 import time
-from collections import defaultdict
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Container, Iterable
 
 from caravel.protocol.errors import StorageFullError
@@ -17,9 +18,19 @@ from caravel.store.runs.run import ActiveRun
 from caravel.store.runs.table import RunTable
 
 REPEAT_INTERVAL_S = 0.5
+MAX_REPEAT_INTERVAL_S = 2.0
+# Each task costs the leader a choice and a profile, and a lost worker can leave a million.
+MAX_TASK_COUNT_PER_TICK = 2048
+MAX_TASK_COUNT_PER_TURN = 256  # Of one run, before the next run's turn.
+MAX_UNCLAIMED_TASK_COUNT = 4096  # Per run.
 MAX_RETRY_CANDIDATE_COUNT = 64
 
 _TaskKey = tuple[RunId, int]
+_OfferedHandles = defaultdict[tuple[WorkerSession, RunId, bool], list[TaskHandle]]
+
+
+def _pop_indices(task_indices: deque[int], max_count: int) -> list[int]:
+    return [task_indices.popleft() for _ in range(min(max_count, len(task_indices)))]
 
 
 def _should_pin_task(run: ActiveRun, task_index: int) -> bool:
@@ -40,19 +51,36 @@ def _select_free_sessions(
     return [session for session, size in free_sizes.items() if size >= min_size] or sessions
 
 
+@dataclasses.dataclass(slots=True)
+class _RunOffers:
+    # Both are due. Only a task that is not on offer waits for `MAX_UNCLAIMED_TASK_COUNT`.
+    new_indices: deque[int] = dataclasses.field(default_factory=deque)
+    repeated_indices: deque[int] = dataclasses.field(default_factory=deque)
+    # Of the tasks on offer, by task index. It may include claimed ones.
+    repeat_intervals_s: dict[int, float] = dataclasses.field(default_factory=dict)
+
+
 class DirectedOffers:
+    """The work per tick and the unclaimed offers per run are bounded, and runs take turns."""
+
     def __init__(
         self,
         table: RunTable,
         registry: WorkerRegistry,
         send_offer: Callable[[WorkerSession, RunId, list[TaskHandle], bool], None],
         add_command: Callable[[AbandonDeclinedTask], None],
+        claimed_run_ids: Container[RunId] = (),
     ) -> None:
+        """Claims for `claimed_run_ids` are being logged, so their offers are not repeated yet."""
+        self._claimed_run_ids = claimed_run_ids
+        self._runs = defaultdict[RunId, _RunOffers](_RunOffers)
+        self._due_run_ids = OrderedDict[RunId, None]()  # In the order of their turns.
+        self._remaining_task_count = MAX_TASK_COUNT_PER_TICK
         self._table = table
         self._registry = registry
         self._send_offer = send_offer
         self._add_command = add_command
-        self._due_times: dict[_TaskKey, float] = {}
+        self._due_times: dict[_TaskKey, float] = {}  # Of the tasks that are not due yet.
         self._heap: list[tuple[float, _TaskKey]] = []  # Also has superseded times.
         # The workers of an earlier leader count as disconnected until they have found this one.
         self._last_disconnect_time = time.monotonic() if table.worker_ids else -math.inf
@@ -68,6 +96,7 @@ class DirectedOffers:
         for run_id, task_index in keys:
             if run := self._find_run(run_id, task_index):
                 assignment = run.record.assignments[task_index]
+                self._runs[run_id].repeat_intervals_s.pop(task_index, None)
                 # Another leader's clock may have set `delayed_at`.
                 elapsed_s = max(time.time() - assignment.delayed_at, 0)
                 self._schedule_offer((run_id, task_index), (assignment.delay_s or 0) - elapsed_s)
@@ -77,28 +106,80 @@ class DirectedOffers:
 
     def remove_run(self, run_id: RunId) -> None:
         self._declined_since.pop(run_id, None)
+        self._runs.pop(run_id, None)
+
+    def handle_tick(self, extra_interval_s: float = 0.0) -> None:
+        self._remaining_task_count = MAX_TASK_COUNT_PER_TICK
+        self.send_due_offers(extra_interval_s)
 
     def send_due_offers(self, extra_interval_s: float = 0.0) -> None:
+        self._queue_due_tasks()
+        handles: _OfferedHandles = defaultdict(list)
+        waiting_run_ids = []
+        while self._due_run_ids and self._remaining_task_count > 0:
+            run_id, _ = self._due_run_ids.popitem(last=False)
+            if (run := self._table.runs.get(run_id)) is None:
+                continue
+            offers = self._runs[run_id]
+            task_indices = self._take_due_tasks(run, offers)
+            self._remaining_task_count -= len(task_indices)
+            for task_index in task_indices:
+                key = run_id, task_index
+                # A task that was claimed and has failed since then has a new due time.
+                if key not in self._due_times and self._find_run(*key):
+                    interval_s = self._offer_task(run, task_index, handles)
+                    self._schedule_offer(key, interval_s + extra_interval_s)
+                else:
+                    offers.repeat_intervals_s.pop(task_index, None)
+            if task_indices:
+                self._due_run_ids[run_id] = None
+            elif offers.new_indices or offers.repeated_indices:
+                waiting_run_ids.append(run_id)
+        self._due_run_ids.update(dict.fromkeys(waiting_run_ids))
+        for (session, run_id, is_pinned), session_handles in handles.items():
+            self._send_offer(session, run_id, session_handles, is_pinned)
+
+    def _queue_due_tasks(self) -> None:
         now = time.monotonic()
-        handles: defaultdict[tuple[WorkerSession, RunId, bool], list[TaskHandle]] = defaultdict(
-            list
-        )
         while self._heap and self._heap[0][0] <= now:
             due_time, key = heapq.heappop(self._heap)
             if self._due_times.get(key) != due_time:
                 continue
             del self._due_times[key]
             run_id, task_index = key
-            if (run := self._find_run(run_id, task_index)) is None:
+            if (offers := self._runs.get(run_id)) is None:
                 continue
-            self._schedule_offer(key, REPEAT_INTERVAL_S + extra_interval_s)
-            handle = run.ownership.get_handle(task_index)
-            if session := self._choose_session(run, task_index):
-                handles[session, run_id, _should_pin_task(run, task_index)].append(handle)
-            elif self._is_permanently_declined(run, task_index):
-                self._add_command(AbandonDeclinedTask(run_id, task_index, handle.epoch))
-        for (session, run_id, is_pinned), session_handles in handles.items():
-            self._send_offer(session, run_id, session_handles, is_pinned)
+            if self._find_run(run_id, task_index) is None:
+                offers.repeat_intervals_s.pop(task_index, None)
+                continue
+            is_repeat = task_index in offers.repeat_intervals_s
+            (offers.repeated_indices if is_repeat else offers.new_indices).append(task_index)
+            self._due_run_ids[run_id] = None
+
+    def _take_due_tasks(self, run: ActiveRun, offers: _RunOffers) -> list[int]:
+        max_count, task_indices = min(MAX_TASK_COUNT_PER_TURN, self._remaining_task_count), []
+        if run.run_id not in self._claimed_run_ids:
+            task_indices = _pop_indices(offers.repeated_indices, max_count)
+        intervals_s = offers.repeat_intervals_s
+        if offers.new_indices and len(intervals_s) >= MAX_UNCLAIMED_TASK_COUNT:
+            for task_index in intervals_s.keys() - run.ownership.directed_indices:
+                del intervals_s[task_index]
+        max_count = min(max_count - len(task_indices), MAX_UNCLAIMED_TASK_COUNT - len(intervals_s))
+        return task_indices + _pop_indices(offers.new_indices, max_count)
+
+    def _offer_task(self, run: ActiveRun, task_index: int, handles: _OfferedHandles) -> float:
+        """Add the task to `handles` if a worker suits it. Return the delay of its next offer."""
+        handle = run.ownership.get_handle(task_index)
+        intervals_s = self._runs[run.run_id].repeat_intervals_s
+        previous_interval_s = intervals_s.pop(task_index, 0.0)
+        if (session := self._choose_session(run, task_index)) is None:
+            if self._is_permanently_declined(run, task_index):
+                self._add_command(AbandonDeclinedTask(run.run_id, task_index, handle.epoch))
+            return REPEAT_INTERVAL_S
+        handles[session, run.run_id, _should_pin_task(run, task_index)].append(handle)
+        interval_s = min(2 * previous_interval_s or REPEAT_INTERVAL_S, MAX_REPEAT_INTERVAL_S)
+        intervals_s[task_index] = interval_s
+        return interval_s
 
     def _find_run(self, run_id: RunId, task_index: int) -> ActiveRun | None:
         run = self._table.runs.get(run_id)

@@ -1,6 +1,6 @@
 """Answers a worker's heartbeat, outside the log, in time proportional to the runs that it lists."""
 
-from caravel.protocol.limits import LOAD_SAMPLE_SIZE
+from caravel.protocol.limits import LOAD_SAMPLE_SIZE, MAX_HANDED_OVER_OUTPUT_COUNT
 from caravel.protocol.worker_messages import HandOver, OutputsConsumed, Ownership, RunOwnership
 from caravel.store.leader.hints.shard_hints import ShardHints
 from caravel.store.leader.sessions import WorkerSession
@@ -41,6 +41,7 @@ def build_ownership(
     for run_id, template_index, elapsed_s in heartbeat.running_times:
         if hints := shard_hints.get_run_hints(run_id):
             hints.record_running_time(template_index, elapsed_s)
+    remaining_count = MAX_HANDED_OVER_OUTPUT_COUNT if heartbeat.is_draining else 0
     for run_id in run_ids:
         if (hints := shard_hints.get_run_hints(run_id)) is None:
             session.run_ids.discard(run_id)
@@ -55,8 +56,9 @@ def build_ownership(
             report.handles = hints.run.ownership.list_handles(worker_id)
         if run_id in heartbeat.deferred_run_ids:
             report.memory_need = hints.build_memory_need(len(session.group.sessions))
-        if heartbeat.is_draining and (outputs := list_needed_outputs(hints.run, worker_id)):
-            ownership.needed_outputs[run_id] = outputs
+        if remaining_count > 0 and (outputs := list_needed_outputs(hints.run, worker_id)):
+            ownership.needed_outputs[run_id] = outputs[:remaining_count]
+            remaining_count -= len(outputs)
         ownership.runs.append(report)
     if heartbeat.deferred_run_ids or ownership.needed_outputs:
         ownership.loads = session.list_peer_loads(session.group.sample_sessions(LOAD_SAMPLE_SIZE))

@@ -1,14 +1,16 @@
 """Serves the workers' connections and detects their failures."""
 
+import functools
 import logging
 import math
 import time
 from collections.abc import Callable
 
+from caravel.protocol.errors import GraphTooLargeError
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
-from caravel.protocol.tasks import TaskSpec
+from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import (
     CollectInputs,
     CommandResult,
@@ -21,6 +23,7 @@ from caravel.protocol.worker_messages import (
     Register,
     RequestOffer,
     RunningTasks,
+    StoreToWorker,
     TaskCommand,
     UnloggedMessage,
     WorkerToStore,
@@ -48,6 +51,7 @@ from caravel.store.leader.waiting_workers import WaitingWorkers
 from caravel.store.leader.worker_reports import WorkerReports
 from caravel.store.state import BatchEffects, ShardState
 from caravel.transport.connection import Connection
+from caravel.transport.framing import FrameError
 
 logger = logging.getLogger(__name__)
 
@@ -81,7 +85,11 @@ class WorkerGateway:
         self._relay = DelegationRelay(self.registry, batcher.add_command, self._return_tasks)
         self.offers = TaskOffers(state.table, self.registry, self.send_offer)
         self._directed_offers = DirectedOffers(
-            state.table, self.registry, self.send_offer, batcher.add_command
+            state.table,
+            self.registry,
+            self.send_offer,
+            batcher.add_command,
+            self._relay.pending_runs,
         )
         self._waiting_workers = WaitingWorkers()
         self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
@@ -178,6 +186,23 @@ class WorkerGateway:
             session.run_ids.add(result.run_id)
             self.send_offer(session, result.run_id, handles, result.is_pinned)
 
+    def _fail_unsendable_task(
+        self, session: WorkerSession, message: StoreToWorker, error: FrameError
+    ) -> bool:
+        """The specs before the last one of a result have less than `MAX_RESULT_SIZE`."""
+        if type(message) is not CommandResult or not message.specs:
+            return False
+        spec = message.specs.pop()
+        if not message.specs:  # Otherwise a heartbeat finds the task, and it is sent alone.
+            text = f"the task has too many inputs and literals ({error}); combine them in stages"
+            failure = TaskFailure("serialization", GraphTooLargeError.__name__, text)
+            worker_id = session.registration.worker_id
+            self._batcher.add_command(
+                FailAttempt(worker_id, -1, spec.run_id, spec.task_index, spec.epoch, failure)
+            )
+        session.connection.send(message)
+        return True
+
     def _return_tasks(self, session: WorkerSession, request: RequestOffer) -> None:
         handles = [TaskHandle(task_index, epoch) for task_index, epoch in request.tasks]
         self.send_offer(session, request.run_id, handles)
@@ -204,7 +229,7 @@ class WorkerGateway:
             self._release_absent_workers()
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
         self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
-        self._directed_offers.send_due_offers(offer_delay_s)
+        self._directed_offers.handle_tick(offer_delay_s)
         if self._shards != (shards := self._get_shards()):
             self._shards = shards
             for session in self.registry.sessions.values():
@@ -251,6 +276,8 @@ class WorkerGateway:
         self._exited_ids.discard(worker_id)
         session = self.registry.add_session(connection, registration)
         connection.on_message, connection.on_close = handle_message, handle_close
+        connection.has_send_window = True
+        connection.on_send_error = functools.partial(self._fail_unsendable_task, session)
         connection.send(Membership(self._shards))
         if len(session.group.sessions) == 1:
             self.offers.offer_all_runs()
@@ -300,6 +327,9 @@ class WorkerGateway:
         for worker_id, session in sessions.items():
             tick_count = session.silent_tick_count = session.silent_tick_count + 1
             if tick_count % SILENCE_CHECK_TICK_COUNT:
+                continue
+            if session.connection.poll_transfer_progress():
+                session.silent_tick_count = 0
                 continue
             overdue_tick_count = self._count_overdue_ticks(worker_id, session)
             session.overdue_tick_count = overdue_tick_count

@@ -3,46 +3,57 @@
 The leader logs the result, so none of this is part of log application.
 """
 
+import itertools
+from collections import defaultdict
+
 from msgspec.structs import replace
 
-from caravel.store.runs.record import RunRecord
+from caravel.store.runs.record import Expansion, RunRecord
 from caravel.store.runs.task_graph import TaskGraph
 
 
 def checkpoint_mismatched_function(record: RunRecord) -> RunRecord:
-    """Return a copy in which that function is a checkpoint, and no output of it is restored."""
-    failure = record.failure
-    if not failure or failure.failure.kind != "digest_mismatch" or not (name := failure.task_name):
+    """Return a copy in which each such function is a checkpoint, and no output of it is restored.
+
+    The copy is valid only as the `failed_record` of `RunTable.add_run`.
+    """
+    names = dict.fromkeys(
+        item.task_name
+        for item in (record.failure, *record.task_failures)
+        if item and item.failure.kind == "digest_mismatch" and item.task_name
+    )
+    if not names:
         return record
     templates = [
-        replace(template, is_checkpoint=True) if template.name == name else template
+        replace(template, is_checkpoint=True) if template.name in names else template
         for template in record.plan.templates
     ]
     plan = replace(record.plan, templates=templates)
     record = replace(record, plan=plan, outputs=record.outputs.copy())
-    record.checkpointed_names = [*record.checkpointed_names, name]
+    record.checkpointed_names = [*record.checkpointed_names, *names]
     _discard_unrestorable_inputs(record)
-    if any(record.outputs[item.parent_index] is None for item in record.expansions):
-        _discard_expansions(record)
-        _discard_unrestorable_inputs(record)
+    _remove_discarded_expansions(record)
     return record
-
-
-def _discard_expansions(record: RunRecord) -> None:
-    """A task that runs again may return another graph, and task indices allow no gaps."""
-    graph = TaskGraph(record.plan)
-    del record.outputs[record.plan.task_count :]
-    for expansion in record.expansions:
-        if expansion.parent_index < record.plan.task_count:
-            # The parent may be discarded already: in the expanded graph it has no successors.
-            for index in (expansion.parent_index, *graph.get_successors(expansion.parent_index)):
-                _discard_output(record, graph, index)
-    record.expansions = []
 
 
 def _discard_unrestorable_inputs(record: RunRecord) -> None:
     """Discard each checkpoint and each returned graph's value that the retry would restore."""
     graph, outputs = TaskGraph(record.plan, record.expansions), record.outputs
+    child_indices = defaultdict[int | None, list[int]](list)
+    for index in range(record.plan.task_count, len(outputs)):
+        child_indices[graph.get_parent_index(index)].append(index)
+
+    def discard_output(task_index: int) -> list[int]:
+        """Also discard what derives from it, so that no task reads two generations. Return all."""
+        discarded_indices, derived_indices = [], [task_index]
+        while derived_indices:
+            if outputs[index := derived_indices.pop()] is not None:
+                outputs[index] = None
+                discarded_indices.append(index)
+                derived_indices += graph.get_successors(index)
+                derived_indices += child_indices.get(index, ())
+        return discarded_indices
+
     pending_indices = [index for index, output in enumerate(outputs) if output is None]
     executed_indices = set(pending_indices)  # The retry computes or restores these.
     while pending_indices:
@@ -50,18 +61,34 @@ def _discard_unrestorable_inputs(record: RunRecord) -> None:
             if (output := outputs[index]) is None or output.is_durable:
                 continue
             if graph.get_template(index).is_checkpoint or not output.is_readable:
-                pending_indices += _discard_output(record, graph, index)
+                pending_indices += discard_output(index)
             elif index not in executed_indices:
                 executed_indices.add(index)
                 pending_indices.append(index)
 
 
-def _discard_output(record: RunRecord, graph: TaskGraph, task_index: int) -> list[int]:
-    """Also discard what derives from it, so that no task reads two generations. Return all."""
-    discarded_indices, pending_indices = [], [task_index]
-    while pending_indices:
-        if record.outputs[index := pending_indices.pop()] is not None:
-            record.outputs[index] = None
-            discarded_indices.append(index)
-            pending_indices += graph.get_successors(index)
-    return discarded_indices
+def _remove_discarded_expansions(record: RunRecord) -> None:
+    """A task that runs again may return another graph. Renumber the tasks of the other graphs."""
+    new_indices = {index: index for index in range(record.plan.task_count)}
+    expansions, old_indices = [], itertools.count(record.plan.task_count)
+    for expansion in record.expansions:
+        task_indices = list(itertools.islice(old_indices, len(expansion.tasks)))
+        if record.outputs[expansion.parent_index] is None:
+            for task in expansion.tasks:
+                record.edge_count -= len(task.input_indices)
+                record.plan_size -= len(task.arguments) + sum(map(len, task.literal_blob_ids))
+            continue
+        new_indices.update(zip(task_indices, itertools.count(len(new_indices))))
+        tasks = [
+            replace(task, input_indices=[new_indices[index] for index in task.input_indices])
+            for task in expansion.tasks
+        ]
+        parent_index = new_indices[expansion.parent_index]
+        expansions.append(Expansion(parent_index, tasks, expansion.random_seeds))
+    record.expansions = expansions
+    record.outputs = [
+        (output := record.outputs[old_index]) and replace(output, task_index=new_index)
+        for old_index, new_index in new_indices.items()
+    ]
+    record.commits = [record.commits[index] for index in new_indices]
+    record.ready_indices = [record.ready_indices[index] for index in new_indices]

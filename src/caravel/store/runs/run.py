@@ -150,13 +150,23 @@ class ActiveRun:
 
     def _add_tasks(self, result: CommandResult, task_indices: list[int], spec_count: int) -> None:
         """Describe the first `spec_count` tasks in full, as far as one frame allows."""
-        input_count = 0
+        input_count = size = 0
         for task_index in task_indices:
-            if len(result.specs) >= spec_count or input_count >= limits.MAX_RESULT_INPUT_COUNT:
+            if (
+                len(result.specs) >= spec_count
+                or input_count >= limits.MAX_RESULT_INPUT_COUNT
+                or size >= limits.MAX_RESULT_SIZE
+            ):
                 result.handles = self.ownership.build_handles(task_indices[len(result.specs) :])
                 return
             spec = self.build_spec(task_index)
             input_count += len(spec.inputs)
+            size += len(spec.arguments) + len(spec.template.package_versions)
+            if spec.literal_blob_ids:
+                size += len(spec.literal_blob_ids) * len(spec.literal_blob_ids[0])
+            for output in spec.inputs:
+                if output.inline_data:
+                    size += output.size
             result.specs.append(spec)
 
     def commit_first_output(self, command: CommitTask) -> CommandResult:

@@ -74,9 +74,9 @@ class HeartbeatExchange:
         )
 
     def handle_connect(self, shard_index: int) -> None:
+        """The caller sends the connection's first heartbeat, after all repeated commands."""
         self._state.set_shard_suspended(shard_index, True)
         self._shards[shard_index] = _ShardState()
-        self.send_heartbeat(shard_index)
 
     def handle_pause(self) -> None:
         """Start no task until its shard confirms that it has not gone to another worker."""
@@ -121,9 +121,10 @@ class HeartbeatExchange:
 
     def _append_due_heartbeat(self, shard_index: int, now: float) -> None:
         """A heartbeat that follows a command shares its packet, and so does the reply."""
-        if (shard := self._shards.get(shard_index)) and (
-            now >= shard.due_at
-            or (now >= shard.last_sent_at + KEY_LIFETIME_S and self._has_queued_run(shard_index))
+        if (shard := self._shards.get(shard_index)) is None or shard.is_new_connection:
+            return
+        if now >= shard.due_at or (
+            now >= shard.last_sent_at + KEY_LIFETIME_S and self._has_queued_run(shard_index)
         ):
             self.send_heartbeat(shard_index, includes_load=False)
 

@@ -61,9 +61,12 @@ class Scheduler:
         self._has_poll_timer = False
 
     def handle_store_connect(self, shard_index: int) -> None:
-        self._commands.resend_commands(shard_index)
-        self.dispatcher.restores.repeat_reports(self.state.runs_by_shard[shard_index].values())
         self._heartbeats.handle_connect(shard_index)
+        self._commands.resend_commands(shard_index)
+        # A command may append a heartbeat, which reorders `runs_by_shard`.
+        runs = list(self.state.runs_by_shard[shard_index].values())
+        self.dispatcher.restores.repeat_reports(runs)
+        self._heartbeats.send_heartbeat(shard_index)
 
     def handle_store_message(self, shard_index: int, message: StoreToWorker) -> None:
         if type(message) is CommandResult:
