@@ -1,3 +1,4 @@
+import json
 import re
 import sys
 import tarfile
@@ -8,13 +9,14 @@ import caravel
 from caravel.cluster.provisioning import create_cluster, remove_cluster_directory
 from caravel.configuration.cluster_file import save_cluster_config
 from caravel.transport.addresses import bind_socket, join_address
+from tests.fixtures import lost_outputs
 from tests.fixtures import store_directory as fixture
 
 ARCHIVE_PATHS = sorted(fixture.ARCHIVE_DIRECTORY.glob("store-*.tar.xz"))
 
 
 def parse_release(name):
-    return tuple(map(int, re.search(r"store-(\d+)\.(\d+)", name).groups()))
+    return tuple(map(int, re.search(r"-(\d+)\.(\d+)", name).groups()))
 
 
 @pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
@@ -66,3 +68,14 @@ def test_store_of_a_release_serves_its_results_and_finishes_its_run(client, requ
         return
     assert unfinished_run.result(timeout=60) == fixture.EXPECTED_RESUMED_OUTPUTS
     assert unfinished_run.list_tasks()[0].restore_count == 1
+
+
+@pytest.mark.parametrize("cluster", [lost_outputs.ARCHIVE_PATH], indirect=True, ids=["0.4.0"])
+def test_lost_outputs_are_restored_in_the_format_of_their_commit(client):
+    record = json.loads(lost_outputs.VERSIONS_PATH.read_text())
+    if lost_outputs.list_versions() != record["versions"]:
+        pytest.skip(f"the digests require {record['versions']}")
+    run = client.get_run(record["run_id"])
+    assert run.result(timeout=120) == [[2, 2]] * lost_outputs.PROGRAM.count("def create_")
+    producers = [task for task in run.list_tasks() if task.name.startswith(("create_", "copy_"))]
+    assert {task.restore_count for task in producers} == {1}

@@ -4,14 +4,13 @@ import numpy as np
 import pytest
 
 from caravel.serialization import values
-from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.plain_arrays import pickle_plain_array
 
 SHAPES = [(0,), (1,), (255, 2), (256,), (4095,), (4096,), (65536,), (3, 3, 3), (0, 2**31)]
 
 
 def assert_bytes_of_the_pickler(array):
-    expected_segments = values._pickle_object(ValuePickler, array, None)
+    expected_segments = values._pickle_object(array, None)
     segments = values.serialize_value(array)
     assert b"".join(segments) == b"".join(expected_segments)
     assert list(map(len, segments)) == list(map(len, expected_segments))

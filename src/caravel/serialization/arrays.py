@@ -13,9 +13,7 @@ _X87_MANTISSA_BITS = 63
 _X87_VALUE_SIZE = 10
 
 
-def reduce_array(
-    value: Any, wrap_buffer: Callable[[memoryview], object], protects_maps: bool
-) -> Any:
+def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any:
     """Return a reduction that omits writability, strides and padding, or `NotImplemented`."""
     value_type = type(value)
     if value.dtype.hasobject or not value.dtype.itemsize:
@@ -24,7 +22,7 @@ def reduce_array(
         order: Literal["C", "F"] = "F" if value.flags.fnc else "C"
         data = _clear_padding(np.asarray(value).ravel(order).view(np.uint8), value.dtype)
         dtype = get_dtype_code(value.dtype) or value.dtype
-        build = build_map_copy if protects_maps and is_writable_map(value) else build_array
+        build = build_map_copy if is_writable_map(value) else build_array
         return build, (wrap_buffer(data.data), dtype, order, *value.shape)
     if isinstance(value, np.generic):
         return operator.getitem, (np.asarray(value), ())

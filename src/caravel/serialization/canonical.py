@@ -75,8 +75,6 @@ class _LargeCollection:
 class CanonicalPickler(CodePickler):
     """Pickles one value into `chunks` and the out-of-band `buffers`."""
 
-    marks_shared_state = False
-
     def __init__(self, references: CodeReferences | None) -> None:
         self.chunks: list[bytes] = []
         self.buffers: list[memoryview] = []
@@ -118,7 +116,7 @@ class CanonicalPickler(CodePickler):
             return value.reduction
         numpy = sys.modules.get("numpy")
         if numpy is not None and isinstance(value, (numpy.ndarray, numpy.generic)):
-            return _import_arrays().reduce_array(value, _wrap_buffer, self.marks_shared_state)
+            return _import_arrays().reduce_array(value, _wrap_buffer)
         return super().reducer_override(value)
 
     def _replace_bytes(self, value: bytes) -> object:
@@ -167,12 +165,8 @@ class CanonicalPickler(CodePickler):
 
 
 class ValuePickler(CanonicalPickler):
-    """Also stores large collections as columns, and stabilizes the objects of some libraries.
+    """Also stores large collections as columns, and stabilizes the objects of some libraries."""
 
-    Caravel 0.2 committed the bytes of `CanonicalPickler`, so those must not change.
-    """
-
-    marks_shared_state = True  # Caravel 0.3 committed bytes without the marks.
     aliases: Any = None  # The result of `find_aliases` after an earlier pickle of the same value.
 
     def __init__(self, references: CodeReferences | None, flattens_mutable_items: bool) -> None:
@@ -186,7 +180,7 @@ class ValuePickler(CanonicalPickler):
 
     def find_aliases(self) -> Any:
         """Return an `AliasTable` if the value must be pickled again with it."""
-        if len(self.arrays) < 2 or self.aliases or not self.marks_shared_state:
+        if len(self.arrays) < 2 or self.aliases:
             return None
         from caravel.serialization.array_memory import AliasTable
 
@@ -218,7 +212,7 @@ class ValuePickler(CanonicalPickler):
             return reduction or super().reducer_override(value)
         if str(value_type.__module__).startswith("pandas"):
             self.pandas_objects.append(value)
-        elif id(value) in shared_state.generators and self.marks_shared_state:
+        elif id(value) in shared_state.generators:
             return reduce_generator(value, SHARED_GENERATOR_KEY)
         reducer = find_stable_reducer(value_type)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:

@@ -9,18 +9,20 @@
    can use without a copy.
 """
 
+import contextlib
 import functools
 import io
 import pickle
 import re
 import struct
+from collections.abc import Iterator
 from typing import Any
 
 import xxhash
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import KIB
-from caravel.serialization.canonical import CanonicalPickler, ValuePickler
+from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, SharedContainerError
 from caravel.serialization.generators import mark_shared_generators
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
@@ -43,10 +45,6 @@ class _CanonicalUnpickler(pickle.Unpickler):
         return representative
 
 
-class _UnmarkedPickler(ValuePickler):
-    marks_shared_state = False
-
-
 def serialize_value(
     value: Any, references: CodeReferences | None = None
 ) -> list[bytes | memoryview]:
@@ -65,7 +63,7 @@ def serialize_value(
     is_array = value_type.__name__ == "ndarray" and value_type.__module__ == "numpy"
     if is_array and references is None and (parts := _import_array_pickler()(value)):
         return _build_segments(*parts)
-    return _pickle_object(ValuePickler, value, references)
+    return _pickle_object(value, references)
 
 
 @functools.cache
@@ -76,26 +74,18 @@ def _import_array_pickler() -> Any:
 
 
 def _pickle_object(
-    pickler_type: type[ValuePickler],
-    value: Any,
-    references: CodeReferences | None,
-    aliases: Any = None,
+    value: Any, references: CodeReferences | None, aliases: Any = None
 ) -> list[bytes | memoryview]:
     for flattens_mutable_items in (True, False):
-        pickler = pickler_type(references, flattens_mutable_items)
+        pickler = ValuePickler(references, flattens_mutable_items)
         pickler.aliases = aliases
         try:
-            segments = _pickle_value(pickler, value)
+            pickler.dump(value)
             break
         except SharedContainerError:
             continue
     if aliases := pickler.find_aliases():
-        return _pickle_object(pickler_type, value, references, aliases)
-    return segments
-
-
-def _pickle_value(pickler: CanonicalPickler, value: Any) -> list[bytes | memoryview]:
-    pickler.dump(value)
+        return _pickle_object(value, references, aliases)
     return _build_segments(pickler.chunks, pickler.buffers)
 
 
@@ -120,13 +110,23 @@ def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | 
     segments = serialize_value(value)
     if expected_digest is None or compute_segments_digest(segments) == expected_digest:
         return segments
+    with contextlib.suppress(Exception):  # An earlier release may be unable to pickle `value`.
+        for old_segments in _iterate_earlier_forms(value):
+            if compute_segments_digest(old_segments) == expected_digest:
+                return old_segments
+    return segments
+
+
+def _iterate_earlier_forms(value: Any) -> Iterator[list[bytes | memoryview]]:
+    from caravel.serialization.release_0_4.canonical import iterate_pickles  # Few restores need it.
+
     if type(value) is bytes:  # As in Caravel 0.1.
-        old_segments: list[bytes | memoryview] = [_BYTES_FORMAT, value]
-    else:  # As in Caravel 0.3, or else 0.2.
-        old_segments = _pickle_object(_UnmarkedPickler, value, None)
-        if compute_segments_digest(old_segments) != expected_digest:
-            old_segments = _pickle_value(CanonicalPickler(None), value)
-    return old_segments if compute_segments_digest(old_segments) == expected_digest else segments
+        yield [_BYTES_FORMAT, value]
+    elif type(value) is float:
+        yield [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
+    else:
+        for pickler in iterate_pickles(value):
+            yield _build_segments(pickler.chunks, pickler.buffers)
 
 
 def compute_segments_digest(segments: list[bytes | memoryview]) -> bytes:
