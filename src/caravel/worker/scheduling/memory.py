@@ -79,7 +79,8 @@ class OutputBudget:
         # Tasks are indexed depth first, so the outputs of later tasks may wait for this one.
         earlier_size = sum([size for index, size in run.output_sizes.items() if index < task_index])
         if not earlier_size:
-            return True
+            # By one output only: moved tasks can arrive in descending order.
+            return run.stored_size <= allowed_size
         if not any(output.task_index in run.output_sizes for output in task.spec.inputs):
             # It continues no branch, and each branch of a run could otherwise fill the budget.
             earlier_size = (earlier_size + 3 * run.stored_size) // 4

@@ -1,0 +1,21 @@
+from types import SimpleNamespace
+
+from caravel.protocol.limits import MIB
+from caravel.worker.scheduling.memory import OutputBudget
+from caravel.worker.scheduling.tasks import LocalRun
+
+
+def build_load(run, task_index):
+    spec = SimpleNamespace(task_index=task_index, inputs=[], expected_digest=None)
+    estimate = SimpleNamespace(output_size=10 * MIB, duration_s=0.5)
+    return SimpleNamespace(
+        run=run, spec=spec, estimate=estimate, is_pinned=False, missing_indices=None
+    )
+
+
+def test_loads_in_descending_order_exceed_the_budget_by_one_output():
+    budget, run = OutputBudget(slot_count=2, memory_limit=128 * MIB), LocalRun("run", 0, 0)
+    indices = [index for index in range(99, 1, -2) if budget.admit_task(build_load(run, index))]
+    assert indices == [99, 97, 95, 93, 91, 89]
+    run.frontier_index = 3
+    assert budget.admit_task(build_load(run, 3))
