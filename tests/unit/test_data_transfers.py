@@ -106,11 +106,14 @@ async def test_urgent_input_overtakes_the_inputs_of_a_large_run(
             await holders[index % holder_count].add_output(index, MIB) for index in range(121)
         ]
         reader.plane.fetcher.meter.record_state = Mock()
-        reader.plane.fetcher.meter.rate = 1.0  # The window then has its minimal size.
+        # With a measured rate this low, the window has its minimal size at any latency.
+        reader.plane.fetcher.meter._add_rate_sample(0.0, 1.0)
+        reader.plane.fetcher.meter.record_latency(0.1)
         result = reader.start_fetch(references, urgency_key=7.0)
         await wait_until_async(lambda: reader.counters.fetches, interval_s=0)
         await reader.fetch_and_verify([urgent], urgency_key=-7.0)
         assert reader.counters.fetches < 10
+        assert reader.plane.fetcher._window.budget.window_size == link_budget.MIN_WINDOW_SIZE
         assert await result == ([], None)
 
 
