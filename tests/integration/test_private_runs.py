@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
+import operator
 import os
 import subprocess
 import sys
 from typing import Any
 
+import msgspec
 import pytest
 
 import caravel
@@ -15,7 +18,12 @@ from caravel.configuration.cluster_file import load_cluster_config, save_cluster
 from caravel.graph.compiler import compile_outputs
 from caravel.protocol.client_messages import ListRuns, WatchRun
 from caravel.protocol.identifiers import build_output_blob_id, get_shard_index
-from caravel.protocol.run_data_messages import ListFailures, WatchOutputs
+from caravel.protocol.run_data_messages import (
+    ListFailures,
+    ReadTasks,
+    TaskDefinitions,
+    WatchOutputs,
+)
 from caravel.store.blobs.client import BlobClient
 from caravel.store.read_tokens import create_read_token
 from caravel.transport.credentials import issue_credentials
@@ -30,8 +38,14 @@ def print_and_repeat(text):
 
 
 @pytest.fixture
-def owner(cluster):
-    with cluster.connect("private-owner") as owner_client:
+def owner_name():
+    """Tests share the cluster, and some of them share their runs."""
+    return f"owner-{os.urandom(8).hex()}"
+
+
+@pytest.fixture
+def owner(cluster, owner_name):
+    with cluster.connect(owner_name) as owner_client:
         yield owner_client
 
 
@@ -43,7 +57,9 @@ def reader_file(cluster, tmp_path):
     return tmp_path / "reader.toml"
 
 
-def test_every_request_for_a_private_run_is_denied(owner, client, reader_file, tmp_path):
+def test_every_request_for_a_private_run_is_denied(
+    owner, owner_name, client, reader_file, tmp_path
+):
     completed_run = owner.submit(print_and_repeat.bind("SECRET"))
     failed_run = owner.submit(read_file.bind("SECRET"))
     active_run = owner.submit(wait_for_file.bind(tmp_path / "SECRET"))
@@ -65,14 +81,14 @@ def test_every_request_for_a_private_run_is_denied(owner, client, reader_file, t
             ):
                 with pytest.raises(caravel.PermissionDeniedError, match="shared=True"):
                     await method()
-            infos = await reader.list_runs(user="private-owner")
+            infos = await reader.list_runs(user=owner_name)
             assert run_id in [info.id for info in infos]
             assert all(info.failure is None and not info.functions for info in infos)
 
     for run in (completed_run, failed_run, active_run):
         asyncio.run(check_requests(run.id))
     active_run.cancel()
-    assert "SECRET" in repr(owner.list_runs(user="private-owner"))
+    assert "SECRET" in repr(owner.list_runs(user=owner_name))
     assert "SECRET" not in run_caravel("runs", "--json", "--cluster", reader_file).stdout
     process = run_caravel("status", failed_run.id, "--cluster", reader_file, exit_code=1)
     assert "PermissionDeniedError" in process.stderr
@@ -103,14 +119,16 @@ def test_submit_command_shares_a_run(cluster, reader_file, tmp_path):
     assert run_caravel("result", run_id, "--cluster", reader_file).stdout == "3\n"
 
 
-def test_blob_id_or_another_users_token_does_not_grant_a_read(cluster, owner, reader_file):
+def test_blob_id_or_another_users_token_does_not_grant_a_read(
+    cluster, owner, owner_name, reader_file
+):
     node = caravel.task(bytes).bind(os.urandom(300_000))
     run = owner.submit(node)
     run.wait()
     output_id = build_output_blob_id(run.id, bytes.fromhex(run.list_tasks()[0].digest))
     [literal_id] = compile_outputs(node).plan.literal_blob_ids
     config = load_cluster_config(cluster.cluster_file)
-    owner_credentials = issue_credentials(config.credentials, "private-owner")
+    owner_credentials = issue_credentials(config.credentials, owner_name)
     token = create_read_token(config.credentials.secret, owner_credentials.principal, output_id)
 
     async def read_blob(credentials, blob_id, timeout_s):
@@ -123,7 +141,7 @@ def test_blob_id_or_another_users_token_does_not_grant_a_read(cluster, owner, re
             asyncio.run(read_blob(load_cluster_config(reader_file).credentials, blob_id, 2))
 
 
-def test_shared_run_withholds_exceptions_and_class_definitions(owner, reader_file):
+def test_shared_run_withholds_exceptions_and_class_definitions(owner, owner_name, reader_file):
     token = os.urandom(16).hex()
 
     class Settings:
@@ -140,7 +158,7 @@ def test_shared_run_withholds_exceptions_and_class_definitions(owner, reader_fil
 
     async def count_tokens(client):
         requests = WatchRun(run.id, 0.0, True), WatchOutputs(run.id, 0, 0.0)
-        requests += ListFailures(run.id, 0, 1), ListRuns(100, "private-owner")
+        requests += ListFailures(run.id, 0, 1), ListRuns(100, owner_name)
         call = functools.partial(client._async_client.router.call, get_shard_index(run.id))
         return [repr(await call(request, Any, 60)).count(token) for request in requests]
 
@@ -150,6 +168,34 @@ def test_shared_run_withholds_exceptions_and_class_definitions(owner, reader_fil
         assert reader.get_run(run.id).get_partial_result() == [None, 3]
         with pytest.raises(caravel.RunFailedError, match="OSError: the server refused"):
             reader.get_run(run.id).result()
+
+
+def test_reader_of_a_shared_run_gets_no_blob_id_and_no_state_of_a_callable(owner, reader_file):
+    @dataclasses.dataclass
+    class Catalog:
+        password: str
+
+        def __call__(self, tile):
+            raise OSError("no such tile")
+
+    tile = caravel.task(operator.getitem).bind([os.urandom(300_000), "red"], 1)
+    node = caravel.task(operator.call, retries=0).bind(Catalog("SECRET"), [tile, "tile-7"])
+    run = owner.submit(node, shared=True)
+    assert run.wait() == "failed"
+
+    async def read_replies(client):
+        call = functools.partial(client._async_client.router.call, get_shard_index(run.id))
+        page = await call(ReadTasks(run.id, [0, 1]), TaskDefinitions, 60)
+        return page, msgspec.msgpack.encode([page, await call(ListFailures(run.id, 0, 1), Any, 60)])
+
+    page, data = owner._run_coroutine(read_replies(owner))
+    private_items = [b"SECRET", *page.inline_blobs, *page.read_tokens]
+    assert len(private_items) >= 5 and all(item in data for item in private_items)
+    with caravel.connect(reader_file) as reader:
+        _, data = reader._run_coroutine(read_replies(reader))
+        assert not any(item in data for item in private_items)
+        [failure] = reader.get_run(run.id).list_failures()
+        assert failure.failure.arguments_text.endswith("Catalog>, [<input>, 'tile-7']")
 
 
 SHARING_SCRIPT = """

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Generator, Mapping
 from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, NoReturn, Self
 
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
@@ -21,6 +21,7 @@ from caravel.client.options import (
     validate_text,
 )
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.secret_check import refuse_own_secret
 from caravel.configuration.cluster_file import (
     ClusterConfig,
     load_cluster_config,
@@ -49,6 +50,9 @@ class AsyncClient:
 
     def __init__(self, config: ClusterConfig, cluster_file: Path | None = None) -> None:
         self.router = ShardRouter(config, cluster_file)
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("cannot pickle an AsyncClient, because it has the cluster file's secret")
 
     def __await__(self) -> Generator[Any, None, Self]:
         return self.__aenter__().__await__()
@@ -115,6 +119,7 @@ class AsyncClient:
 
         self.router.bind_event_loop()
         deadline = Deadline(options.timeout)
+        await asyncio.to_thread(refuse_own_secret, graph, self.router.credentials)
         imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
         for run_id in {output.run_id for output in graph.referenced_outputs.values()}:
             await self.get_run(run_id, deadline.remaining_s)  # Raises if it was deleted.

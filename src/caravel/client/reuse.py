@@ -28,6 +28,8 @@ async def plan_reuse(graph: CompiledGraph, source: StoredTasks) -> _ReusePlan:
     Both runs' keys are computed here, so a run that nobody reuses pays nothing for them.
     """
     source.blobs |= graph.plan.inline_blobs | graph.stored_blobs
+    if is_content_blob(source.tasks[0].arguments):
+        await asyncio.to_thread(source.resolve_redacted_ids, source.blobs)
     signatures = _SourceSignatures(source, graph)
     while await source.read_blobs(await asyncio.to_thread(signatures.add_signatures)):
         pass

@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from caravel.client.deadline import Deadline
 from caravel.client.router import ShardRouter
-from caravel.protocol.identifiers import BlobId, RunId, get_shard_index
+from caravel.protocol.identifiers import BlobId, RunId, get_shard_index, redact_blob_id
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.run_data_limits import MAX_PAGE_TASK_COUNT
 from caravel.protocol.run_data_messages import ReadTasks, TaskDefinition, TaskDefinitions
@@ -34,6 +36,19 @@ class StoredTasks:
             self.blobs |= page.inline_blobs
             self.read_tokens |= page.read_tokens
             task_indices = task_indices[len(page.tasks) :]
+
+    def resolve_redacted_ids(self, known_ids: Iterable[BlobId]) -> None:
+        """In another user's run, replace the names that stand for `known_ids`."""
+        blob_ids = {redact_blob_id(blob_id): blob_id for blob_id in known_ids}
+        for task in self.tasks.values():
+            task.literal_blob_ids = [blob_ids.get(name, name) for name in task.literal_blob_ids]
+        for index, template in self.templates.items():
+            function_id, environment_id = template.function_blob_id, template.environment_blob_id
+            self.templates[index] = replace(
+                template,
+                function_blob_id=blob_ids.get(function_id, function_id),
+                environment_blob_id=environment_id and blob_ids.get(environment_id, environment_id),
+            )
 
     async def read_blobs(self, blob_ids: Iterable[BlobId | None]) -> bool:
         """Return whether any of `blob_ids` was missing, and readable by this user."""

@@ -1,5 +1,6 @@
 """Decides whether this executor may run the code of a user who lacks the cluster secret."""
 
+import functools
 import json
 import os
 from collections.abc import Sequence
@@ -23,5 +24,7 @@ class SecretExposure(msgspec.Struct, frozen=True):
         return self.isolation_error
 
 
-def pop_secret_exposure() -> SecretExposure:
+@functools.cache
+def get_secret_exposure() -> SecretExposure:
+    """The fork server calls this before its first fork, so no run's variables can change it."""
     return SecretExposure(**json.loads(os.environ.pop(EXPOSURE_VARIABLE, "{}")))

@@ -74,6 +74,14 @@ def compute_content_blob_id(data: bytes | bytearray | memoryview) -> BlobId:
     return _CONTENT_PREFIX + hashlib.sha256(data).digest()
 
 
+def redact_blob_id(blob_id: BlobId) -> BlobId:
+    """Return a name that only those who know `blob_id` can resolve.
+
+    A plan that lists an ID may read that blob, so other users never get the ID itself.
+    """
+    return compute_content_blob_id(blob_id)
+
+
 def build_output_blob_id(run_id: RunId, digest: bytes) -> BlobId:
     """Return the ID of a durable output. Only a run and its retries share it."""
     return _OUTPUT_PREFIX + digest + bytes.fromhex(run_id[_NAMESPACE_OFFSET:])

@@ -24,6 +24,7 @@ class SpawnerRequest(FrozenRecord, frozen=True):
     lazy_module_names: tuple[str, ...] = ()  # Those that libraries imported during tasks.
     variables: Variables = ()
     owner: str = ""  # No other owner shares a template that has `variables`.
+    requires_isolation: bool = False  # The names and `variables` are from an ordinary user.
 
 
 class SpawnerAddress(FrozenRecord, frozen=True):

@@ -1,4 +1,3 @@
-# known-issue: N158
 """A task that refers to a global `AsyncClient` stores the cluster secret with its run.
 
 A blocking `Client` in the same position is refused with `SerializationError`. With --control the

@@ -1,4 +1,3 @@
-# known-issue: N159
 """An ordinary user reads the stored variables and code of another user's shared run.
 
 The leader tells every reader of a shared run its blob IDs, and issues a read token for any blob ID

@@ -1,4 +1,3 @@
-# known-issue: N161
 """A storage credential in the client's shell is stored with a run whose code never names it.
 
 The client imports fsspec, as Dask's dataframes, Zarr and xarray's backends do. The task uses no

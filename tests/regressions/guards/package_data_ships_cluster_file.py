@@ -1,4 +1,3 @@
-# known-issue: N157
 """A cluster file in a local package's directory is sent with the run, as if it were package data.
 
 The operator's task reads a data file beside its module. The cluster secret then is on the store's

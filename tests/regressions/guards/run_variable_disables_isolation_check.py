@@ -1,4 +1,3 @@
-# known-issue: N156
 """An ordinary user's `environment_variables` disable the refusal on a worker that exposes the secret.
 
 After an editor has replaced `cluster.toml`, workers must refuse the tasks of ordinary users. The

@@ -1,4 +1,3 @@
-# known-issue: N160
 """A failed shared Dask run sends every user the pickled state of its tasks' callables.
 
 The callable is a bound method of an object with a password, or a `functools.partial`. With

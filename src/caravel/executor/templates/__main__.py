@@ -11,6 +11,7 @@ import socket
 import sys
 
 from caravel.executor.cpu_priority import EXECUTOR_NICENESS, lower_cpu_priority
+from caravel.executor.secret_exposure import get_secret_exposure
 from caravel.executor.templates.contiguous_heap import (
     call_with_contiguous_heap,
     restore_arena_allocator,
@@ -31,6 +32,7 @@ def _become_root_template(listener: socket.socket, connection: socket.socket) ->
 def main() -> None:
     listener = socket.socket(fileno=int(sys.argv.pop()))
     lower_cpu_priority(EXECUTOR_NICENESS)
+    get_secret_exposure()
     root_path = generate_socket_path(os.path.dirname(listener.getsockname()))
     registry_end, root_end = socket.socketpair()
     with open_listener(root_path) as root_listener, root_end:

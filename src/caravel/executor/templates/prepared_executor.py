@@ -12,7 +12,7 @@ from caravel.executor.leaks import LeakDetector
 from caravel.executor.prctl import become_subreaper
 from caravel.executor.process import Executor
 from caravel.executor.process_state import ProcessState
-from caravel.executor.secret_exposure import pop_secret_exposure
+from caravel.executor.secret_exposure import get_secret_exposure
 from caravel.executor.templates.unseeded_generators import unseeded_generators
 from caravel.executor.thread_pools import reset_thread_pools
 from caravel.serialization.random_seeds import task_seeder
@@ -33,7 +33,7 @@ class PreparedExecutor:
             memory_share,
             self._arena_descriptor,
             self._process_state,
-            pop_secret_exposure(),
+            get_secret_exposure(),
         )
 
     def run_executor(self, connection_descriptor: int) -> NoReturn:

@@ -11,6 +11,7 @@ import sys
 import msgspec
 
 from caravel.configuration.machine_capacity import get_memory_capacity
+from caravel.executor.secret_exposure import get_secret_exposure
 from caravel.executor.templates.handles import TemplateHandle
 from caravel.executor.templates.registry import TemplateRegistry
 from caravel.protocol.limits import MAX_FRAME_SIZE, TEMPLATE_MEMORY_FRACTION
@@ -55,4 +56,7 @@ async def _answer_request(
     # After an error the worker sees a closed connection, and repeats its request.
     with contextlib.closing(writer), contextlib.suppress(OSError, msgspec.DecodeError):
         request = msgspec.json.decode(await reader.readline(), type=SpawnerRequest)
+        if request.requires_isolation and get_secret_exposure().describe_exposure():
+            # Imports and variables can run code. The executor then declines the task.
+            request = SpawnerRequest(request.settings)
         writer.write(encode_line(await registry.find_spawner(request)))

@@ -100,7 +100,7 @@ def has_plain_arguments(arguments: bytes, inputs: Sequence[object]) -> bool:
 
 def describe_arguments(arguments: bytes, input_count: int, literals: Literals) -> str:
     """Return bounded text that shows the literal arguments. Never raises."""
-    formatter = reprlib.Repr()
+    formatter = _ArgumentFormatter()
     formatter.maxstring = formatter.maxother = _MAX_ARGUMENT_TEXT_LENGTH
     formatter.maxlevel = 3
     formatter.maxdict = 10
@@ -116,6 +116,18 @@ def describe_arguments(arguments: bytes, input_count: int, literals: Literals) -
     except BaseException as error:
         return f"<arguments unavailable: {type(error).__name__}>"
     return ", ".join(texts if len(texts) == len(items) else [*texts, "..."])
+
+
+class _ArgumentFormatter(reprlib.Repr):
+    """Readers of a shared run see the text, so it has a callable's name and none of its state."""
+
+    def repr1(self, value: Any, level: int) -> str:
+        while isinstance(value, functools.partial):
+            value = value.func
+        if not callable(value):
+            return super().repr1(value, level)
+        name = getattr(value, "__qualname__", None)
+        return f"<{name if isinstance(name, str) else type(value).__qualname__}>"
 
 
 class _InputPlaceholder:

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import importlib.machinery
 import importlib.util
-import os
 import pickle
 import sys
 from collections.abc import Callable, Collection, Iterable
@@ -14,6 +13,7 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.context.option_credentials import is_private_option
 from caravel.serialization.context.option_defaults import DEFAULT_CHECKS
 from caravel.serialization.context.option_table import OPTION_TABLE
 
@@ -176,7 +176,7 @@ def _prepare_value(value: Any, option_name: str, private_names: Collection[bytes
         return {
             key: _prepare_value(item, f"{option_name}.{key}", private_names)
             for key, item in value.items()
-            if not _is_private_variable(key, item, private_names)
+            if not is_private_option(f"{option_name}.{key}", item, private_names)
         }
     if value is None or isinstance(value, str | int | float):
         return value
@@ -190,16 +190,6 @@ def _prepare_value(value: Any, option_name: str, private_names: Collection[bytes
         # A formatter or a callback can be in a local module, which is loaded later or not at all.
         return functools.partial(_call_pickled_function, data)
     return value
-
-
-def _is_private_variable(name: object, value: object, private_names: Collection[bytes]) -> bool:
-    """Rasterio copies credentials from the environment into its options."""
-    return (
-        isinstance(name, str)
-        and isinstance(value, str)
-        and os.fsencode(name) in private_names
-        and os.environ.get(name) == value
-    )
 
 
 _load_function = functools.lru_cache(pickle.loads)

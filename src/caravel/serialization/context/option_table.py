@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from caravel.serialization.context.gdal_options import read_gdal_options, write_gdal_options
+from caravel.serialization.context.observed_environ import get_process_variables
+from caravel.serialization.context.option_credentials import add_credentials
 
 Options = dict[str, Any]
 
@@ -146,7 +148,15 @@ def _export_dask_config(dask: Any) -> Options:
 
 
 def _write_dask_config(dask: Any, options: Options) -> None:
+    options = add_credentials(options, dask.config.collect_env(get_process_variables()))
     _replace_items(dask.config.config, dask.config.merge(*dask.config.defaults, options))
+
+
+def _write_fsspec_config(config: Any, options: Options) -> None:
+    """A credential that stayed on the client comes from the run's or the worker's variables."""
+    variable_options: Options = {}
+    config.set_conf_env(variable_options, get_process_variables())
+    _replace_items(config.conf, add_credentials(options, variable_options))
 
 
 def _replace_items(target: Options, options: Options) -> None:
@@ -297,11 +307,7 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         ),
         probe=operator.attrgetter("_config._threadlocal.global_config"),
     ),
-    "fsspec.config": OptionAccess(
-        lambda config: config.conf,
-        lambda config, options: _replace_items(config.conf, options),
-        default={},
-    ),
+    "fsspec.config": OptionAccess(lambda config: config.conf, _write_fsspec_config, default={}),
     "zarr.core.config": OptionAccess(
         lambda module: module.config.config, lambda module, options: module.config.update(options)
     ),

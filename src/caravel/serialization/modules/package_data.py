@@ -4,7 +4,9 @@ import contextlib
 import functools
 import os
 import sys
+import tomllib
 from collections.abc import Iterator, Mapping
+from typing import Any
 
 from caravel.protocol.code_limits import MAX_PACKAGE_DATA_FILE_COUNT, MAX_PACKAGE_DATA_SIZE
 from caravel.serialization.modules.locations import is_local_path
@@ -45,7 +47,32 @@ def _read_package_data(directory: bytes) -> PackageData:
     for path in sorted(sizes):
         with contextlib.suppress(OSError), open(path, "rb") as file:
             files[path[len(directory) + 1 :].replace(os.fsencode(os.sep), b"/")] = file.read()
-    return PackageData(directory, files)
+    credential_paths = _find_credential_files(directory, files)
+    return PackageData(directory, {x: files[x] for x in files if x not in credential_paths})
+
+
+def _find_credential_files(directory: bytes, files: Mapping[bytes, bytes]) -> set[bytes]:
+    """Return the cluster files among `files`, of any name, and the key files that they name."""
+    paths = set()
+    for path, data in files.items():
+        if os.path.basename(path) == b"node.pem" and b"PRIVATE KEY" in data:
+            paths.add(path)
+        if b"cluster_id" in data and b"secret" in data:
+            with contextlib.suppress(ValueError, LookupError, TypeError, AttributeError):
+                document = tomllib.loads(data.decode("utf-8-sig"))
+                if "cluster_id" in document and "secret" in document["credentials"]:
+                    paths.add(path)
+                    parent = os.path.join(directory, os.path.dirname(path))
+                    for name in _list_key_files(document):
+                        key_path = os.path.relpath(os.path.join(parent, name), directory)
+                        paths.add(key_path.replace(os.fsencode(os.sep), b"/"))
+    return paths
+
+
+def _list_key_files(document: dict[str, Any]) -> list[bytes]:
+    certificate_file = document["credentials"].get("certificate_file")
+    credentials_file = document.get("object_storage", {}).get("credentials_file")
+    return [os.fsencode(name) for name in (certificate_file, credentials_file) if name]
 
 
 def _iterate_data_files(directory: bytes) -> Iterator[os.DirEntry[bytes]]:

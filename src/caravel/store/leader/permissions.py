@@ -62,11 +62,13 @@ def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
     """Remove for other users the pickles that can hold the owner's credentials.
 
     A class definition has its attributes and its methods' globals. An HTTP error has its request.
+    Encoded arguments have the code and the state of callables, such as those of a Dask graph.
     """
     if may_read_code(principal, owner):
         return reply
     if isinstance(reply, FailurePage):
-        return replace(reply, failures=list(map(_remove_exception, reply.failures)))
+        failures = list(map(_remove_exception, reply.failures))
+        return replace(reply, failures=failures, calls={})
     if isinstance(reply, RunInfo):
         return replace(reply, failure=reply.failure and _remove_exception(reply.failure))
     metadata = reply.metadata and encode_metadata(

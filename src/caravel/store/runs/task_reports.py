@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from caravel.protocol import run_data_limits as limits
 from caravel.protocol.client_messages import CallPage, FailurePage
 from caravel.protocol.errors import InvalidArgumentError
-from caravel.protocol.identifiers import BlobId, compute_content_blob_id
+from caravel.protocol.identifiers import BlobId, compute_content_blob_id, redact_blob_id
+from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.run_data_messages import ImportedOutput, TaskDefinition, TaskDefinitions
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.task_graph import TaskGraph
@@ -33,7 +34,7 @@ def read_task_definitions(
             graph.get_template_index(task_index),
             list(graph.get_inputs(task_index)),
             arguments if may_read_code else compute_content_blob_id(arguments),
-            literal_blob_ids,
+            literal_blob_ids if may_read_code else list(map(redact_blob_id, literal_blob_ids)),
             _export_output(record, task_index, graph.get_result_index(task_index), issue_token),
             task_index >= record.plan.task_count,
             graph.get_random_seed(task_index) if may_read_code else b"",
@@ -45,14 +46,30 @@ def read_task_definitions(
         page_size += len(task.output.reference.inline_data or b"") if task.output else 0
         if page_size >= limits.MAX_PAGE_SIZE:
             break
+    if not may_read_code:
+        page.templates = {index: _redact_template(item) for index, item in page.templates.items()}
+        return page
     for template in page.templates.values():
         blob_ids.update((template.function_blob_id, template.environment_blob_id))
-    for blob_id in filter(None, blob_ids) if may_read_code else ():
+    for blob_id in filter(None, blob_ids):
         if blob_id in record.plan.inline_blobs:
             page.inline_blobs[blob_id] = record.plan.inline_blobs[blob_id]
         else:
             page.read_tokens[blob_id] = issue_token(blob_id)
     return page
+
+
+def _redact_template(template: TaskTemplate) -> TaskTemplate:
+    """The public fields are listed, so that a new field is private."""
+    return TaskTemplate(
+        template.name,
+        redact_blob_id(template.function_blob_id),
+        template.environment_blob_id and redact_blob_id(template.environment_blob_id),
+        template.retries,
+        template.timeout_s,
+        template.is_checkpoint,
+        package_versions=template.package_versions,
+    )
 
 
 def _export_output(

@@ -40,6 +40,7 @@ class SpawnerRequests:
             self._lazy_module_names.get(module_names, ()),
             variables,
             repr(owner) if variables else "",
+            execution.spec.template.requires_isolation,
         )
 
     def add_lazy_modules(self, execution: Execution, names: Iterable[str]) -> None:

@@ -1,0 +1,80 @@
+"""Which credentials a submission stores."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+import caravel
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.serialization.modules.package_data import _read_package_data
+
+
+@pytest.mark.parametrize("padding_size", [0, 2_000_000])
+@pytest.mark.parametrize("form", ["text", "bytes", "configuration"])
+@pytest.mark.parametrize("route", ["argument", "closure"])
+def test_submission_with_the_clients_secret_is_refused(cluster, client, route, form, padding_size):
+    config = load_cluster_config(cluster.cluster_file)
+    forms = {"text": cluster.cluster_file.read_text(), "bytes": config.credentials.secret}
+    value = [forms.get(form, config), bytes(padding_size)]
+    node = caravel.task(len).bind(value) if route == "argument" else caravel.task(lambda: value[0])
+    with pytest.raises(caravel.SerializationError, match="secret of this client's cluster file"):
+        client.submit(node if route == "argument" else node.bind())
+
+
+def test_variable_with_the_clients_secret_is_refused(cluster, client):
+    variables = {"CLUSTER_TEXT": cluster.cluster_file.read_text()}
+    with pytest.raises(caravel.SerializationError, match="secret of this client's cluster file"):
+        client.submit(caravel.task(abs).bind(-1), environment_variables=variables)
+
+
+def test_package_data_omits_cluster_files_and_their_keys(cluster, tmp_path):
+    (tmp_path / "deploy").mkdir()
+    text = (
+        cluster.cluster_file.read_text() + '\n[object_storage]\ncredentials_file = "../s3.toml"\n'
+    )
+    (tmp_path / "deploy/ada.txt").write_text(text, encoding="utf-8-sig", newline="\r\n")
+    (tmp_path / "s3.toml").write_text('secret_access_key = "example"')
+    (tmp_path / "node.pem").write_text("-----BEGIN PRIVATE KEY-----")
+    (tmp_path / "labels.toml").write_text('cluster_id = 3\nname = "secret garden"')
+    (tmp_path / "labels.csv").write_text("cluster_id,secret\n1,2")
+    assert _read_package_data(bytes(tmp_path)).files.keys() == {b"labels.toml", b"labels.csv"}
+
+
+OPTIONS_SCRIPT = """
+import json, sys, caravel, dask, fsspec
+
+@caravel.task
+def read_options():
+    return [fsspec.config.conf, dask.config.get("catalog")]
+
+fsspec.config.conf["ftp"] = {"password": "assigned by the program"}
+with caravel.connect(sys.argv[1]) as client:
+    run = client.submit(read_options.bind(), environment_variables=json.load(sys.stdin))
+    print(json.dumps(run.result(120)))
+"""
+
+
+@pytest.mark.parametrize("is_passed", [False, True])
+def test_library_options_have_a_shell_credential_only_if_it_is_passed(cluster, is_passed):
+    credentials = {
+        "FSSPEC_S3_SECRET": "first",
+        "FSSPEC_HTTP": json.dumps({"headers": {"X-Api": "zweit\u00e4"}, "block_size": 5}),
+        "DASK_CATALOG__API_TOKEN": "1234",
+    }
+    options = {"FSSPEC_S3_ENDPOINT_URL": "http://127.0.0.1:1", "DASK_CATALOG__BAND": "red"}
+    output = subprocess.check_output(
+        [sys.executable, "-c", OPTIONS_SCRIPT, cluster.cluster_file],
+        input=json.dumps(credentials if is_passed else {}),
+        env=os.environ | credentials | options,
+        text=True,
+    )
+    file_system_options = {
+        "s3": {"endpoint_url": "http://127.0.0.1:1"} | ({"secret": "first"} if is_passed else {}),
+        "http": {"headers": {"X-Api": "zweit\u00e4"} if is_passed else {}, "block_size": 5},
+        "ftp": {"password": "assigned by the program"},
+    }
+    catalog_options = {"band": "red"} | ({"api_token": 1234} if is_passed else {})
+    assert json.loads(output) == [file_system_options, catalog_options]
