@@ -73,3 +73,45 @@ def test_task_reads_a_file_system_that_was_mounted_later(run_script, uses_landlo
             (mount_point / "tile").write_text("pixels")
             wait_until(lambda: run_task(cluster, read_tile, mount_point) == "pixels", 30)
     """)
+
+
+@pytest.mark.parametrize("uses_landlock", [False, True])
+@pytest.mark.parametrize("is_mounted_later", [False, True])
+@pytest.mark.parametrize("source", [".", ".caravel", ".caravel/store-0-0"])
+def test_second_mount_of_a_hidden_path_is_hidden(
+    run_script, uses_landlock, is_mounted_later, source
+):
+    run_script(f"""
+        def read_files(paths):
+            texts = []
+            for path in paths:
+                with contextlib.suppress(PermissionError, FileNotFoundError):
+                    texts.append(path.read_text("latin-1"))
+            return texts
+
+        def mount_again():
+            subprocess.run(["mount", "--bind", project / {source!r}, alias], check=True)
+
+        if {uses_landlock}:
+            build_command = task_isolation.build_isolated_command
+            task_isolation.build_isolated_command = lambda settings, command: (
+                build_command(settings, command) if '": true' in settings else ["false"]
+            )
+            task_isolation._LANDLOCK_PATH_PREFIXES = ("/",)
+        mount_tmpfs(directory)
+        subprocess.run(["mount", "--make-shared", directory], check=True)
+        project, alias = directory / "project", directory / "second mount"
+        options = dict(replicas=1, directory=project / ".caravel")
+        caravel.LocalCluster(0, 1, **options).close()
+        alias.mkdir()
+        (project / "tile").write_text("pixels")
+        if not {is_mounted_later}:
+            mount_again()
+        with caravel.LocalCluster(1, 1, **options) as cluster:
+            if {is_mounted_later}:
+                assert run_task(cluster, abs, -1) == 1
+                mount_again()
+            paths = [project / "tile", *alias.rglob("wal.0"), *alias.rglob("cluster.toml")]
+            assert len(paths) > 1
+            wait_until(lambda: run_task(cluster, read_files, paths) == ["pixels"], 30)
+    """)

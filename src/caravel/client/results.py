@@ -55,8 +55,9 @@ class DownloadedResult:
         """Issue the warnings of the run's Dask tasks, and raise if the run failed."""
         for item in parse_warnings(self.result.warning_lines):
             category = _find_warning_class(item.categories)
+            message, file_name = map(escape_control_characters, (item.message, item.file_name))
             warnings.warn_explicit(
-                item.message, category, item.file_name, item.line_number, registry=_warning_registry
+                message, category, file_name, item.line_number, registry=_warning_registry
             )
         if self.failures:
             raise build_run_failed_error(self.result, self.failures)

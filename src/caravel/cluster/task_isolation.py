@@ -61,8 +61,7 @@ def prepare_task_isolation(
         command = build_isolated_command(settings, [sys.executable, "-V"])
         probe = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True)
         if probe.returncode == 0:
-            covered_files = () if uses_landlock else _list_covered_files(real_paths)
-            variables = _build_variables(SecretExposure(covered_files=covered_files))
+            variables = _build_variables(_describe_covers([] if uses_landlock else real_paths))
             variables |= guard_variables if uses_landlock else {}
             return TaskIsolation({ISOLATION_SETTINGS_VARIABLE: settings, **variables})
         errors.append(os.fsdecode(probe.stderr).strip())
@@ -85,10 +84,13 @@ def _build_variables(exposure: SecretExposure) -> dict[str, str]:
     return {EXPOSURE_VARIABLE: json.dumps(msgspec.structs.asdict(exposure))}
 
 
-def _list_covered_files(real_paths: list[str]) -> tuple[str, ...]:
-    """Return those files among `real_paths` whose directories stay visible."""
-    files = filter(os.path.isfile, real_paths)
-    return tuple(path for path in files if os.path.dirname(path) not in real_paths)
+def _describe_covers(real_paths: list[str]) -> SecretExposure:
+    """List those of `real_paths` whose parent directories stay visible."""
+    paths = [path for path in real_paths if os.path.dirname(path) not in real_paths]
+    return SecretExposure(
+        covered_files=list(filter(os.path.isfile, paths)),
+        covered_directories=list(filter(os.path.isdir, paths)),
+    )
 
 
 def _list_hidden_paths(cluster_file: Path, directory: Path, hides_directories: bool) -> list[Path]:

@@ -4,9 +4,11 @@ SETTINGS is a JSON object of the arguments of `isolate_process`. This is a scrip
 dependencies because unshare(2) needs a single-threaded process, which a worker is not.
 """
 
+import contextlib
 import ctypes
 import json
 import os
+import re
 import struct
 import sys
 from collections.abc import Iterator
@@ -20,11 +22,13 @@ _MS_REMOUNT = 0x20
 _MS_BIND = 0x1000
 _MS_REC = 0x4000
 _MS_SLAVE = 0x8_0000
+_PR_CAPBSET_READ = 23
 _PR_CAPBSET_DROP = 24
-# Each would let a root process bypass a mount, by a file handle, another process or umount(2).
-_CAP_DAC_READ_SEARCH = 2
-_CAP_SYS_PTRACE = 19
-_CAP_SYS_ADMIN = 21
+# CHOWN, DAC_OVERRIDE, FOWNER, FSETID, KILL, SETGID, SETUID, NET_BIND_SERVICE, NET_RAW, IPC_LOCK,
+# SYS_NICE and SYS_RESOURCE. Others reach hidden data by file handles, devices, /proc or umount(2).
+_KEPT_CAPABILITIES = frozenset({0, 1, 3, 4, 5, 6, 7, 10, 13, 14, 23, 24})
+_MAX_CAPABILITY_COUNT = 64
+_OCTAL_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _PR_SET_NO_NEW_PRIVS = 38
 _SYS_LANDLOCK_CREATE_RULESET = 444
 _SYS_LANDLOCK_ADD_RULE = 445
@@ -42,11 +46,65 @@ def build_isolated_command(settings: str, command: list[str]) -> list[str]:
 
 
 def isolate_process(hidden_paths: list[str], visible_directory: str, uses_landlock: bool) -> None:
-    (_deny_paths if uses_landlock else _cover_paths)(hidden_paths, visible_directory)
+    hide_paths = _deny_paths if uses_landlock else _cover_paths
+    hide_paths(list_aliases(hidden_paths), visible_directory)
+    if not uses_landlock or os.geteuid() == 0:  # Otherwise it has none, and can gain none.
+        _drop_capabilities()
+
+
+def read_mounts(pid: int | str = "self") -> list[tuple[bytes, str, str]]:
+    """Return each mount's device, root and mount point. See proc_pid_mountinfo(5)."""
+    with open(f"/proc/{pid}/mountinfo", "rb") as file:
+        rows = [line.split() for line in file]
+    return [(row[2], _decode_path(row[3]), _decode_path(row[4])) for row in rows]
+
+
+def _decode_path(field: bytes) -> str:
+    return os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), field))
+
+
+def list_aliases(paths: list[str]) -> list[str]:
+    """Return `paths`, and where other mounts of their file systems show them or parts of them."""
+    mounts, aliases = [item for item in read_mounts() if item[1].startswith("/")], set(paths)
+    # Each is a path within the file system of a device.
+    locations = [
+        (device, _move_path(path, mount_point, root), path)
+        for device, root, mount_point in mounts
+        for path in paths
+        if contains_path(mount_point, path)
+    ]
+    for device, location, path in locations:
+        for _, root, mount_point in (item for item in mounts if item[0] == device):
+            if contains_path(root, location):
+                source, alias = path, _move_path(location, root, mount_point)
+            elif contains_path(location, root):
+                source, alias = _move_path(root, location, path), mount_point
+            else:
+                continue
+            # Another mount may cover either path, and the account may be unable to reach one.
+            with contextlib.suppress(OSError):
+                if os.path.samefile(source, alias) and not contains_path(path, alias):
+                    aliases.add(alias)
+    return sorted(aliases)
+
+
+def _move_path(path: str, old_directory: str, new_directory: str) -> str:
+    return os.path.normpath(os.path.join(new_directory, os.path.relpath(path, old_directory)))
+
+
+def _drop_capabilities() -> None:
+    for capability in set(range(_MAX_CAPABILITY_COUNT)) - _KEPT_CAPABILITIES:
+        if _libc.prctl(_PR_CAPBSET_READ, ctypes.c_ulong(capability)) == 1:
+            _check_result(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability)), "prctl")
 
 
 def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
     """Allow every other path that exists now. Landlock also denies ptrace access to the nodes."""
+    temporary_directory = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
+    if any(contains_path(temporary_directory, path) for path in hidden_paths):
+        # No rule can allow new entries in an ancestor of a hidden path.
+        os.environ["TMPDIR"] = os.path.join(visible_directory, ".tmp")
+        os.makedirs(os.environ["TMPDIR"], mode=0o700, exist_ok=True)
     version = _call_landlock(_SYS_LANDLOCK_CREATE_RULESET, 0, 0, _LANDLOCK_CREATE_RULESET_VERSION)
     file_access = _FILE_ACCESS | (_TRUNCATE_ACCESS if version >= 3 else 0)
     attributes = struct.pack("=Q", file_access | _DIRECTORY_ACCESS)
@@ -101,8 +159,6 @@ def _cover_paths(hidden_paths: list[str], visible_directory: str) -> None:
         _remount_read_only(path)
         if contains_path(path, working_directory):
             os.chdir(path)  # The working directory would still refer to the covered one.
-    for capability in (_CAP_DAC_READ_SEARCH, _CAP_SYS_PTRACE, _CAP_SYS_ADMIN):
-        _check_result(_libc.prctl(_PR_CAPBSET_DROP, ctypes.c_ulong(capability)), "prctl")
 
 
 def _enter_namespaces() -> None:

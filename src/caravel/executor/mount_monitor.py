@@ -2,11 +2,13 @@
 
 import json
 import os
-import re
 
-from caravel.executor.isolation import ISOLATION_SETTINGS_VARIABLE, contains_path
-
-_OCTAL_ESCAPE = re.compile(rb"\\([0-7]{3})")
+from caravel.executor.isolation import (
+    ISOLATION_SETTINGS_VARIABLE,
+    contains_path,
+    list_aliases,
+    read_mounts,
+)
 
 
 class MountMonitor:
@@ -23,6 +25,10 @@ class MountMonitor:
         added_mounts = self._mounts - previous_mounts
         if not added_mounts or self._settings is None:
             return False
+        aliases = set(list_aliases(self._settings["hidden_paths"]))
+        aliases -= set(self._settings["hidden_paths"])
+        if any(contains_path(point, alias) for _, point in added_mounts for alias in aliases):
+            return True  # Only a new fork server hides these.
         if not self._settings["uses_landlock"]:
             # Only a shared mount propagates to the fork server's namespace.
             return not added_mounts <= _read_mounts(fork_server_pid)
@@ -35,14 +41,7 @@ class MountMonitor:
 
 
 def _read_mounts(pid: int) -> set[tuple[bytes, str]]:
-    """Return each mount's device and mount point. See proc_pid_mountinfo(5)."""
     try:
-        with open(f"/proc/{pid}/mountinfo", "rb") as file:
-            rows = [line.split() for line in file]
+        return {(device, mount_point) for device, _, mount_point in read_mounts(pid)}
     except OSError:  # The process has exited.
         return set()
-    return {(row[2], _decode_path(row[4])) for row in rows}
-
-
-def _decode_path(field: bytes) -> str:
-    return os.fsdecode(_OCTAL_ESCAPE.sub(lambda match: bytes([int(match[1], 8)]), field))

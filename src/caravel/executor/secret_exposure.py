@@ -1,5 +1,6 @@
 """Decides whether this executor may run the code of a user who lacks the cluster secret."""
 
+import contextlib
 import functools
 import json
 import os
@@ -16,11 +17,16 @@ class SecretExposure(msgspec.Struct, frozen=True):
     isolation_error: str | None = None
     # Each is hidden by its own mount, which the kernel detaches when the file is replaced.
     covered_files: Sequence[str] = ()
+    covered_directories: Sequence[str] = ()  # Likewise. Their mounts are read-only.
 
     def describe_exposure(self) -> str | None:
         for path in self.covered_files:
             if os.path.isfile(path):
                 return f"{path} has been replaced, so task code can read it; restart the nodes"
+        for path in self.covered_directories:
+            with contextlib.suppress(FileNotFoundError):
+                if not os.statvfs(path).f_flag & os.ST_RDONLY:
+                    return f"{path} has been replaced, so task code can read it; restart the nodes"
         return self.isolation_error
 
 

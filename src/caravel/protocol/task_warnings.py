@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 from collections.abc import Iterable
+from typing import Annotated
 
 import msgspec
 
@@ -17,7 +18,7 @@ class TaskWarning(msgspec.Struct, frozen=True):
     message: str
     categories: tuple[str, ...]  # Its class and that one's bases.
     file_name: str
-    line_number: int
+    line_number: Annotated[int, msgspec.Meta(ge=-1, lt=1 << 31)]  # The `int` of C.
 
     def format_line(self) -> str:
         return _LINE_PREFIX + json.dumps(msgspec.structs.asdict(self))

@@ -1,4 +1,3 @@
-# known-issue: N169
 # requires: root
 """Under Landlock, every task of an issued user fails if the cluster directory is below TMPDIR.
 

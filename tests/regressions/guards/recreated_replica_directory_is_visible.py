@@ -1,4 +1,3 @@
-# known-issue: N163
 """In a custom cluster directory, a replica directory that is recreated becomes readable by tasks.
 
 The operator removes the directory of a stopped replica, which then restarts empty and catches up.

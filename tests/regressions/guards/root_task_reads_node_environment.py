@@ -1,4 +1,3 @@
-# known-issue: N165
 # requires: root
 """Under root, an ordinary user's task reads the environment of the nodes from /proc.
 

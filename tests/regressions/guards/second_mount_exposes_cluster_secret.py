@@ -1,4 +1,3 @@
-# known-issue: N164
 # requires: root
 """Tasks read the cluster secret through a second mount of the same file system.
 

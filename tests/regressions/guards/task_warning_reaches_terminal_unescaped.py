@@ -1,4 +1,3 @@
-# known-issue: N166
 """`caravel result` writes the control codes of a task's warning to the terminal.
 
 A Dask task warns about a tile whose name has an OSC sequence. A second run prints a line in the

@@ -1,4 +1,3 @@
-# known-issue: N168
 """`caravel nodes` shows every user the exception class of another user's private run.
 
 The task fails once and then succeeds on another worker. With --control it does not fail.

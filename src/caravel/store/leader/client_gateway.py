@@ -25,6 +25,7 @@ from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.permissions import (
     may_read_code,
     redact_code,
+    redact_worker,
     require_admin,
     require_owner,
 )
@@ -180,7 +181,7 @@ class ClientGateway:
             case messages.DeleteRun():
                 await self._delete_run(principal, body)
             case messages.ListWorkers():
-                return self._worker_reports.list_workers()
+                return [redact_worker(principal, x) for x in self._worker_reports.list_workers()]
             case messages.ListWorkerDisconnects():
                 return list(self._worker_reports.disconnects)
             case messages.DrainWorker(worker):

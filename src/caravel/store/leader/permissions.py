@@ -4,7 +4,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from caravel.protocol.client_messages import FailurePage, RunFailure, RunInfo, RunResult
+from caravel.protocol.client_messages import FailurePage, RunFailure, RunInfo, RunResult, WorkerInfo
 from caravel.protocol.errors import PermissionDeniedError
 from caravel.protocol.run_metadata import decode_metadata, encode_metadata
 from caravel.transport.credentials import Principal
@@ -51,6 +51,13 @@ def redact_run_info(principal: Principal, info: RunInfo) -> RunInfo:
         is_cancelled=info.is_cancelled,
         is_redacted=True,
     )
+
+
+def redact_worker(principal: Principal, info: WorkerInfo) -> WorkerInfo:
+    """The text of a worker's last failure has an exception class of any user's run."""
+    if principal.role != "user" or info.local_failure_text is None:
+        return info
+    return replace(info, local_failure_text="an error that only admins see")
 
 
 def may_read_code(principal: Principal, owner: str) -> bool:
