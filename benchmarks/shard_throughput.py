@@ -25,6 +25,7 @@ from caravel.protocol.tasks import TaskOutput
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.store.connection import ShardConnection
 from caravel.store.leader_link import LeaderLink
+from caravel.transport.handshake import get_shard_channel
 
 OUTPUT = TaskOutput(compute_digest(bytes(32)), 32, bytes(32), time.time(), 0.001)
 CHAIN_COUNT, CHAIN_LENGTH = 8, 80
@@ -39,7 +40,7 @@ class SimulatedWorker:
         self.link = LeaderLink(
             config.shards[0],
             config.credentials,
-            messages.WORKER_CHANNEL,
+            get_shard_channel(messages.WORKER_CHANNEL, 0),
             messages.StoreToWorker,
             lambda: self.link.send(registration),
             self.handle_message,

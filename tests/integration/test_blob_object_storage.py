@@ -54,7 +54,8 @@ async def test_blobs_are_stored_once_and_deleted(tmp_path, s3_server):
     async with open_blob_shard(tmp_path, s3_server.config) as shard:
         await shard.save_blobs(blobs)
         assert len(s3_server.list_keys(shard.config.cluster_id)) == len(blobs)
-        assert {path.name for path in tmp_path.rglob("*") if path.is_file()} == {"storage-kind"}
+        file_names = {path.name for path in tmp_path.rglob("*") if path.is_file()}
+        assert file_names == {"storage-kind", "bucket-claim.v1"}
         for replica in shard.replicas[1:]:
             replica.stop()
         assert await asyncio.gather(*map(shard.read_blob, blobs)) == list(blobs.values())

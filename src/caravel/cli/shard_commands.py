@@ -84,7 +84,7 @@ def initialize_shard(addresses: str, cluster_file: Path | None, as_json: bool) -
 @json_option
 def add_shard(shard_index: int, cluster_file: Path | None, as_json: bool) -> None:
     """Send new runs also to a shard that `caravel shard init` created and that is running."""
-    shard_map.publish_shard(load_cluster_config(cluster_file), shard_index)
+    shard_map.publish_shard(resolve_cluster_file(cluster_file), shard_index)
     print_report({"shard_index": shard_index}, f"Shard {shard_index} takes new runs.", as_json)
 
 

@@ -25,6 +25,7 @@ from caravel.protocol.client_messages import (
 )
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunNotFoundError
 from caravel.protocol.identifiers import RunId, get_shard_index
+from caravel.protocol.shard_map import ShardMap
 from caravel.store.connection import ShardConnection
 
 if TYPE_CHECKING:
@@ -54,7 +55,8 @@ class ShardRouter:
         self._config, self._cluster_file = config, cluster_file
         self.client_id = os.urandom(16)
         self.credentials = config.credentials
-        self.shards = [list(addresses) for addresses in config.shards]
+        self._shard_map = config.build_shard_map()
+        self.shards = self._shard_map.shards
         self.abandoned_runs = AbandonedRuns(self.call)
         self.is_closed = False
         self._connections = list(map(self._create_connection, range(len(self.shards))))
@@ -171,11 +173,14 @@ class ShardRouter:
             self.update_shard_map(status)
 
     def update_shard_map(self, status: ReplicaStatus) -> None:
-        self._adopt_shard_map(status.shard_index if status.is_leader else None, status.shards)
+        leader_shard_index = status.shard_index if status.is_leader else None
+        self._adopt_shard_map(leader_shard_index, status.get_shard_map())
 
     def _create_connection(self, shard_index: int) -> ShardConnection:
         min_version = self._config.get_min_membership_version(shard_index)
-        connection = ShardConnection(self.shards[shard_index], self.credentials, min_version)
+        connection = ShardConnection(
+            self.shards[shard_index], self.credentials, min_version, shard_index
+        )
         connection.on_shard_map = functools.partial(self._adopt_shard_map, shard_index)
         connection.on_missing_leader = functools.partial(self._reload_addresses, shard_index)
         return connection
@@ -186,23 +191,22 @@ class ShardRouter:
             return
         with contextlib.suppress(CaravelError):
             config = load_cluster_config(self._cluster_file)
-            if config.cluster_id == self._config.cluster_id and shard_index < len(config.shards):
-                addresses = self.shards[shard_index] + config.shards[shard_index]
+            shards = config.build_shard_map().shards
+            if config.cluster_id == self._config.cluster_id and shard_index < len(shards):
+                addresses = self.shards[shard_index] + shards[shard_index]
                 connection = self._connections[shard_index]
                 connection.addresses = list(dict.fromkeys(addresses))
                 min_version = config.get_min_membership_version(shard_index)
                 connection.raise_min_membership_version(min_version)
 
-    def _adopt_shard_map(self, leader_shard_index: int | None, shards: list[list[str]]) -> None:
-        """Take new shards from any replica, and addresses from a leader, preferably their own."""
-        for index, addresses in enumerate([] if self.is_closed else shards):
-            if index == len(self.shards):
-                self.shards.append(addresses)
+    def _adopt_shard_map(self, leader_shard_index: int | None, shard_map: ShardMap) -> None:
+        if self.is_closed:
+            return
+        for index in self._shard_map.merge_newer_entries(shard_map, leader_shard_index):
+            if index == len(self._connections):
                 self._connections.append(self._create_connection(index))
-            elif leader_shard_index is not None and (
-                index == leader_shard_index or not self.has_leader(index)
-            ):
-                self.shards[index] = self._connections[index].addresses = addresses
+            else:
+                self._connections[index].addresses = self.shards[index]
 
     async def choose_healthy_shard(self, task_count: int, deadline: Deadline) -> int:
         """Route `task_count` tasks to the least loaded of a few random shards that answer."""

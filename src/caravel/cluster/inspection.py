@@ -2,17 +2,17 @@
 
 import asyncio
 import contextlib
+import copy
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
-
-import msgspec
 
 from caravel.cluster.layout import get_replica_name
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import ReplicaStatus
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, ConfigurationError
 from caravel.protocol.membership import Membership
+from caravel.protocol.shard_map import ShardMap
 from caravel.store.probe import probe_replica
 from caravel.transport.addresses import split_address
 from caravel.transport.connection import CONNECT_ERRORS
@@ -57,9 +57,11 @@ class ReplicaReport(NamedTuple):
             return str(self.error) or "no answer before the timeout"
         if (problem := self.status.stall_reason or self.status.health_problem) is not None:
             return problem
+        if self.status.is_leader and len(self.status.shards) <= self.shard_index:
+            return f"takes no runs until `caravel shard add --shard {self.shard_index}`"
         if lost_blob_count := self.status.lost_blob_count:
             return f"no replica has {lost_blob_count=} blobs; restore blobs/, or delete their runs"
-        return None
+        return self.status.bucket_conflict
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
@@ -126,9 +128,21 @@ def find_leaders(reports: list[ReplicaReport]) -> set[str]:
     return set({shard_index: name for _, shard_index, name in claims}.values())
 
 
-def merge_shard_map(config: ClusterConfig, published: list[list[str]]) -> ClusterConfig:
-    """Return `config` with the `published` shards, followed by those that only its file has."""
-    return msgspec.structs.replace(config, shards=published + config.shards[len(published) :])
+def merge_shard_map(config: ClusterConfig, published: ShardMap) -> ClusterConfig:
+    """Return a copy of `config` with the new and the newer entries of `published`."""
+    shard_map = config.build_shard_map()
+    added_count, merged = len(shard_map.shards), copy.deepcopy(config)
+    for index in shard_map.merge_newer_entries(published):
+        addresses = shard_map.shards[index]
+        if index < added_count:  # A shard's own entry omits the replicas that it is still adding.
+            addresses += config.shards[index][len(addresses) :]
+        if merged.shards[index : index + 1] != [addresses]:
+            merged.shards[index : index + 1] = [addresses]
+            merged.raise_min_membership_version(index, shard_map.versions[index][1])
+    merged.unadded_shards = [
+        item for item in config.unadded_shards if item >= len(shard_map.shards)
+    ]
+    return merged
 
 
 def _list_statuses(reports: list[ReplicaReport]) -> list[ReplicaStatus]:
@@ -155,7 +169,10 @@ def probe_cluster(config: ClusterConfig) -> tuple[ClusterConfig, list[ReplicaRep
             f"no replica of shards={config.shards} answers; "
             "start them with `caravel up` or `caravel store`"
         )
-    current = merge_shard_map(config, max(statuses, key=lambda status: status.is_leader).shards)
+    current = copy.deepcopy(config)
+    for status in statuses:
+        if status.shard_index not in config.unadded_shards:
+            current = merge_shard_map(current, status.get_shard_map())
     all_reports = list(reports)
     # An old cluster file can name retired machines, which know only their own successors.
     while True:
@@ -164,5 +181,5 @@ def probe_cluster(config: ClusterConfig) -> tuple[ClusterConfig, list[ReplicaRep
                 current.shards[shard_index] = membership.list_addresses()
         if current.shards == config.shards:
             return current, reports
-        config = merge_shard_map(current, [])
+        config = copy.deepcopy(current)
         all_reports += (reports := probe_replicas(config))

@@ -73,7 +73,7 @@ def balance_leaders_periodically(config: ClusterConfig, address: str) -> Iterato
             try:
                 status = run_coroutine(probe_replica(address, config.credentials))
                 if status.is_leader and len(status.shards) > 1:
-                    current = merge_shard_map(config, status.shards)
+                    current = merge_shard_map(config, status.get_shard_map())
                     _start_transfers(current, schedule.select_due_targets(probe_replicas(current)))
                     gc.collect()  # The probes leave their TLS buffers in reference cycles.
             except (OSError, CaravelError) as error:

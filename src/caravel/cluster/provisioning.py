@@ -1,9 +1,12 @@
 """Creation and removal of a cluster directory."""
 
+import contextlib
 import os
 import shutil
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from caravel.cluster.cluster_file_lock import lock_cluster_file
 from caravel.cluster.layout import get_replica_name, list_replica_directories
 from caravel.cluster.resources import validate_directory_path
 from caravel.cluster.shard_requests import refresh_shard_map
@@ -23,10 +26,13 @@ from caravel.raft.directory import (
     force_verify_replica,
     remove_continuity_marker,
 )
+from caravel.raft.directory_origin import ORIGIN_FILE_NAME
 from caravel.store.identity import build_shard_identity, initialize_replica
 from caravel.transport.credentials import create_node_credentials, require_node_role
 
 DEFAULT_REPLICA_COUNT = 3
+# In a new replica directory, until the cluster file names the replica.
+_INCOMPLETE_FILE_NAME = "incomplete"
 
 
 def validate_replica_count(replica_count: object) -> None:
@@ -54,6 +60,8 @@ def create_cluster(
     cluster_file = directory / CLUSTER_FILE_NAME
     if cluster_file.exists():
         raise ConfigurationError(f"cluster_file={cluster_file} exists; choose another directory")
+    for path in list_replica_directories(directory):
+        _remove_incomplete_directory(path)
     if list_replica_directories(directory):
         raise ConfigurationError(
             f"directory={directory} has replica data but no {CLUSTER_FILE_NAME}; "
@@ -70,20 +78,46 @@ def create_cluster(
 
         credentials = add_certificates(credentials, directory)
     config = ClusterConfig(generate_cluster_id(), shards, credentials, object_storage)
-    for shard_index in range(len(shards)):
-        initialize_shard(config, shard_index, directory)
-    # Written last: a cluster file implies that its replicas were initialized.
-    save_cluster_config(config, cluster_file)
+    with _initialize_shards(config, range(len(shards)), directory):
+        save_cluster_config(config, cluster_file)
     return config
 
 
-def initialize_shard(config: ClusterConfig, shard_index: int, directory: Path) -> None:
-    for replica_index in range(len(config.shards[shard_index])):
-        replica_directory = directory / get_replica_name(shard_index, replica_index)
-        replica_directory.mkdir(mode=0o700)
-        initialize_replica(config, shard_index, replica_index, replica_directory)
+@contextlib.contextmanager
+def _initialize_shards(
+    config: ClusterConfig, shard_indices: Iterable[int], directory: Path
+) -> Iterator[None]:
+    """Create the replica directories. The body then saves the cluster file that names them."""
+    paths = {
+        (shard_index, replica_index): directory / get_replica_name(shard_index, replica_index)
+        for shard_index in shard_indices
+        for replica_index in range(len(config.shards[shard_index]))
+    }
+    for path in paths.values():
+        _remove_incomplete_directory(path)
+        if path.exists():
+            raise ConfigurationError(
+                f"directory={path} exists; delete it if it is from an abandoned "
+                "`caravel shard init`, or else use the current cluster file"
+            )
+    for (shard_index, replica_index), path in paths.items():
+        path.mkdir(mode=0o700)
+        (path / _INCOMPLETE_FILE_NAME).touch()
+        initialize_replica(config, shard_index, replica_index, path)
         if (cluster_file := directory / CLUSTER_FILE_NAME).exists():
-            copy_owner(cluster_file, [replica_directory, *replica_directory.iterdir()])
+            copy_owner(cluster_file, [path, *path.iterdir()])
+    yield
+    for path in paths.values():
+        (path / _INCOMPLETE_FILE_NAME).unlink()
+
+
+def _remove_incomplete_directory(path: Path) -> None:
+    """Remove a replica directory whose creation was interrupted, and in which nothing has run."""
+    if not path.is_dir() or path.is_symlink() or path.is_mount():
+        return
+    names = set(os.listdir(path))
+    if not names or (_INCOMPLETE_FILE_NAME in names and ORIGIN_FILE_NAME not in names):
+        shutil.rmtree(path)
 
 
 def require_stopped_replicas(config: ClusterConfig, directory: Path) -> None:
@@ -111,13 +145,17 @@ def remove_cluster_directory(directory: Path) -> None:
 def create_shard(cluster_file: Path, addresses: list[str]) -> int:
     """Initialize the replica directories of a new shard, and return its index."""
     validate_replica_count(len(addresses))
-    config = refresh_shard_map(load_cluster_config(cluster_file))
-    require_node_role(config.credentials, "create a shard")
-    config.shards.append(addresses)
-    validate_shards(config.shards)
-    shard_index = len(config.shards) - 1
-    initialize_shard(config, shard_index, cluster_file.parent)
-    save_cluster_config(config, cluster_file)
+    require_node_role(load_cluster_config(cluster_file).credentials, "create a shard")
+    with lock_cluster_file(cluster_file) as config:
+        config = refresh_shard_map(config)
+        if any(config.shards[index : index + 1] == [addresses] for index in config.unadded_shards):
+            return config.shards.index(addresses)  # The command is repeated.
+        shard_index = len(config.shards)
+        config.shards.append(addresses)
+        config.unadded_shards.append(shard_index)
+        validate_shards(config.shards)
+        with _initialize_shards(config, [shard_index], cluster_file.parent):
+            save_cluster_config(config, cluster_file)
     return shard_index
 
 

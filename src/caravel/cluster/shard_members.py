@@ -6,7 +6,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from caravel.cluster.inspection import ReplicaReport, find_membership, probe_cluster, run_coroutine
+from caravel.cluster.cluster_file_lock import lock_cluster_file
+from caravel.cluster.inspection import (
+    ReplicaReport,
+    find_membership,
+    merge_shard_map,
+    probe_cluster,
+    run_coroutine,
+)
 from caravel.cluster.shard_map import correct_shard_map
 from caravel.configuration.cluster_file import (
     ClusterConfig,
@@ -146,6 +153,11 @@ def _publish_membership(
     cluster_file: Path, config: ClusterConfig, shard_index: int, membership: Membership
 ) -> None:
     config.shards[shard_index] = membership.list_addresses()
-    config.raise_min_membership_version(shard_index, membership.version)
-    save_cluster_config(config, cluster_file)
-    correct_shard_map(config)
+    with lock_cluster_file(cluster_file) as saved_config:
+        # Other commands may have changed the file since `config` was read.
+        saved_config = merge_shard_map(saved_config, config.build_shard_map())
+        if membership.version >= saved_config.get_min_membership_version(shard_index):
+            saved_config.shards[shard_index] = membership.list_addresses()
+            saved_config.raise_min_membership_version(shard_index, membership.version)
+        save_cluster_config(saved_config, cluster_file)
+    correct_shard_map(saved_config)

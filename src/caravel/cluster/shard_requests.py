@@ -18,7 +18,8 @@ def call_shard(
 
     async def send_request() -> Any:
         min_version = config.get_min_membership_version(shard_index)
-        connection = ShardConnection(config.shards[shard_index], config.credentials, min_version)
+        addresses = config.shards[shard_index]
+        connection = ShardConnection(addresses, config.credentials, min_version, shard_index)
         try:
             return await connection.call(body, result_type, _REQUEST_TIMEOUT_S)
         finally:
@@ -28,9 +29,9 @@ def call_shard(
 
 
 def call_every_shard(config: ClusterConfig, *bodies: RequestBody) -> None:
-    """Apply the idempotent `bodies` on each shard that answers, and raise if one does not."""
+    """Apply the idempotent `bodies` on each added shard that answers, and raise if one does not."""
     unavailable_indices = []
-    for shard_index in range(len(config.shards)):
+    for shard_index in range(len(config.build_shard_map().shards)):
         try:
             for body in bodies:
                 call_shard(config, shard_index, body)
@@ -45,5 +46,5 @@ def call_every_shard(config: ClusterConfig, *bodies: RequestBody) -> None:
 
 def refresh_shard_map(config: ClusterConfig) -> ClusterConfig:
     """Return `config` with the addresses that shard 0 has, which may be newer than the file's."""
-    published = call_shard(config, 0, GetReplicaStatus(), ReplicaStatus).shards
+    published = call_shard(config, 0, GetReplicaStatus(), ReplicaStatus).get_shard_map()
     return merge_shard_map(config, published)

@@ -32,7 +32,8 @@ def issue_user_file(
     user = UserInfo(name, role, credentials.principal.credential_id, is_revoked=False)
     # Recorded first, so that no credential exists that cannot be listed and revoked.
     call_shard(config, 0, PutUser(user))
-    user_config = ClusterConfig(config.cluster_id, config.shards, credentials)
+    user_config = ClusterConfig(config.cluster_id, config.build_shard_map().shards, credentials)
+    user_config.address_version = config.address_version
     user_config.min_membership_versions = config.min_membership_versions
     save_cluster_config(user_config, output_file)
     return user
@@ -40,7 +41,6 @@ def issue_user_file(
 
 def revoke_credentials(config: ClusterConfig, name_or_id: str) -> list[UserInfo]:
     """Revoke the credential with ID `name_or_id`, or all credentials of that user."""
-    config = refresh_shard_map(config)
     revoked = [
         msgspec.structs.replace(user, is_revoked=True)
         for user in list_users(config)
@@ -50,5 +50,8 @@ def revoke_credentials(config: ClusterConfig, name_or_id: str) -> list[UserInfo]
         raise ConfigurationError(
             f"no credential has the user name or ID {name_or_id!r}; see `caravel user list`"
         )
-    call_every_shard(config, *map(PutUser, revoked))
+    # In this order, a concurrent `caravel shard add` copies the revocation or is in the shard map.
+    for user in revoked:
+        call_shard(config, 0, PutUser(user))
+    call_every_shard(refresh_shard_map(config), *map(PutUser, revoked))
     return revoked

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from caravel.configuration.private_files import write_private_file
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.limits import MAX_SHARD_COUNT
+from caravel.protocol.shard_map import ShardMap, ShardVersion
 from caravel.transport.addresses import split_address
 from caravel.transport.credentials import SECRET_SIZE, Credentials, validate_principal
 
@@ -41,6 +42,17 @@ class ClusterConfig(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
     address_version: Annotated[int, msgspec.Meta(ge=0)] = 0
     # By shard index: a committed version. This file's readers refuse a leader with an older one.
     min_membership_versions: list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]] = []
+    # From `caravel shard init` until `caravel shard add`. This file's readers do not use these
+    # shards unless the store announces them, since another shard can be added under such an index.
+    unadded_shards: list[Annotated[int, msgspec.Meta(ge=1)]] = []
+
+    def get_shard_version(self, shard_index: int) -> ShardVersion:
+        return self.address_version, self.get_min_membership_version(shard_index)
+
+    def build_shard_map(self) -> ShardMap:
+        """Return the shards before the first that is not known to be added."""
+        shards = [list(item) for item in self.shards[: min(self.unadded_shards, default=None)]]
+        return ShardMap(shards, list(map(self.get_shard_version, range(len(shards)))))
 
     def get_min_membership_version(self, shard_index: int) -> int:
         versions = self.min_membership_versions

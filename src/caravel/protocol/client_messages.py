@@ -18,6 +18,7 @@ from caravel.protocol.run_data_messages import (
     RunImports,
     WatchOutputs,
 )
+from caravel.protocol.shard_map import ShardMap, ShardVersion
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import BlobReceipt, OutputReference, TaskFailure
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, RunUsage
@@ -261,6 +262,11 @@ class ReplicaStatus(Record):
     lost_blob_count: int = 0  # Referenced, and on no replica.
     membership: Membership = Membership(())  # The one that the replica has applied.
     lifetime: NodeLifetime = NodeLifetime()
+    shard_versions: list[ShardVersion] = []  # Of `shards`.
+    bucket_conflict: str | None = None  # Why the replica deletes no blob from the bucket.
+
+    def get_shard_map(self) -> ShardMap:
+        return ShardMap(self.shards, self.shard_versions)
 
 
 class UserInfo(Record):
@@ -392,10 +398,13 @@ class ChangeMember(Message):
 
 
 class SetShardAddresses(Message):
-    """Adds a shard to the shard map or changes its addresses. Returns None."""
+    """Adds a shard to the shard map or replaces older addresses of it. Returns None."""
 
     shard_index: int
     addresses: list[str]
+    # The default, for entries of 0.4.0 and earlier, is newer only than a founding cluster file.
+    version: ShardVersion = (0, 1)
+    is_addition: bool = False  # If the log already has this shard, its addresses stay.
 
 
 class PutUser(Message):
@@ -465,12 +474,6 @@ class MembershipVersion(Message):
     """A leader sends this before any other answer on a connection, and after each change."""
 
     version: int
-
-
-class ShardMap(Message):
-    """A leader sends this before its first reply on a connection, and after each change."""
-
-    shards: list[list[str]]
 
 
 StoreToClient = Reply | ErrorReply | Redirect | MembershipVersion | ShardMap

@@ -2,6 +2,7 @@
 
 import enum
 
+from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import FrozenRecord
 
 # A member ID is `generation * MEMBER_ID_STRIDE + replica_index`. A replacement takes the next
@@ -37,6 +38,10 @@ class Membership(FrozenRecord, frozen=True):
     version: int = 0  # 0 for the founding members, until the first leader logs them.
     address_version: int = 0  # Of the last cluster file that overrode the addresses.
     retired_addresses: tuple[str, ...] = ()  # Of the most recently removed voters, oldest first.
+
+    @property
+    def shard_version(self) -> ShardVersion:
+        return self.address_version, self.version
 
     def find_member(self, member_id: int) -> Member | None:
         return next((member for member in self.members if member.member_id == member_id), None)

@@ -6,6 +6,7 @@ from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import RESTORE_MISMATCH_TIMEOUT_S
 from caravel.protocol.placement import Backlog, Load, RunSummary, TaskHandle, TaskProfile
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.structs import Message, Record
 from caravel.protocol.tasks import (
     OutputReference,
@@ -291,4 +292,5 @@ StoreToWorker = (
     | WideJoinOpened
     | Redirect
     | MembershipVersion
+    | ShardMap
 )

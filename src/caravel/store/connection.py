@@ -18,15 +18,16 @@ from caravel.protocol.client_messages import (
     Request,
     RequestBody,
     RetryRun,
-    ShardMap,
     StoreToClient,
     SubmitRun,
     WatchRun,
 )
 from caravel.protocol.run_data_messages import WatchOutputs
+from caravel.protocol.shard_map import ShardMap
 from caravel.store.leader_link import LeaderLink
 from caravel.transport.credentials import Credentials
 from caravel.transport.framing import FrameError
+from caravel.transport.handshake import get_shard_channel
 
 PING_INTERVAL_S = 0.4
 _PING = Request(0, PingLeader())
@@ -52,15 +53,19 @@ class ShardConnection:
     """Resends each request to the current leader until it is answered. Connects on first use."""
 
     def __init__(
-        self, addresses: list[str], credentials: Credentials, min_membership_version: int = 0
+        self,
+        addresses: list[str],
+        credentials: Credentials,
+        min_membership_version: int = 0,
+        shard_index: int = 0,
     ) -> None:
-        self.on_shard_map: Callable[[list[list[str]]], None] = lambda shards: None
+        self.on_shard_map: Callable[[ShardMap], None] = lambda shard_map: None
         # Called about every `PING_INTERVAL_S` while a request waits without a leader.
         self.on_missing_leader: Callable[[], None] = lambda: None
         self._link = LeaderLink(
             addresses,
             credentials,
-            CLIENT_CHANNEL,
+            get_shard_channel(CLIENT_CHANNEL, shard_index),
             StoreToClient,
             self._handle_connect,
             self._handle_reply,
@@ -147,7 +152,7 @@ class ShardConnection:
 
     def _handle_reply(self, reply: Reply | ErrorReply | ShardMap) -> None:
         if isinstance(reply, ShardMap):
-            self.on_shard_map(reply.shards)
+            self.on_shard_map(reply)
             return
         if not self._is_leader_confirmed:
             self._is_leader_confirmed = True

@@ -12,9 +12,9 @@ from caravel.protocol.client_messages import (
     Redirect,
     ReplicaStatus,
     Request,
-    ShardMap,
+    SubmitRun,
 )
-from caravel.protocol.errors import CaravelError
+from caravel.protocol.errors import CaravelError, ConfigurationError
 from caravel.protocol.leader_messages import LEADER_CHANNEL, LeaderMessage
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.usage_messages import ListUsage
@@ -29,9 +29,11 @@ from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
 from caravel.store.standby import get_standby_channel
 from caravel.transport.connection import Connection, TrafficCounts
+from caravel.transport.handshake import get_shard_channel
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
 
+_CLIENT_ROLES = ["node", "admin", "user"]
 _Acceptor = Callable[[Connection], None]
 
 
@@ -43,7 +45,7 @@ class ReplicaEndpoints:
         self._lifetime = lifetime
         self._tasks = BackgroundTasks()
         self._redirector = Redirector(replica.raft)
-        self._map_publisher = ChangePublisher(lambda: ShardMap(replica.get_shards()))
+        self._map_publisher = ChangePublisher(replica.build_shard_map)
         self._version_publisher = ChangePublisher(
             lambda: MembershipVersion(replica.raft.membership.version)
         )
@@ -59,11 +61,14 @@ class ReplicaEndpoints:
             find_health_problem, self._replica, listener.credentials
         )
         listener.is_revoked = lambda principal: state.is_revoked(principal.credential_id)
-        for channel, message_type, accept, roles in (
+        # A probe asks which replica is at an address, so its channel names no shard.
+        listener.add_channel(CLIENT_CHANNEL, Request, self._accept_probe, _CLIENT_ROLES)
+        for name, message_type, accept, roles in (
             (WORKER_CHANNEL, WorkerToStore, self._accept_worker, ["node"]),
             (LEADER_CHANNEL, LeaderMessage, self._accept_peer_leader, ["node"]),
-            (CLIENT_CHANNEL, Request, self._accept_client, ["node", "admin", "user"]),
+            (CLIENT_CHANNEL, Request, self._accept_client, _CLIENT_ROLES),
         ):
+            channel = get_shard_channel(name, self._replica.shard_index)
             listener.add_channel(channel, message_type, accept, roles)
             accept_standby = partial(self._accept_standby, accept)
             listener.add_channel(get_standby_channel(channel), message_type, accept_standby, roles)
@@ -85,6 +90,7 @@ class ReplicaEndpoints:
 
         def handle_first_message(message: WorkerToStore) -> None:
             self._version_publisher.add_subscriber(connection)
+            self._map_publisher.add_subscriber(connection)
             handle_message(message)
 
         connection.on_message = handle_first_message
@@ -95,6 +101,15 @@ class ReplicaEndpoints:
         else:
             self._served_connections.add(connection)
             leader.peers.accept_connection(connection)
+
+    def _accept_probe(self, connection: Connection) -> None:
+        def handle_request(request: Request) -> None:
+            if isinstance(request.body, GetReplicaStatus | ChangeMember):
+                self._handle_request(connection, request)
+            else:
+                connection.close()
+
+        connection.on_message = handle_request
 
     def _accept_client(self, connection: Connection) -> None:
         connection.on_message = partial(self._handle_request, connection)
@@ -112,6 +127,10 @@ class ReplicaEndpoints:
             self._change_member(connection, request.request_id, request.body)
         elif (leader := self._replica.leader) is None:
             self._redirector.redirect_connection(connection)
+        elif isinstance(request.body, SubmitRun) and not self._replica.is_added:
+            index = self._replica.shard_index
+            message = f"shard={index} takes no runs until `caravel shard add --shard {index}`"
+            send_error(connection, request.request_id, ConfigurationError(message))
         else:
             self._served_connections.add(connection)
             self._version_publisher.add_subscriber(connection)
@@ -168,6 +187,7 @@ class ReplicaEndpoints:
     def _build_status(self) -> ReplicaStatus:
         replica = self._replica
         raft, table, leader = replica.raft, replica.state.table, replica.leader
+        shard_map = replica.build_shard_map()
         return ReplicaStatus(
             shard_index=replica.shard_index,
             replica_index=replica.replica_index,
@@ -177,7 +197,8 @@ class ReplicaEndpoints:
             term=raft.term,
             applied_index=raft.applied_index,
             stall_reason=raft.describe_stall(),
-            shards=replica.get_shards(),
+            shards=shard_map.shards,
+            shard_versions=shard_map.versions,
             worker_count=len(leader.workers.registry.sessions) if leader else 0,
             active_run_count=len(table.runs),
             outstanding_task_count=table.count_outstanding_tasks(),
@@ -187,6 +208,7 @@ class ReplicaEndpoints:
             is_log_verified=raft.is_verified,
             lost_blob_count=replica.blobs.status.lost_blob_count,
             lifetime=self._lifetime,
+            bucket_conflict=replica.blobs.status.bucket_conflict,
         )
 
     async def _collect_metrics(self) -> NodeMetrics:

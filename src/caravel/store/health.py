@@ -6,7 +6,6 @@ from pathlib import Path
 
 from caravel.file_system import find_unlinked_file
 from caravel.protocol.errors import NotLeaderError
-from caravel.raft.node import RaftNode
 from caravel.raft.snapshots import MANIFEST_NAME
 from caravel.store.probe import probe_replica
 from caravel.store.replica import Replica
@@ -27,7 +26,7 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
     leader_applied_index: int | None = None
     try:
         async with asyncio.timeout(CHECK_TIMEOUT_S):
-            leader_applied_index = await _fetch_leader_applied_index(raft, credentials)
+            leader_applied_index = await _fetch_leader_applied_index(replica, credentials)
             while raft.applied_index < leader_applied_index:
                 await asyncio.sleep(_POLL_INTERVAL_S)
             await replica.blobs.wait_until_complete(includes_audit=True)
@@ -60,12 +59,13 @@ def _find_lost_file(replica: Replica) -> Path | None:
     return find_unlinked_file(replica.raft.open_files | replica.state.history.open_files)
 
 
-async def _fetch_leader_applied_index(raft: RaftNode, credentials: Credentials) -> int:
+async def _fetch_leader_applied_index(replica: Replica, credentials: Credentials) -> int:
+    raft = replica.raft
     # A replica that was paused or partitioned does not know how far the log has advanced.
     if raft.is_leader or (address := raft.leader_address) is None:
         await raft.confirm_read()
         return raft.applied_index
     status = await probe_replica(address, credentials, checks_health=False)
-    if not status.is_leader:
-        raise NotLeaderError(f"{address=} no longer leads its shard")
+    if not status.is_leader or status.shard_index != replica.shard_index:
+        raise NotLeaderError(f"{address=} does not lead shard={replica.shard_index}")
     return status.applied_index

@@ -50,6 +50,11 @@ def run_store_node(
 
     limit_heap_fragmentation()
     blob_directory = directory / "blobs"
+    if config.object_storage is not None and not any(directory.glob("*.identity")):
+        # Imported here because obstore is an optional dependency.
+        from caravel.store.blobs.bucket_ownership import claim_empty_directory
+
+        claim_empty_directory(blob_directory)
     blobs = BlobProcess(config, shard_index, replica_index, blob_directory, prepare_blob_process)
     gc.set_threshold(GC_THRESHOLD)
     with contextlib.closing(blobs):

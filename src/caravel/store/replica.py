@@ -1,5 +1,6 @@
 """One replica: joins the shard state to Raft and to the blob service."""
 
+import itertools
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
@@ -7,6 +8,7 @@ from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.client_messages import SetShardAddresses
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.membership import Role
+from caravel.protocol.shard_map import ShardMap
 from caravel.raft.background import BackgroundTasks
 from caravel.raft.node import RaftNode
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
@@ -74,19 +76,35 @@ class Replica:
         await self.raft.stop()
         await self._tasks.cancel_all()
 
+    @property
+    def is_added(self) -> bool:
+        """False from `caravel shard init` of this shard until `caravel shard add`."""
+        index = self.shard_index
+        return index not in self._config.unadded_shards or index in self.state.shard_entries
+
+    def build_shard_map(self) -> ShardMap:
+        """Return the newest addresses of the added shards, from the log and the cluster file."""
+        config, membership = self._config, self.raft.membership
+        shard_map = ShardMap([], [])
+        for index in itertools.count():
+            entries = []
+            if (logged_entry := self.state.shard_entries.get(index)) is not None:
+                entries.append((logged_entry.version, logged_entry.addresses))
+            if index < len(config.shards) and (entries or index not in config.unadded_shards):
+                entries.append((config.get_shard_version(index), config.shards[index]))
+            if index == self.shard_index and self.is_added:
+                # Uploads wait for a majority of this list, so a replica index enters as a voter.
+                addresses = membership.list_addresses()[: membership.count_replicas()]
+                entries = [(membership.shard_version, addresses)]
+            if not entries:
+                break
+            version, addresses = max(entries, key=lambda entry: entry[0])
+            shard_map.shards.append(addresses)
+            shard_map.versions.append(version)
+        return shard_map
+
     def get_shards(self) -> list[list[str]]:
-        """Return the shard map. The log overrides the cluster file."""
-        membership = self.raft.membership
-        addresses_by_shard = {
-            **dict(enumerate(self._config.shards)),
-            **self.state.shard_addresses,
-            # Uploads wait for a majority of this list, so a new replica index enters as a voter.
-            self.shard_index: membership.list_addresses()[: membership.count_replicas()],
-        }
-        shards: list[list[str]] = []
-        while len(shards) in addresses_by_shard:
-            shards.append(addresses_by_shard[len(shards)])
-        return shards
+        return self.build_shard_map().shards
 
     def apply_entry(self, index: int, payload: bytes) -> None:
         if self.leader is None:
@@ -116,7 +134,8 @@ class Replica:
                 match command:
                     case ClientCommand(operation=SetShardAddresses(self.shard_index, addresses)):
                         return addresses
-        return self.state.shard_addresses.get(self.shard_index)
+        entry = self.state.shard_entries.get(self.shard_index)
+        return entry.addresses if entry else None
 
     async def wait_until_complete(self) -> None:
         await self.blobs.wait_until_complete()

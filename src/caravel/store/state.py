@@ -22,6 +22,7 @@ from caravel.protocol.errors import (
     StaleReceiptsError,
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
+from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import Record
 from caravel.protocol.worker_messages import CommitTask, StoreToWorker, TaskCommand
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
@@ -57,6 +58,7 @@ class ShardSnapshot(Record):
     change_index: int = 0
     users: list[UserInfo] = msgspec.field(default_factory=list)
     shard_addresses: dict[int, list[str]] = msgspec.field(default_factory=dict)
+    shard_versions: dict[int, ShardVersion] = msgspec.field(default_factory=dict)
 
 
 @dataclasses.dataclass(slots=True)
@@ -88,7 +90,12 @@ class ShardState:
         self.ledger.restore_snapshot(snapshot.ledger)
         self.table = RunTable(self._context, snapshot.table)
         self.users = {user.credential_id: user for user in snapshot.users}
-        self.shard_addresses = dict(snapshot.shard_addresses)
+        self.shard_entries = {
+            index: SetShardAddresses(index, addresses)
+            for index, addresses in snapshot.shard_addresses.items()
+        }
+        for index, version in snapshot.shard_versions.items():
+            self.shard_entries[index].version = version
         self.change_index = snapshot.change_index
         self._active_blob_counts = Counter(
             blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
@@ -100,7 +107,8 @@ class ShardState:
             table_snapshot or self.table.create_snapshot(),
             self.change_index,
             list(self.users.values()),
-            dict(self.shard_addresses),
+            {index: entry.addresses for index, entry in self.shard_entries.items()},
+            {index: entry.version for index, entry in self.shard_entries.items()},
         )
 
     def capture_snapshot(self) -> Awaitable[ShardSnapshot]:
@@ -197,12 +205,21 @@ class ShardState:
                 self.table.cancel_run(run_id, user_name, logs, slot_s)
             case DeleteRun(run_id):
                 return self._delete_run(run_id)
-            case SetShardAddresses(shard_index, addresses):
-                self.shard_addresses[shard_index] = addresses
+            case SetShardAddresses():
+                self._set_shard_addresses(operation)
             # A revocation is permanent, so a delayed repeat of the grant cannot undo it.
             case PutUser(user) if not self.is_revoked(user.credential_id):
                 self.users[user.credential_id] = user
         return None
+
+    def _set_shard_addresses(self, entry: SetShardAddresses) -> None:
+        previous = self.shard_entries.get(entry.shard_index)
+        if (
+            previous is None
+            or self._context.rules.version < 4
+            or (entry.version > previous.version and not entry.is_addition)
+        ):
+            self.shard_entries[entry.shard_index] = entry
 
     def _add_run(self, operation: AddRun) -> Outcome:
         header, plan = operation.header, operation.plan

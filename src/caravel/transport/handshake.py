@@ -28,6 +28,7 @@ WRONG_SECRET_REASON = (
 )
 
 MAX_CHANNEL_SIZE = 24
+SHARD_SEPARATOR = "/"
 PROOF_SIZE = 32
 _NONCE_SIZE = 16
 # The two magics differ, so a socket that connected to itself is not mistaken for a node.
@@ -50,6 +51,7 @@ class Status(enum.IntEnum):
     UNKNOWN_CHANNEL = 1
     ROLE_REFUSED = 2
     REVOKED = 3
+    OTHER_SHARD = 4
 
 
 _REFUSAL_REASONS = {
@@ -57,6 +59,11 @@ _REFUSAL_REASONS = {
     Status.ROLE_REFUSED: "this role may not use the channel; use the nodes' cluster file",
     Status.REVOKED: "the credential is revoked; ask an administrator for a new cluster file",
 }
+
+
+def get_shard_channel(channel: str, shard_index: int) -> str:
+    """Name `channel` of one shard. The proofs cover the name, so no other shard can answer."""
+    return f"{channel}{SHARD_SEPARATOR}{shard_index}"
 
 
 def encode_hello(principal: Principal, channel: str) -> bytes:
@@ -102,6 +109,9 @@ def answer_challenge(secret: bytes, hello: bytes, data: bytes) -> bytes | None:
     if not hmac.compare_digest(server_proof, data[-PROOF_SIZE:]):
         raise AuthenticationError(WRONG_SECRET_REASON)
     status = _CHALLENGE_HEADER.unpack(header)[2]
+    if status == Status.OTHER_SHARD:
+        # Not an `AuthenticationError`, which ends a request: another address can be the right one.
+        raise ConnectionRefusedError("the node is not a replica of the requested shard")
     if status != Status.ACCEPTED:
         raise AuthenticationError(f"the node refused the connection: {_REFUSAL_REASONS[status]}")
     return client_proof

@@ -20,7 +20,7 @@ from caravel.transport.addresses import (
 from caravel.transport.congestion import enlarge_receive_buffer, select_congestion_control
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials, Principal, derive_secret, require_node_role
-from caravel.transport.handshake import PROOF_SIZE, Status
+from caravel.transport.handshake import PROOF_SIZE, SHARD_SEPARATOR, Status
 from caravel.transport.tls import create_server_context
 
 logger = logging.getLogger(__name__)
@@ -86,7 +86,7 @@ class Listener:
 
     def _authorize_principal(self, principal: Principal, channel: str) -> Status:
         if channel not in self._channels:
-            return Status.UNKNOWN_CHANNEL
+            return Status.OTHER_SHARD if SHARD_SEPARATOR in channel else Status.UNKNOWN_CHANNEL
         if principal.role not in self._channels[channel].roles:
             return Status.ROLE_REFUSED
         if principal.role != "node" and self.is_revoked(principal):

@@ -10,6 +10,7 @@ from caravel.configuration.worker_settings import WorkerSettings
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import WorkerId
 from caravel.protocol.package_versions import format_package_versions
+from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.transfer_limits import MIN_WIDE_DELEGATION_COUNT
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.protocol.worker_messages import (
@@ -25,6 +26,7 @@ from caravel.protocol.worker_messages import (
 )
 from caravel.serialization.context.distributions import read_installed_versions
 from caravel.store.leader_link import LeaderLink
+from caravel.transport.handshake import get_shard_channel
 from caravel.transport.metrics import LatencyHistogram
 
 _ANSWERED_TYPES = TaskCommand, Heartbeat, Register
@@ -37,7 +39,8 @@ class WorkerNetwork:
         self.on_store_connect: Callable[[int], None]
         self.on_store_message: Callable[[int, StoreToWorker], None]
         self.on_fatal_error: Callable[[CaravelError], None]
-        self.shards: list[list[str]] = []
+        self._shard_map = ShardMap([], [])
+        self.shards = self._shard_map.shards
         self.commit_latencies: list[LatencyHistogram] = []  # By shard index.
         self._commit_send_times: dict[int, float] = {}  # By request ID.
         self._config = config
@@ -56,20 +59,18 @@ class WorkerNetwork:
             lifetime=settings.lifetime,
         )
 
-    def update_shards(self, shards: list[list[str]], sender_index: int | None = None) -> None:
-        for shard_index, addresses in enumerate(shards):
+    def update_shards(self, shard_map: ShardMap, sender_index: int | None = None) -> None:
+        for shard_index in self._shard_map.merge_newer_entries(shard_map, sender_index):
+            addresses = self.shards[shard_index]
             if shard_index < len(self._links):
-                # Another shard's copy of the addresses can be outdated.
-                if shard_index == sender_index or not self._links[shard_index].is_connected:
-                    self.shards[shard_index] = self._links[shard_index].addresses = addresses
+                self._links[shard_index].addresses = addresses
                 continue
-            self.shards.append(addresses)
             labels = {"shard": str(shard_index)}
             self.commit_latencies.append(LatencyHistogram("worker_commit_seconds", labels))
             link = LeaderLink(
                 addresses,
                 self._config.credentials,
-                WORKER_CHANNEL,
+                get_shard_channel(WORKER_CHANNEL, shard_index),
                 StoreToWorker,
                 functools.partial(self._register_worker, shard_index),
                 functools.partial(self._handle_message, shard_index),
@@ -95,8 +96,11 @@ class WorkerNetwork:
         for link in self._links:
             link.poll_silence()
 
-    def is_connected(self) -> bool:
-        return any(link.is_connected for link in self._links)
+    def describe_disconnection(self) -> str | None:
+        indices = [index for index, link in enumerate(self._links) if not link.is_connected]
+        if len(indices) == len(self._links):
+            return "no shard is reachable"
+        return f"shards={indices} are unreachable" if indices else None
 
     def close(self) -> None:
         for link in self._links:

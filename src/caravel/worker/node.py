@@ -17,6 +17,7 @@ from caravel.heap_trimming import trim_heap_periodically
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, WorkerId, generate_worker_id
 from caravel.protocol.limits import MIB
+from caravel.protocol.shard_map import ShardMap
 from caravel.protocol.worker_messages import (
     CodeBlobs,
     CommandResult,
@@ -71,7 +72,7 @@ class WorkerNode:
     async def run_until_drained(self, on_ready: Callable[[], None]) -> None:
         try:
             await self._runner.start()
-            self._network.update_shards(self._config.shards)
+            self._network.update_shards(self._config.build_shard_map())
             await self._registration
             self._loop.add_signal_handler(signal.SIGTERM, self._drain_request.set)
             on_ready()
@@ -111,8 +112,10 @@ class WorkerNode:
                 if self._runner.data_plane.store.import_copy(message.run_id, copy):
                     run.fetched_indices.add(copy.task_index)
             return
+        if type(message) is ShardMap:
+            self._network.update_shards(message, shard_index)
+            return
         if type(message) is Membership:
-            self._network.update_shards(message.shards, shard_index)
             if not self._registration.done():
                 self._registration.set_result(None)
         elif type(message) is HoldersSuspected:
@@ -167,7 +170,7 @@ class WorkerNode:
             "worker_delegations_total": self._scheduler.placer.delegation_count,
             **self._runner.get_metrics(),
         }
-        unhealthy_reason = None if self._network.is_connected() else "no shard is reachable"
+        unhealthy_reason = self._network.describe_disconnection()
         return NodeMetrics(values, unhealthy_reason, histograms=self._network.commit_latencies)
 
 

@@ -1,4 +1,4 @@
-# known-issue: N38
+# marks: slow
 """Concurrent `caravel shard replace` commands overwrite each other's cluster.toml (OPS9, STO15).
 
 A store machine holds one replica of each of three shards, as docs/deployment.md recommends. After

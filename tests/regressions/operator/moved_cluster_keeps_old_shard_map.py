@@ -1,4 +1,4 @@
-# known-issue: N32
+# marks: slow
 """After the documented move, shard 0 still publishes the old addresses of shard 1 (OPS13).
 
 The second shard was added with `caravel shard add`, which logs its addresses in shard 0.

@@ -1,4 +1,4 @@
-# known-issue: N31
+# marks: slow
 """After the documented move, a worker that starts before shard 1 never serves it (OPS13, DUR1).
 
 The second shard was added with `caravel shard add`, which logs its addresses in shard 0.

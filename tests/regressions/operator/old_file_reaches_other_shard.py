@@ -1,4 +1,4 @@
-# known-issue: N30
+# marks: slow
 """A cluster file from before a replacement reads another shard as shard 0 (STO16, DUR2, P4).
 
 Replica 0 of shard 0 is replaced. Its erased machine later becomes a replica of a new shard.

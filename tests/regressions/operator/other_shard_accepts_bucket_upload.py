@@ -1,5 +1,5 @@
-# known-issue: N26
 # requires: weed
+# marks: slow
 """A replica of another shard confirms an upload, and a completed run has no output (P4, OPS9).
 
 The cluster has two shards and object storage. A replica of shard 1 was replaced, and its machine

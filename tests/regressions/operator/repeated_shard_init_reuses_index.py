@@ -1,4 +1,4 @@
-# known-issue: N28
+# marks: slow
 """Two `caravel shard init` commands create two shards with one index, and runs are lost (P1, OPS12).
 
 Each command runs on a machine with its own copy of cluster.toml, before either `shard add`.

@@ -1,4 +1,3 @@
-# known-issue: N29
 """A shard confirms runs before `caravel shard add`, and other clients deny them (DUR2, OPS12).
 
 The steps are those of docs/deployment.md, "Add a shard". A job that uses cluster.toml submits

@@ -1,5 +1,5 @@
-# known-issue: N27
 # requires: weed
+# marks: slow
 """A copy is not recognized once the original was renamed, and deletes its blobs (OPS3, P4).
 
 A stopped cluster with object storage is copied. The original is renamed, which is the documented

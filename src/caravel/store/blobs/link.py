@@ -25,6 +25,7 @@ from caravel.protocol.errors import (
 )
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
+from caravel.transport.handshake import get_shard_channel
 from caravel.transport.large_frames import LargeFrameReader
 
 MAX_SILENCE_S = 10.0
@@ -39,8 +40,9 @@ _MIN_IDLE_S = 0.5  # A shorter pause may be between two chunks of an upload.
 class BlobLink:
     """Connects on demand. A request fails when the replica is silent, not when it is slow."""
 
-    def __init__(self, address: str, credentials: Credentials) -> None:
+    def __init__(self, address: str, credentials: Credentials, shard_index: int = 0) -> None:
         self.address = address
+        self._channel = get_shard_channel(BLOB_CHANNEL, shard_index)
         self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
         self.grant_handlers: dict[int, Callable[[int], None]] = {}  # By upload ID.
         self._credentials = credentials
@@ -156,7 +158,7 @@ class BlobLink:
             self._connection = await open_connection(
                 self.address,
                 self._credentials,
-                BLOB_CHANNEL,
+                self._channel,
                 BlobServerToClient,
                 self._handle_message,
                 self._handle_close,
@@ -215,7 +217,8 @@ class LinkPool:
         if link is None or link.address != address:
             if link is not None:
                 link.close()
-            link = self._links[shard_index, replica_index] = BlobLink(address, self._credentials)
+            link = BlobLink(address, self._credentials, shard_index)
+            self._links[shard_index, replica_index] = link
         return link
 
     def close(self) -> None:

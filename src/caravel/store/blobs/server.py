@@ -26,6 +26,7 @@ from caravel.store.blobs.uploads import IncomingUpload, RelaySource
 from caravel.store.read_tokens import may_read_blob
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Principal
+from caravel.transport.handshake import get_shard_channel
 from caravel.transport.listener import Listener
 
 _KEEP_ALIVE_INTERVAL_S = 0.15
@@ -52,6 +53,7 @@ class BlobServer:
     def __init__(
         self,
         listener: Listener,
+        shard_index: int,
         storage: BlobStorage,
         reader: BlobReader,
         collector: BlobCollector,
@@ -76,7 +78,7 @@ class BlobServer:
         self._tasks: set[asyncio.Task[None]] = set()
         self._keep_alive_timer: asyncio.TimerHandle | None = None
         listener.add_channel(
-            messages.BLOB_CHANNEL,
+            get_shard_channel(messages.BLOB_CHANNEL, shard_index),
             messages.ClientToBlobServer,
             self._accept_connection,
             roles=("node", "admin", "user"),

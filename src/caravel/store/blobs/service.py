@@ -63,6 +63,7 @@ class BlobService:
         self._storage: BlobStorage
         self._repairer: BlobRepairer | None = None  # Object storage keeps its own redundancy.
         self._auditor: BlobAuditor | None = None
+        self._bucket_storage = None
         if config.object_storage is None:
             self._storage = storage = DiskStorage(files)
             # A copy can arrive after the epoch that deleted its blob, so it is a GC candidate.
@@ -80,10 +81,12 @@ class BlobService:
             storage.on_table_loss = self._auditor.request_audit
         else:
             # Imported here because obstore is an optional dependency.
-            from caravel.store.blobs.object_storage import ObjectStorage, open_bucket
+            from caravel.store.blobs.bucket_ownership import OwnedObjectStorage
 
-            bucket = open_bucket(config.object_storage, f"{config.cluster_id}/{shard_index}")
-            self._storage = ObjectStorage(bucket, ledger, host)
+            prefix = f"{config.cluster_id}/{shard_index}"
+            self._storage = self._bucket_storage = OwnedObjectStorage(
+                config.object_storage, prefix, replica_index, directory, ledger, host
+            )
         self._reader = BlobReader(self._storage, host, self._handle_corruption)
         self._sweeper = BlobSweeper(
             files.swept_epoch_path, self._storage, ledger, host, self._handle_deleted
@@ -92,6 +95,7 @@ class BlobService:
     def start(self, listener: Listener) -> None:
         server = BlobServer(
             listener,
+            self._shard_index,
             self._storage,
             self._reader,
             self._collector,
@@ -110,6 +114,8 @@ class BlobService:
         ]
         if self._repairer is not None and self._auditor is not None:
             coroutines += self._repairer.create_coroutines() + self._auditor.create_coroutines()
+        if self._bucket_storage is not None:
+            coroutines.append(self._bucket_storage.check_periodically())
         background_tasks = BackgroundTasks()
         for coroutine in coroutines:
             self._cleanup.callback(background_tasks.start(coroutine).cancel)
@@ -141,6 +147,9 @@ class BlobService:
         if self._repairer is None or self._auditor is None:
             return None
         return self._auditor.describe_problem() or self._repairer.describe_problem()
+
+    def describe_bucket_conflict(self) -> str | None:
+        return self._bucket_storage.conflict if self._bucket_storage else None
 
     def count_lost_blobs(self) -> int:
         return len(self._repairer.lost_ids) if self._repairer else 0

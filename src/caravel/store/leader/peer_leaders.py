@@ -12,6 +12,7 @@ from caravel.protocol.leader_messages import (
 from caravel.store.leader_link import LeaderLink
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials
+from caravel.transport.handshake import get_shard_channel
 
 
 class PeerLeaders:
@@ -37,7 +38,7 @@ class PeerLeaders:
             if shard_index == self._shard_index:
                 continue
             if (link := self._links.get(shard_index)) is None:
-                link = self._links[shard_index] = self._start_link(addresses)
+                link = self._links[shard_index] = self._start_link(shard_index, addresses)
             link.addresses = addresses
             self.send_message(shard_index, message)
 
@@ -50,9 +51,10 @@ class PeerLeaders:
         for link in self._links.values():
             link.close()
 
-    def _start_link(self, addresses: list[str]) -> LeaderLink:
+    def _start_link(self, shard_index: int, addresses: list[str]) -> LeaderLink:
+        channel = get_shard_channel(LEADER_CHANNEL, shard_index)
         link = LeaderLink(
-            addresses, self._credentials, LEADER_CHANNEL, LeaderReply, lambda: None, lambda _: None
+            addresses, self._credentials, channel, LeaderReply, lambda: None, lambda _: None
         )
         link.start()
         return link

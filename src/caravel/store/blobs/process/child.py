@@ -96,7 +96,10 @@ class BlobChild:
     def _report_status(self) -> None:
         service = self._service
         status = messages.ServiceStatus(
-            service.describe_problem(), service.count_lost_blobs(), service.count_storage_failures()
+            service.describe_problem(),
+            service.count_lost_blobs(),
+            service.count_storage_failures(),
+            service.describe_bucket_conflict(),
         )
         if status != self._sent_status:
             self._sent_status = status

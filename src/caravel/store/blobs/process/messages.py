@@ -65,6 +65,7 @@ class ServiceStatus(Message):
     problem: str | None = "the replica is checking its blobs"
     lost_blob_count: int = 0
     failure_count: int = 0
+    bucket_conflict: str | None = None
 
 
 ServiceEvent = ServiceStarted | WaitFinished | ServiceStatus

@@ -1,0 +1,130 @@
+"""Stops deletions in a shard's bucket prefix once a copy of one of its replicas has started.
+
+A copy's log lacks the original's later runs, so each of the two takes the other's blobs for
+orphans. No replica can tell a copy from a directory that was moved to another disk, or the
+original from its copy. Both therefore keep running, and neither deletes until an operator decides.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from caravel.configuration.cluster_file import ObjectStorageConfig
+from caravel.configuration.private_files import write_private_file
+from caravel.protocol.identifiers import BlobId
+from caravel.store.blobs.host import BlobHost, LedgerView
+from caravel.store.blobs.object_storage import ObjectStorage, _translate_errors, open_bucket
+
+logger = logging.getLogger(__name__)
+
+CLAIM_FILE_NAME = "bucket-claim.v1"
+CONFLICT_KEY = "conflict"
+# Far below the delay after which a copy deletes the blobs that its log does not have.
+CHECK_INTERVAL_S = 10.0
+_RETRY_DELAY_S = 1.0
+
+
+class _Claim(msgspec.Struct):
+    """Ties a blob directory to the object `key`. Each start writes a new token there."""
+
+    key: str
+    inode: int  # Of the directory. A rename keeps it, and a copy does not.
+    tokens: list[str]  # The object holds one of these, unless a copy has started since.
+
+
+def _save_claim(directory: Path, claim: _Claim) -> None:
+    write_private_file(directory / CLAIM_FILE_NAME, msgspec.json.encode(claim))
+
+
+def claim_empty_directory(directory: Path) -> None:
+    """Give a replica that starts without data its own key, since it is a copy of nothing."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    _save_claim(directory, _Claim(secrets.token_hex(8), directory.stat().st_ino, []))
+
+
+def _load_claim(directory: Path, replica_index: int) -> _Claim:
+    try:
+        return msgspec.json.decode((directory / CLAIM_FILE_NAME).read_bytes(), type=_Claim)
+    except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
+        # From `caravel init`, or from an earlier release. All copies of it derive this key.
+        return _Claim(f"replica-{replica_index}", directory.stat().st_ino, [])
+
+
+class OwnedObjectStorage(ObjectStorage):
+    """Deletes only while no copy is known. `conflict` describes one, as of the last check."""
+
+    def __init__(
+        self,
+        config: ObjectStorageConfig,
+        shard_prefix: str,
+        replica_index: int,
+        directory: Path,
+        ledger: LedgerView,
+        host: BlobHost,
+    ) -> None:
+        super().__init__(open_bucket(config, shard_prefix), ledger, host)
+        self.conflict: str | None = None
+        self._owners = open_bucket(config, f"{shard_prefix}/owners")
+        self._conflict_url = f"s3://{config.bucket}/{self._owners.prefix}/{CONFLICT_KEY}"
+        self._directory = directory
+        self._claim = _load_claim(directory, replica_index)
+        self._is_renewed = False
+        self._check_lock = asyncio.Lock()
+
+    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
+        await self._check_ownership()
+        while self.conflict is not None:
+            await asyncio.sleep(_RETRY_DELAY_S)  # The periodic check ends this.
+        await super().delete_blobs(tombstones)
+
+    async def check_periodically(self) -> None:
+        """Notice a copy that starts later, such as one on a cloned disk, which has this inode."""
+        while True:
+            delay_s = _RETRY_DELAY_S
+            with contextlib.suppress(OSError):  # Transfers report an unavailable bucket.
+                await self._check_ownership()
+                delay_s = CHECK_INTERVAL_S
+            await asyncio.sleep(delay_s)
+
+    async def _check_ownership(self) -> None:
+        async with self._check_lock:
+            with _translate_errors():
+                token = await self._read_object(self._claim.key)
+                inode = self._directory.stat().st_ino
+                if inode != self._claim.inode or token not in (None, *self._claim.tokens):
+                    await self._owners.put_async(CONFLICT_KEY, bytes(self._directory))
+                    self._claim.inode, self._is_renewed = inode, False
+                if token is None or not self._is_renewed:
+                    await self._renew_token(token)
+                has_conflict = await self._read_object(CONFLICT_KEY) is not None
+            if not has_conflict:
+                self.conflict = None
+            elif self.conflict is None:
+                self.conflict = (
+                    "no blob is deleted from the bucket, because a copied or restored replica "
+                    "directory has started; once only one copy of this cluster remains, delete "
+                    f"the object {self._conflict_url}"
+                )
+                logger.warning("%s", self.conflict)
+
+    async def _renew_token(self, previous_token: str | None) -> None:
+        token = secrets.token_hex(16)
+        # A write that fails can still take effect, so the earlier tokens stay valid until the end.
+        self._claim.tokens = list(dict.fromkeys([*self._claim.tokens, previous_token or "", token]))
+        await asyncio.to_thread(_save_claim, self._directory, self._claim)
+        await self._owners.put_async(self._claim.key, token.encode())
+        self._claim.tokens = [token]
+        await asyncio.to_thread(_save_claim, self._directory, self._claim)
+        self._is_renewed = True
+
+    async def _read_object(self, key: str) -> str | None:
+        try:
+            response = await self._owners.get_async(key)
+            return bytes(await response.bytes_async()).decode(errors="replace")
+        except FileNotFoundError:
+            return None
