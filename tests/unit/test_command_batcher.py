@@ -28,7 +28,7 @@ class Leader:
 
     async def commit_tasks(self, durations_s):
         for duration_s in durations_s:
-            output = TaskOutput(b"digest", 1, None, 0.0, duration_s)
+            output = TaskOutput(bytes(16), 1, None, 0.0, duration_s)
             self.batcher.add_command(CommitTask("worker", 0, "run", 0, 1, output, False, 1))
         await asyncio.sleep(0)
 

@@ -10,6 +10,13 @@ from caravel.protocol.identifiers import BlobId, RunId, WorkerId, build_output_b
 from caravel.protocol.limits import MAX_INLINE_OUTPUT_SIZE, MAX_SUMMARIZED_INPUT_COUNT
 from caravel.protocol.placement import InputSummary, TaskEstimate
 from caravel.protocol.plan import ReturnedGraph, TaskTemplate
+from caravel.protocol.ranges import (
+    MAX_DURATION_S,
+    MAX_OUTPUT_SIZE,
+    clamp_execution_times,
+    clamp_size,
+    clamp_time,
+)
 from caravel.protocol.structs import FrozenRecord, Record
 
 
@@ -33,6 +40,10 @@ class OutputReference(Record):
     is_stored: bool  # A durable blob under `get_blob_id` holds the output.
     reader_count: int = 1  # The number of successors, or 1 if there is none.
     source_run_id: RunId | None = None  # The run that stored the output, if that is another one.
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.size <= MAX_OUTPUT_SIZE:
+            self.size = clamp_size(self.size)
 
     def get_blob_id(self, run_id: RunId) -> BlobId:
         return build_output_blob_id(self.source_run_id or run_id, self.digest)
@@ -118,6 +129,9 @@ class TaskOutput(Record):
     returned_graph: ReturnedGraph | None = None  # Then `receipts` are those of its stored blobs.
     package_versions: str = ""  # The worker's, of the packages that the run had not pinned.
 
+    def __post_init__(self) -> None:
+        clamp_execution_times(self)
+
 
 FailureKind = Literal[
     "exception",
@@ -146,3 +160,6 @@ class TaskFailure(Record):
     pickled_exception: bytes | None = None
     log_text: str = ""
     duration_s: float = 0.0  # For which the attempt held its slots.
+
+    def __post_init__(self) -> None:
+        self.duration_s = clamp_time(self.duration_s, MAX_DURATION_S)

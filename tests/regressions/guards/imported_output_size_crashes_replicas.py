@@ -1,4 +1,4 @@
-# known-issue: N4
+# marks: slow
 """One submission of an ordinary user crashes all replicas of a shard, also after each restart.
 
 The user overstates the size of nine `get_output` nodes of their own run. Each size passes the

@@ -1,4 +1,3 @@
-# known-issue: N6
 """One user's task whose measured duration is NaN stops the shard's leader for every user.
 
 The task replaces `time.monotonic`, as a fake clock does, so its executor reports duration_s=nan.

@@ -19,6 +19,7 @@ from caravel.store.sqlite_checks import execute_with_rows
 _LEVELS = (0, 28, 31, 34, 37, 40, 43)
 _MAX_TIME_US = 1 << 62
 
+# Earlier releases could store NaN, which SQLite turns into NULL.
 # `sqlite3` begins a transaction only for a statement that starts with INSERT, not with WITH.
 _ADD_USAGE = f"""
     INSERT INTO usage
@@ -27,7 +28,7 @@ _ADD_USAGE = f"""
     FROM changes, (SELECT value AS level FROM json_each('{list(_LEVELS)}')) WHERE true
     ON CONFLICT (level, bucket, user) DO UPDATE SET
         run_count = run_count + excluded.run_count, task_count = task_count + excluded.task_count,
-        slot_s = slot_s + excluded.slot_s, wait_s = wait_s + excluded.wait_s,
+        slot_s = ifnull(slot_s, 0) + excluded.slot_s, wait_s = ifnull(wait_s, 0) + excluded.wait_s,
         stored_size = stored_size + excluded.stored_size"""
 
 
@@ -61,8 +62,10 @@ def read_usage(
     connection: sqlite3.Connection, since: float, until: float, user: str | None
 ) -> list[UserUsage]:
     ranges = _split_period(convert_to_microseconds(since), convert_to_microseconds(until), _LEVELS)
+    # Unlike `sum`, `total` cannot overflow. It is exact up to 8 PiB.
     statement = f"""
-        SELECT user, sum(run_count), sum(task_count), total(slot_s), total(wait_s), sum(stored_size)
+        SELECT user, sum(run_count), sum(task_count), total(slot_s), total(wait_s),
+            CAST(total(stored_size) AS INTEGER)
         FROM (VALUES {", ".join(map(str, ranges))}) CROSS JOIN usage
         WHERE level = column1 AND bucket >= column2 AND bucket < column3 AND user = ifnull(?, user)
         GROUP BY user"""

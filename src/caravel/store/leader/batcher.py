@@ -10,7 +10,7 @@ from collections.abc import Callable
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MIB
-from caravel.protocol.worker_messages import CommitTask
+from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
 from caravel.store.commands import (
     Batch,
@@ -21,6 +21,7 @@ from caravel.store.commands import (
     encode_batch,
 )
 from caravel.store.leader.busy_polling import BusyPoller
+from caravel.store.leader.command_checks import check_commit, check_operation, limit_failure_size
 
 # A batch of this size does not wait for the round in flight, so that on a saturated shard the
 # leader applies one entry while the followers apply another.
@@ -71,6 +72,10 @@ class CommandBatcher:
         self._timer: asyncio.Handle | None = None
 
     def add_command(self, command: Command) -> None:
+        if type(command) is CommitTask:
+            command = check_commit(command)
+        elif type(command) is FailAttempt:
+            limit_failure_size(command.failure)
         queue = self.queued_commands
         queue.append(command)
         if type(command) is CommitTask:
@@ -130,6 +135,7 @@ class CommandBatcher:
 
     async def execute_operation(self, operation: ClientOperation) -> RunId | None:
         """Log `operation`, then return or raise its outcome."""
+        check_operation(operation)
         request_id = next(self._request_ids)
         future = self._outcomes[request_id] = self._loop.create_future()
         self.add_command(ClientCommand(request_id, operation))

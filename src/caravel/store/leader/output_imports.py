@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import hmac
-import math
 from collections.abc import Callable, Iterator
 
 from caravel.protocol import limits, run_data_limits
@@ -16,6 +15,7 @@ from caravel.protocol.errors import (
 )
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, get_shard_index, parse_run_id
 from caravel.protocol.plan import Plan
+from caravel.protocol.ranges import MAX_DURATION_S, MAX_OUTPUT_SIZE
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.client import BlobClient
@@ -47,8 +47,8 @@ def validate_imports(imports: RunImports, plan: Plan, issue_token: TokenIssuer) 
                 for item in {output.run_id, reference.source_run_id or output.run_id}
             )
             and len(reference.digest) == DIGEST_SIZE
-            and 0 <= reference.size <= limits.MAX_TASK_MEMORY_SIZE
-            and 0 <= output.duration_s < math.inf
+            and reference.size < MAX_OUTPUT_SIZE
+            and 0 <= output.duration_s <= MAX_DURATION_S
             and (data is None or (len(data) == reference.size and not reference.is_stored))
         ):
             raise GraphError(f"an imported output of run_id={output.run_id} is malformed")

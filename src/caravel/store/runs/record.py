@@ -7,6 +7,7 @@ import msgspec
 from caravel.protocol.client_messages import RerunReason, RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan, unpack_indices
+from caravel.protocol.ranges import clamp_execution_times
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import ReuseTable
 from caravel.protocol.structs import Record
@@ -58,6 +59,9 @@ class Commit(Record):
     started_at: float
     duration_s: float
     fetch_s: float
+
+    def __post_init__(self) -> None:
+        clamp_execution_times(self)
 
 
 class FaultCounts(Record):

@@ -53,7 +53,7 @@ def reuse_returned_tasks(
     digests = {
         index: output.digest
         for index in graph.input_positions
-        if (output := outputs[run_indices[index]])
+        if 0 <= index < len(run_indices) and (output := outputs[run_indices[index]])
     }
     call_keys = graph.call_keys[: len(run_indices)]
     matches = match_tasks(plan_graph, call_keys, digests, state.table, state.match_counts)

@@ -1,8 +1,11 @@
 """What one run has used, derived from its record, so that no commit does any accounting."""
 
 from caravel.protocol.plan import unpack_indices
+from caravel.protocol.ranges import clamp_time
 from caravel.protocol.usage_messages import RunUsage
 from caravel.store.runs.record import RunRecord
+
+_MAX_SLOT_S = 1e20
 
 
 def compute_run_usage(record: RunRecord) -> RunUsage:
@@ -17,7 +20,7 @@ def compute_run_usage(record: RunRecord) -> RunUsage:
     # A task becomes ready in the log entry of its last input's commit, or of the submission.
     entry_times: dict[int | None, float]
     entry_times = {commit.log_index: commit.committed_at for commit in commits if commit}
-    task_count, slot_s, wait_s = 0, record.uncommitted_slot_s, 0.0
+    task_count, slot_s, wait_s = 0, clamp_time(record.uncommitted_slot_s, _MAX_SLOT_S), 0.0
     submitted_at = record.submitted_at
     for commit, ready_index, template_index in zip(
         commits, record.ready_indices, template_indices, strict=True

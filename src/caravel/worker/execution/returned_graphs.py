@@ -18,14 +18,14 @@ def decode_returned_graph(spec: TaskSpec, data: bytes | memoryview) -> ReturnedG
     try:
         encoded_graph, blobs = _decode_parts(data)
         graph = _decode_graph(encoded_graph)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise GraphError(f"the returned graph is malformed: {error}") from None
     plan, last_index = graph.plan, graph.plan.task_count - 1
     validate_plan(plan)
     if (
         len(encoded_graph) > MAX_PLAN_SIZE + MIB
         or last_index < 0
-        or last_index in graph.input_positions
+        or not all(0 <= index < last_index for index in graph.input_positions)
         or plan.output_indices != pack_indices([last_index])
         or len(set(plan.stored_blob_ids)) < len(plan.stored_blob_ids)
         or not _list_referenced_blobs(spec).union(blobs).issuperset(plan.stored_blob_ids)

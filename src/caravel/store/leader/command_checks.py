@@ -1,0 +1,60 @@
+"""Checks a command before it is logged. Every replica must be able to decode and apply it."""
+
+import msgspec
+
+from caravel.protocol import limits
+from caravel.protocol.errors import InvalidArgumentError, SerializationError
+from caravel.protocol.identifiers import DIGEST_SIZE
+from caravel.protocol.ranges import MAX_OUTPUT_SIZE
+from caravel.protocol.tasks import TaskFailure
+from caravel.protocol.worker_messages import CommitTask, FailAttempt
+from caravel.store.commands import ClientOperation
+
+MAX_OPERATION_SIZE = limits.MAX_RAFT_PAYLOAD_SIZE - limits.KIB
+
+_decode_operation = msgspec.msgpack.Decoder(ClientOperation).decode
+
+
+def check_operation(operation: ClientOperation) -> None:
+    """The leader applies its own objects, so an invalid field would end only the followers."""
+    name = type(operation).__name__
+    try:
+        data = msgspec.msgpack.encode(operation)
+        _decode_operation(data)
+    except (msgspec.MsgspecError, OverflowError, TypeError, ValueError) as error:
+        raise InvalidArgumentError(f"the request {name} has an invalid field: {error}") from None
+    if len(data) > MAX_OPERATION_SIZE:
+        raise InvalidArgumentError(
+            f"the request {name} has size={len(data)}, over max_size={MAX_OPERATION_SIZE}"
+        )
+
+
+def check_commit(command: CommitTask) -> CommitTask | FailAttempt:
+    """Return `command`, or a failure of its task if the executor has reported an invalid output."""
+    output = command.output
+    if (
+        len(output.digest) == DIGEST_SIZE
+        and 0 <= output.size <= MAX_OUTPUT_SIZE
+        and len(output.inline_data or b"") <= limits.MAX_INLINE_DURABLE_OUTPUT_SIZE
+    ):
+        return command
+    message = (
+        f"the executor reported an invalid output, with digest_size={len(output.digest)} and "
+        f"size={output.size} of at most {MAX_OUTPUT_SIZE}"
+    )
+    failure = TaskFailure("serialization", SerializationError.__name__, message)
+    task_index, epoch = command.task_index, command.epoch or 0
+    return FailAttempt(
+        command.worker_id, command.request_id, command.run_id, task_index, epoch, failure
+    )
+
+
+def limit_failure_size(failure: TaskFailure) -> None:
+    """An executor sends less, unless user code has changed it."""
+    max_size = limits.MAX_ERROR_SIZE
+    failure.type_name, failure.message = failure.type_name[:max_size], failure.message[:max_size]
+    failure.traceback_text = failure.traceback_text[:max_size]
+    failure.arguments_text = failure.arguments_text[:max_size]
+    failure.log_text = failure.log_text[-max_size:]
+    if len(failure.pickled_exception or b"") > max_size:
+        failure.pickled_exception = None
