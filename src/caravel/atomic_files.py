@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import secrets
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -38,7 +39,9 @@ def write_atomically(path: str | os.PathLike[str]) -> Iterator[Path]:
         )
     target_path = Path(path).resolve()  # A symbolic link stays one.
     # A directory keeps the file's name, from which libraries derive its format and sidecar files.
-    with tempfile.TemporaryDirectory(prefix=".caravel-", dir=target_path.parent) as directory:
+    with tempfile.TemporaryDirectory(
+        prefix=".caravel-", dir=target_path.parent, ignore_cleanup_errors=True
+    ) as directory:
         temporary_path = Path(directory, target_path.name)
         yield temporary_path
         paths = sorted(Path(directory).iterdir(), key=temporary_path.__eq__)
@@ -50,13 +53,12 @@ def write_atomically(path: str | os.PathLike[str]) -> Iterator[Path]:
         new_paths = {target_path.with_name(item.name) for item in paths}
         # Readers look for sidecar files beside the path that they open, which may be the link.
         link_path = Path(path).parent.resolve() / Path(path).name
-        for stale_path in _find_sidecar_files({target_path, link_path}):
-            if stale_path.resolve() not in new_paths:
-                stale_path.unlink(missing_ok=True)
-        for source_path in paths:
-            _replace_file(source_path, target_path.with_name(source_path.name))
-    if os.name == "posix":  # Windows cannot open a directory.
-        sync_path(target_path.parent)
+        sidecar_paths = _find_sidecar_files({target_path, link_path})
+        stale_paths = {item for item in sidecar_paths if item.resolve() not in new_paths}
+        renames = {item: target_path.with_name(item.name) for item in paths}
+        for source_path, new_path in renames.items():
+            _prepare_file(source_path, new_path)
+        _replace_files(renames, stale_paths)
 
 
 def _find_sidecar_files(data_paths: set[Path]) -> Iterator[Path]:
@@ -68,9 +70,43 @@ def _find_sidecar_files(data_paths: set[Path]) -> Iterator[Path]:
                     yield sidecar_path
 
 
-def _replace_file(source_path: Path, target_path: Path) -> None:
+def _prepare_file(source_path: Path, target_path: Path) -> None:
     with open(source_path, "r+b") as file:
         os.fsync(file)
     with contextlib.suppress(FileNotFoundError):
         shutil.copymode(target_path, source_path)
-    os.replace(source_path, target_path)
+
+
+def _replace_files(renames: dict[Path, Path], stale_paths: set[Path]) -> None:
+    """After an error, undo the steps before it. The last of `renames` is the main file's."""
+    main_path = list(renames.values())[-1]
+    with contextlib.ExitStack() as cleanup, contextlib.ExitStack() as rollback:
+
+        def create_backup(path: Path) -> None:
+            backup_path = path.with_name(f".caravel-{secrets.token_hex(8)}")
+            cleanup.callback(_remove_backup, backup_path)
+            try:
+                os.link(path, backup_path, follow_symlinks=False)
+            except FileNotFoundError:
+                rollback.callback(path.unlink, missing_ok=True)
+                return
+            except OSError:  # The file system has no hard links, or another user owns the file.
+                if path == main_path:  # It may be large, and only the last sync follows its rename.
+                    return
+                shutil.copy2(path, backup_path, follow_symlinks=False)
+            rollback.callback(os.replace, backup_path, path)
+
+        for path in *stale_paths, *renames.values():
+            create_backup(path)
+        for path in stale_paths:
+            path.unlink(missing_ok=True)
+        for source_path, path in renames.items():
+            os.replace(source_path, path)
+        if os.name == "posix":  # Windows cannot open a directory.
+            sync_path(main_path.parent)
+        rollback.pop_all()
+
+
+def _remove_backup(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()

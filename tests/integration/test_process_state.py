@@ -38,6 +38,9 @@ def read_process_state():
         "umask": os.umask(0),
         "handler": repr(signal.getsignal(signal.SIGCHLD)),
         "alarm_s": signal.alarm(0),
+        "timers": [signal.getitimer(timer) for timer in range(3)],
+        "input": (sys.stdin.read(), os.read(0, 1), os.get_blocking(0)),
+        "output": (sys.stdout.write_through, sys.stderr.errors, os.get_blocking(1)),
         "blocked_signals": signal.pthread_sigmask(signal.SIG_BLOCK, ()),
     }
 
@@ -51,6 +54,13 @@ def read_process_state():
         lambda: signal.alarm(1000),
         lambda: signal.setitimer(signal.ITIMER_REAL, 1000, 1000),
         lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]),
+        lambda: signal.setitimer(signal.ITIMER_VIRTUAL, 1000, 1000),
+        lambda: signal.setitimer(signal.ITIMER_PROF, 1000, 1000),
+        lambda: os.dup2(os.open("/dev/zero", os.O_RDONLY), 0),
+        lambda: os.set_blocking(0, False),
+        lambda: os.set_blocking(1, False),
+        lambda: sys.stdin.close(),
+        lambda: sys.stdout.reconfigure(write_through=not sys.stdout.write_through),
         lambda: os.close(1),
         lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), 2),
     ],

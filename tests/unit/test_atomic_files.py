@@ -1,3 +1,6 @@
+import itertools
+import os
+
 import numpy as np
 import pytest
 import rasterio
@@ -83,3 +86,34 @@ def test_only_sidecar_files_of_the_old_file_are_removed(tmp_path, name, stale_na
     with caravel.write_atomically(tmp_path / name) as temporary_path:
         temporary_path.touch()
     assert {path.name for path in tmp_path.iterdir()} == {name, *other_names}
+
+
+@pytest.mark.parametrize("has_hard_links", [True, False])
+@pytest.mark.parametrize("function_name", ["fsync", "chmod", "replace"])
+@pytest.mark.parametrize("failing_call_index", range(3))
+def test_failure_at_any_step_leaves_the_old_files(
+    tmp_path, monkeypatch, has_hard_links, function_name, failing_call_index
+):
+    def fail_once(*args, **kwargs):
+        if next(call_indices) == failing_call_index:
+            raise OSError("the disk is full")
+        return function(*args, **kwargs)
+
+    def refuse_link(path, *args, **kwargs):
+        os.lstat(path)
+        raise PermissionError
+
+    old_files = {f"fields.{extension}": "old" for extension in ("shp", "dbf", "shx", "prj")}
+    for name, text in old_files.items():
+        (tmp_path / name).write_text(text)
+    function, call_indices = getattr(os, function_name), itertools.count()
+    with (
+        pytest.raises(OSError, match="the disk is full"),
+        caravel.write_atomically(tmp_path / "fields.shp") as temporary_path,
+    ):
+        for extension in ".shp", ".dbf", ".shx", ".cpg":
+            temporary_path.with_suffix(extension).write_text("new")
+        monkeypatch.setattr(os, function_name, fail_once)
+        if not has_hard_links:
+            monkeypatch.setattr(os, "link", refuse_link)
+    assert {path.name: path.read_text() for path in tmp_path.iterdir()} == old_files

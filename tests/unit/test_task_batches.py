@@ -162,7 +162,7 @@ def test_fork_that_returns_from_its_task_does_not_continue_the_batch(run_scenari
         await harness.produce_output(harness.build_spec(fork_and_return))
         specs = [harness.build_spec(fork_and_return), driver.build_spec("a")]
         assert harness.runner.execute_batch(iter(specs)) == 2
-        # The fork logs its failure to reply, which ends the batch in the executor too.
+        # The fork logs that it has returned, which ends the batch in the executor too.
         kinds, values = await driver.receive_events(3)
         assert kinds == ("transferred", "interrupted", "success")
         assert deserialize_value(values[2].inline_data) is True

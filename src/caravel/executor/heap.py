@@ -5,7 +5,7 @@ import gc
 import mmap
 import os
 import sys
-import time
+from time import monotonic, process_time  # Bound here, since a task can patch the module.
 
 from caravel.executor.mappings import HUGE_PAGE_SIZE, MADV_COLLAPSE, madvise
 from caravel.protocol.limits import (
@@ -116,7 +116,7 @@ class HeapMonitor:
         """
         if payload_size < LARGE_OUTPUT_SIZE:
             return
-        self._task_start_time = time.monotonic()
+        self._task_start_time = monotonic()
         size = max(self._retained_size, payload_size + self._retained_size // 4)
         size = min(size, _MAX_TOP_PAD_SIZE)
         if size > self._huge_range_size and (address := _malloc(size)):
@@ -133,10 +133,10 @@ class HeapMonitor:
             _mallopt(_M_TOP_PAD, self._retained_size)
             _malloc_trim(ctypes.c_size_t(self._retained_size))
         # Reading the CPU clock is a system call, which also invites a preemption.
-        if (now := time.monotonic()) < self._next_check_time:
+        if (now := monotonic()) < self._next_check_time:
             return True
         self._next_check_time = now + _CLOCK_INTERVAL_S
-        cpu_s = time.process_time()
+        cpu_s = process_time()
         if cpu_s < self._next_check_cpu_s:
             return True
         self._next_check_cpu_s = cpu_s + _CHECK_INTERVAL_S
@@ -150,7 +150,7 @@ class HeapMonitor:
             self.trim_heap()
             return self._trimmed_size <= self._size_limit
         self.is_trim_pending = size - self._trimmed_size > _MIN_TRIM_SIZE
-        if self.is_trim_pending and time.monotonic() >= self._next_trim_time:
+        if self.is_trim_pending and monotonic() >= self._next_trim_time:
             self.trim_heap()
         elif self._huge_range_size:
             self._release_huge_pages(size - self._trimmed_size)
@@ -158,7 +158,7 @@ class HeapMonitor:
 
     def _release_huge_pages(self, grown_size: int) -> None:
         """Release the free pages of the huge range. Unlike a trim, this keeps the advice."""
-        allowed_size = (time.monotonic() - self._task_start_time) * _RELEASED_SIZE_PER_S
+        allowed_size = (monotonic() - self._task_start_time) * _RELEASED_SIZE_PER_S
         size = self._huge_range_size
         if 2 * HUGE_PAGE_SIZE < grown_size <= allowed_size and (address := _malloc(size)):
             start = address + -address % HUGE_PAGE_SIZE
@@ -172,4 +172,4 @@ class HeapMonitor:
         release_free_pages()
         self.is_trim_pending = False
         self._trimmed_size = measure_anonymous_size(self._statm_descriptor)
-        self._next_trim_time = time.monotonic() + TRIM_INTERVAL_S
+        self._next_trim_time = monotonic() + TRIM_INTERVAL_S

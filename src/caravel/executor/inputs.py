@@ -14,6 +14,7 @@ from caravel.protocol.executor_messages import DataSource, FileRange
 from caravel.protocol.limits import MAX_COPIED_INPUT_SIZE, MIN_EXECUTOR_GROWTH_LIMIT
 from caravel.serialization.values import BUFFER_ALIGNMENT, deserialize_value, is_aligned_bytes
 
+_MADV_POPULATE_WRITE = 23
 _PAGEMAP_ENTRY_SIZE = 8
 # The last byte of a pagemap entry has bits for present (0x80), swapped (0x40) and file-backed
 # (0x20). These values describe a page that is not a private copy.
@@ -30,7 +31,8 @@ def _get_exporter_type(size: int) -> Any:
 class _PrivateMapping:
     """A copy-on-write mapping of a file, and the ranges of it that the task has in use."""
 
-    def __init__(self, descriptor: int, extent: range | None = None) -> None:
+    def __init__(self, descriptor: int, is_recycled: bool, extent: range | None = None) -> None:
+        self.is_recycled = is_recycled  # Whether the worker reuses the file's extents.
         self._mapping = AlignedMapping(descriptor, mmap.MAP_PRIVATE, extent)
         self.start, self.size = self._mapping.start, self._mapping.size
         self._views: list[tuple[FileRange, weakref.ref[object]]] = []
@@ -60,8 +62,13 @@ class _PrivateMapping:
 
     def detach_range(self, source: FileRange) -> None:
         """Copy every page of `source`, so that later writes to the file do not show through."""
-        first_bytes = slice(source.offset, source.offset + source.size, mmap.PAGESIZE)
-        self._mapping.view[first_bytes] = self._mapping.view[first_bytes].tobytes()
+        start = source.offset & -mmap.PAGESIZE
+        stop = source.offset + source.size
+        try:  # Unlike the assignment below, it cannot undo a concurrent write of another thread.
+            self._mapping.advise_range(_MADV_POPULATE_WRITE, start, stop - start)
+        except OSError:  # Linux before 5.14.
+            first_bytes = slice(start, stop, mmap.PAGESIZE)
+            self._mapping.view[first_bytes] = self._mapping.view[first_bytes].tobytes()
 
     def prepare_reuse(self) -> bool:
         """Forget the task's ranges. Return False if a page may differ from the file."""
@@ -92,6 +99,7 @@ class InputReader:
         self._task_mappings: set[_PrivateMapping] = set()
         # A `bytes` that user code kept has no reference to its own mapping.
         self._detached_mappings: list[_PrivateMapping] = []
+        _readers.add(self)
 
     def load_value(self, source: DataSource, is_shared: bool = False) -> Any:
         if isinstance(source, bytes):
@@ -113,6 +121,12 @@ class InputReader:
 
     def copy_data(self, source: DataSource) -> bytes:
         return source if isinstance(source, bytes) else bytes(self.read_input(source))
+
+    def detach_inputs(self) -> None:
+        """Copy the inputs, since a fork can outlive the task and its mapping follows the arena."""
+        for mapping in list(self._task_mappings):
+            for source in mapping.list_referenced_ranges() if mapping.is_recycled else ():
+                mapping.detach_range(source)
 
     def release_inputs(self) -> bool:
         """Let the worker recycle the task's inputs. False means that no other task may run here."""
@@ -154,18 +168,29 @@ class InputReader:
         """Return a mapping, and the range of `source` in it."""
         if source.path is not None:
             with open(source.path, "rb", buffering=0) as file:
-                mapping = _PrivateMapping(file.fileno())
+                mapping = _PrivateMapping(file.fileno(), False)
         elif self._maps_extents:
             extent = range(source.offset, source.offset + source.size)
-            mapping = _PrivateMapping(self._arena_descriptor, extent)
+            mapping = _PrivateMapping(self._arena_descriptor, True, extent)
             source = FileRange(None, source.offset - mapping.start, source.size)
         else:
             if self._arena_mapping is None:
-                self._arena_mapping = _PrivateMapping(self._arena_descriptor)
+                self._arena_mapping = _PrivateMapping(self._arena_descriptor, True)
             mapping = self._arena_mapping
         _check_size(source, mapping.size - source.offset)
         self._task_mappings.add(mapping)
         return mapping, source
+
+
+_readers = weakref.WeakSet[InputReader]()
+
+
+def _detach_all_inputs() -> None:
+    for reader in _readers:
+        reader.detach_inputs()
+
+
+os.register_at_fork(before=_detach_all_inputs)
 
 
 class LiteralViews(dict[int, memoryview]):

@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import functools
 import gc
-import io
 import os
 import site
 import sys
@@ -51,48 +50,40 @@ class LeakDetector:
         descriptors = (0, 1, 2, self._descriptor_directory, self._thread_directory)
         self._own_names = set(map(str, (*descriptors, *own_descriptors)))
         self._data_files: dict[int, str] = {}
-        self._writers: list[weakref.ref[io.IOBase]] = []
+        self._previous_files: dict[int, str] = {}
 
     def close(self) -> None:
         os.close(self._descriptor_directory)
         os.close(self._thread_directory)
 
+    def list_written_descriptors(self) -> set[int]:
+        """Return those of data files, and unlock the files that are only read.
+
+        Raises `OSError` if a task has closed the executor's descriptors.
+        """
+        self._previous_files, self._data_files = self._data_files, self._list_data_files()
+        descriptors = set()
+        for descriptor in self._data_files:
+            with contextlib.suppress(OSError):  # A thread has closed it.
+                if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+                    descriptors.add(descriptor)
+                else:  # The lock that HDF5 takes for a reader would make the next writer fail.
+                    fcntl.flock(descriptor, fcntl.LOCK_UN)
+        return descriptors
+
     def find_leaks(self) -> Leaks:
-        """Raises `OSError` if a task has closed the executor's descriptors."""
+        """Call this after `list_written_descriptors` and the flush. It raises the same errors."""
+        if self._data_files and self._data_files != self._previous_files:
+            gc.collect()
+            self._data_files = self._list_data_files()
         has_threads = os.fstat(self._thread_directory).st_nlink != _SINGLE_THREAD_LINK_COUNT
         if (
-            self._flush_data_files()
+            self._data_files
             or has_child_processes()
             or (has_threads and any(map(threading.Thread.is_alive, list(_user_threads))))
         ):
             return Leaks.RUN_RESOURCES
         return Leaks.LIBRARY_THREADS if has_threads else Leaks.NONE
-
-    def _flush_data_files(self) -> bool:
-        """Flush and unlock the data files that are open, and return whether there are any.
-
-        The client learns that a run is complete before this process exits.
-        """
-        data_files = self._list_data_files()
-        if data_files and data_files != self._data_files:
-            gc.collect()
-            data_files = self._list_data_files()
-            writer_types = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
-            objects = gc.get_objects() if data_files else ()
-            self._writers = [weakref.ref(item) for item in objects if type(item) in writer_types]
-        self._data_files = data_files
-        if not data_files:
-            return False
-        for reference in self._writers:
-            with contextlib.suppress(OSError, ValueError):  # It is closed, or has no descriptor.
-                if (writer := reference()) is not None and writer.fileno() in data_files:
-                    writer.flush()
-        for descriptor in data_files:
-            with contextlib.suppress(OSError):
-                # The lock that HDF5 takes for a reader would make the next writer fail.
-                if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY:
-                    fcntl.flock(descriptor, fcntl.LOCK_UN)
-        return True
 
     def _list_data_files(self) -> dict[int, str]:
         data_files: dict[int, str] = {}

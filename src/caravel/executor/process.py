@@ -3,11 +3,11 @@
 import contextlib
 import contextvars
 import operator
-import os
 import socket
 import sys
-import time
 from collections.abc import Callable, Sequence
+from os import getpid
+from time import monotonic, time  # Bound here, since a task's state may patch the modules.
 from typing import Any, NoReturn
 
 from caravel.executor.argument_cache import ArgumentCache, CachingLoader
@@ -20,6 +20,7 @@ from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
 from caravel.executor.inputs import InputReader, LiteralViews
 from caravel.executor.lazy_imports import LazyImportRecorder
 from caravel.executor.leaks import LeakDetector
+from caravel.executor.open_writers import flush_writers
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
@@ -69,7 +70,7 @@ class Executor:
         process_state: ProcessState,
         secret_exposure: SecretExposure,
     ) -> None:
-        self.pid = os.getpid()
+        self.pid = getpid()
         self.batch_descriptor = -1  # Set after the fork.
         self.heap = HeapMonitor(memory_share)
         self._channel = WorkerChannel(connection)
@@ -78,6 +79,7 @@ class Executor:
         self.functions = FunctionCache(self._reader.copy_data)
         self._arguments = ArgumentCache()
         self._standard_streams = sys.stdout, sys.stderr
+        self._standard_input = sys.stdin
         self._process_state = process_state
         self._secret_exposure = secret_exposure
         self._lazy_imports = LazyImportRecorder()
@@ -88,7 +90,8 @@ class Executor:
         # Set if that task was a pure call, which left the process as it was prepared.
         self._pure_function: Callable[..., Any] | None = None
         self._repeated_proof: PurityProof | None = None  # Set if such a call may end its proof.
-        self._may_have_leaks = True
+        self._leaks = Leaks.NONE
+        self._needs_leak_check = True  # Even after a pure task.
 
     def serve_forever(self) -> NoReturn:
         while True:
@@ -104,31 +107,28 @@ class Executor:
             try:
                 contextvars.Context().run(self.preload_function, request, True)
             except BaseException as error:
-                if os.getpid() != self.pid:
+                if getpid() != self.pid:
                     exit_forked_child(error)
             return
         else:
             assert type(request) is ExecuteBatch
             reply = self.run_task(request.tasks[0])
             for task in request.tasks[1:]:
-                if not advance_batch(self.batch_descriptor, reply):
+                # The worker attributes a leak to the batch's last task, and so to its run.
+                has_new_leak = self._leaks is Leaks.RUN_RESOURCES is not self._reported_state[0]
+                if has_new_leak or not advance_batch(self.batch_descriptor, reply):
                     break
                 reply = self.run_task(task)
         self._send_last_reply(reply)
 
     def preload_function(self, request: LoadFunction, may_run_setups: bool) -> None:
-        self._pure_function, self._may_have_leaks = None, True
+        self._pure_function, self._needs_leak_check = None, True
         if not (request.requires_isolation and self._secret_exposure.describe_exposure()):
             key, code, run_id = request.function_key, request.code, request.run_id
             self.functions.preload_function(key, code, run_id, may_run_setups)
 
     def _send_last_reply(self, reply: TaskSucceeded | TaskFailed) -> None:
-        try:
-            leaks = self.leak_detector.find_leaks() if self._may_have_leaks else Leaks.NONE
-            self._may_have_leaks = leaks is not Leaks.NONE
-            state = leaks, self.heap.grown_size
-        except OSError:
-            state, reply.should_retire = self._reported_state, True
+        state = self._leaks, self.heap.grown_size
         if state == self._reported_state and not self._lazy_imports.module_names:
             self._channel.send_reply(reply)
         else:
@@ -146,18 +146,47 @@ class Executor:
             # The worker expects this process to have cached the function and read the inputs.
             return TaskFailed(build_failure("declined", error, ""), should_retire=True)
         reply = contextvars.Context().run(self.execute_task, task)
+        sys.stdin, (sys.stdout, sys.stderr) = self._standard_input, self._standard_streams
         if self._pure_function is None:
-            self._clean_up_task(task, reply)
+            reply = self._clean_up_task(task, reply)
+        elif self._needs_leak_check:
+            reply = self._check_leaks(reply)
         if not self.heap.check_heap():
             reply.should_retire = True
-        sys.stdout, sys.stderr = self._standard_streams
         if not self._flush_streams():
             reply.should_retire = True  # The task closed a stream that later tasks need.
         return reply
 
-    def _clean_up_task(self, task: ExecuteTask, reply: TaskSucceeded | TaskFailed) -> None:
-        self._may_have_leaks = True
-        if not self._process_state.restore_state():
+    def _check_leaks(self, reply: TaskSucceeded | TaskFailed) -> TaskSucceeded | TaskFailed:
+        """Flush the task's files. Its successors and its client can read them after the reply."""
+        try:
+            if descriptors := self.leak_detector.list_written_descriptors():
+                reply = self._flush_files(descriptors, reply)
+            self._leaks = self.leak_detector.find_leaks()
+        except OSError:
+            reply.should_retire = True
+        self._needs_leak_check = self._leaks is not Leaks.NONE
+        return reply
+
+    def _flush_files(
+        self, descriptors: set[int], reply: TaskSucceeded | TaskFailed
+    ) -> TaskSucceeded | TaskFailed:
+        try:
+            if flush_writers(descriptors):
+                reply.should_retire = True  # A cache may hold a file that is now closed.
+        except Exception as error:
+            if type(reply) is TaskSucceeded:
+                prefix = "cannot flush a file that the task left open: "
+                reply = TaskFailed(build_failure(select_failure_kind(error, ""), error, prefix))
+            reply.should_retire = True
+        return reply
+
+    def _clean_up_task(
+        self, task: ExecuteTask, reply: TaskSucceeded | TaskFailed
+    ) -> TaskSucceeded | TaskFailed:
+        is_restored = self._process_state.restore_state()
+        reply = self._check_leaks(reply)
+        if not is_restored:
             reply.should_retire = True
         if type(reply) is TaskFailed:
             with contextlib.suppress(OSError):
@@ -167,6 +196,7 @@ class Executor:
         # The reply lets the worker recycle the inputs' memory, so they are released first.
         if not self._reader.release_inputs():
             reply.should_retire = True
+        return reply
 
     def _flush_streams(self) -> bool:
         try:
@@ -202,9 +232,12 @@ class Executor:
             error_prefix = ""
             if task.should_report_start:
                 self._channel.send_reply(FunctionStarted())
-            started_at, start = time.time(), time.monotonic()
+            started_at, start = time(), monotonic()
             result = call_task_function(function, args, kwargs)
-            duration_s = self._last_duration_s = time.monotonic() - start
+            duration_s = self._last_duration_s = monotonic() - start
+            if not is_pure and getpid() != self.pid:
+                print(f"a fork of the task, pid={getpid()}, returned, and exits", file=sys.stderr)
+                raise SystemExit  # A fork must not write to the task's destination.
             error_prefix = "cannot serialize the return value: "
             try:
                 segments = serialize_output(result, task.expected_digest)
@@ -231,7 +264,7 @@ class Executor:
             digest = self._writer.write_output(segments, destination)
             return TaskSucceeded(digest, size, None, started_at, duration_s, False, is_graph)
         except BaseException as error:
-            if os.getpid() != self.pid:
+            if getpid() != self.pid:
                 exit_forked_child(error)
             context = self.functions.context if isinstance(error, OSError) else None
             if context and (problem := context.working_directory.describe_problem()):

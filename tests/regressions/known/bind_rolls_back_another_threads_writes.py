@@ -1,5 +1,5 @@
-# known-issue: K36
 # requires: initdb
+# marks: slow
 """K36: `bind` rolls back a transaction that another thread has begun on a PostgreSQL connection.
 
 That thread's `commit` succeeds, and its row is lost. With --control, the thread has its own

@@ -1,4 +1,3 @@
-# known-issue: N87
 """The executor calls the user's replacement of `time.time`, and so advances the task's fake clock.
 
 `--control` replaces `time.time_ns`, which the executor does not call.

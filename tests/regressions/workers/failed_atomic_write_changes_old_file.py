@@ -1,4 +1,3 @@
-# known-issue: N66
 # requires: root strace
 """EFF1: after an exception of `write_atomically`, `path` must be unchanged.
 

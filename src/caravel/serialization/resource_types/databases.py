@@ -13,14 +13,8 @@ from caravel.serialization.resource_types.base import (
     require_committed_writes,
     require_state,
 )
+from caravel.serialization.resource_types.postgres_session import read_session
 
-_SESSION_QUERY = """
-    SELECT txid_current_if_assigned() IS NOT NULL,
-        EXISTS (SELECT FROM pg_class WHERE relnamespace = pg_my_temp_schema()),
-        ARRAY(SELECT ARRAY[name, setting] FROM pg_settings WHERE source = 'session'
-            AND name NOT LIKE 'transaction%') || ARRAY[ARRAY['role', current_setting('role')]]
-"""
-_IDLE_STATUS = 0  # libpq's PQTRANS_IDLE.
 _POSTGRES_ATTRIBUTE_NAMES = (
     *("autocommit", "isolation_level", "read_only", "readonly", "deferrable"),
     *("row_factory", "cursor_factory"),
@@ -31,24 +25,14 @@ def _read_postgres_connection(connection: Any) -> Settings:
     package_name = type(connection).__module__.partition(".")[0]
     is_version_2, info = package_name == "psycopg2", connection.info
     parameters = info.dsn_parameters if is_version_2 else info.get_parameters()
-    was_idle = info.transaction_status == _IDLE_STATUS
-    tuple_cursor_options = (
-        {"cursor_factory": importlib.import_module("psycopg2.extensions").cursor}
-        if is_version_2
-        else {"row_factory": importlib.import_module("psycopg.rows").tuple_row}
-    )
-    with connection.cursor(**tuple_cursor_options) as cursor:
-        cursor.execute(_SESSION_QUERY)
-        has_writes, has_temporary_tables, variables = cursor.fetchone()
-    if was_idle:
-        connection.rollback()
-    require_committed_writes(not has_writes)
-    require_state(not has_temporary_tables, "it has temporary tables")
+    session = read_session(connection)
+    require_committed_writes(session.transaction_id is None)
+    require_state(not session.has_temporary_tables, "it has temporary tables")
     names = [name for name in _POSTGRES_ATTRIBUTE_NAMES if hasattr(connection, name)]
     return {
         "package_name": package_name,
         "parameters": parameters | {"password": info.password, "passfile": None},
-        "variables": variables,
+        "variables": session.variables,
         "attributes": {name: getattr(connection, name) for name in names},
     }
 

@@ -1,0 +1,21 @@
+# N64: a gzip file that a task left open had no data
+
+**Found by.** A model tester. A model wrote the fix.
+
+**Symptom.** A task wrote through a cached `gzip.open(path, "ab")`. The run completed, and the file had no rows.
+
+**Cause.** Only three types of `io` were flushed, and an executor ends by SIGKILL, so no finalizer runs.
+
+**Fix.** Every writable stream is flushed, and so are C streams and h5py, PyTables and netCDF4 files. A flush is not enough for a
+format with a trailer (gzip, bz2, lzma, Zstandard, ZIP, tar, Parquet, rasterio). Those writers are closed when the task ends, and
+the executor exits, so no cache returns a closed file.
+
+**Rejected.** Closing at the end of the run is too late: the client learns of the end as early as the worker. Ending a compressed
+member in place needs private attributes of each class.
+
+**Tests.** `tests/regressions/workers/open_gzip_file_loses_writes.py` and `tests/integration/test_open_writers.py`.
+
+**Cost.** A new executor after each task that leaves such a file open. The next task opens the file again, so mode `"w"` truncates
+it, as it always did when two executors ran the tasks.
+
+**What remains.** A native writer of an unlisted library keeps its own buffer. The Zstandard and PyTables rows have no test.
