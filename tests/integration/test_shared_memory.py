@@ -18,6 +18,8 @@ VIEW_BUILDERS = {
     "windows": lambda image: [image, np.lib.stride_tricks.sliding_window_view(image, (2, 2))],
     "fields": lambda image: [(rows := image.view("f8,f8"))["f1"], rows],
     "columns": lambda image: [image[:, 0], image[:, 1]],
+    "masked": lambda image: [np.ma.MaskedArray(image), image[0]],
+    "sparse": lambda image: [(scene := np.tile(image, 100))[:, 0], scene[1:, 0]],
 }
 
 
@@ -102,11 +104,11 @@ def test_array_in_two_arguments_is_one_array(compute_outputs):
 
 
 @pytest.mark.parametrize(
-    "holder", ["arguments", "parts", "list", "objects", "masked", "closure", "sparse"]
+    "holder", ["arguments", "parts", "list", "objects", "matrix", "closure", "sparse"]
 )
 def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder):
     image = np.ones((100, 100))
-    row, objects = image[0], np.ones(3, object)
+    row, objects, scene = image[0], np.ones(3, object), np.ones((400, 400))
 
     def bind_call(use_array):
         function, *arguments = {
@@ -114,9 +116,9 @@ def test_write_to_a_view_that_is_copied_apart_is_refused(compute_outputs, holder
             "parts": (lambda item, _: use_array(item.row), types.SimpleNamespace(row=row), image),
             "list": (lambda rows, _: use_array(rows[0]), [*image, *image], image),
             "objects": (lambda items: use_array(items[0]), [objects, objects[1:]]),
-            "masked": (lambda items: use_array(items[0]), [np.ma.MaskedArray(image), image[0]]),
+            "matrix": (lambda items: use_array(items[0]), [image.view(np.matrix), image[0]]),
             "closure": (lambda array: use_array(array) * row[0], image),
-            "sparse": (lambda items: use_array(items[0]), [image[:, 0], image[1:, 0]]),
+            "sparse": (lambda items: use_array(items[0]), [scene[:, 0], scene[0]]),
         }[holder]
         return caravel.task(function).bind(*arguments)
 

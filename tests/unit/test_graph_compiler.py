@@ -90,11 +90,15 @@ def test_hidden_nodes_are_refused():
     node = add.bind(1, 2)
     for output in (
         caravel.task(lambda: node).bind(),
-        return_arguments.bind(lambda: node),
         return_arguments.bind(np.array([node])),
     ):
         with pytest.raises(caravel.GraphError, match="<Node add> is inside a closure"):
             compile_outputs(output)
+
+
+def test_node_in_the_closure_of_an_argument_is_replaced():
+    node = add.bind(1, 2)
+    assert caravel.run_sequential(caravel.task(lambda read: read()).bind(lambda: node)) == 3
 
 
 def test_unpicklable_arguments_name_the_task():

@@ -4,14 +4,24 @@ Imported only by processes that have loaded NumPy. Stored pickles call its publi
 """
 
 import gc
-import itertools
 import mmap
 import operator
+import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 import numpy as np
 
+from caravel.protocol.limits import MIB
+from caravel.serialization.array_overlaps import Array as Array
+from caravel.serialization.array_overlaps import (
+    GroupLayout,
+    compact_layout,
+    describe_layout,
+    split_by_overlap,
+)
+from caravel.serialization.array_overlaps import get_bounds as get_bounds
+from caravel.serialization.array_overlaps import may_overlap as may_overlap
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import (
     find_memory_owner,
@@ -19,14 +29,12 @@ from caravel.serialization.task_state.buffers import (
     private_mappings,
 )
 
-Array = np.ndarray[Any, np.dtype[Any]]
 Override = tuple[Array, tuple[Any, ...]]
 """An array, and the reduction to use for it."""
 
-_MAX_PAIRWISE_ARRAY_COUNT = 128
-_MAX_OVERLAP_CANDIDATE_COUNT = 10_000
 # Views that fill less of their range than this are not worth a copy of the whole range.
 _MIN_FILLED_FRACTION = 0.125
+_MAX_SPARSE_RANGE_SIZE = 1 * MIB  # A range up to this size is copied for any views.
 
 
 class _MapContent(bytes):
@@ -104,9 +112,9 @@ class AliasTable:
     ) -> None:
         """`wrap_array` returns another object that loads as a copy of an array."""
         self._wrap_array = wrap_array
-        self._overridden_ids = {id(array) for array, _ in overrides}
+        self._overridden_layouts = {_get_layout(array) for array, _ in overrides}
         self._reductions: dict[object, tuple[Any, ...]] = {}
-        self._arrays = list(arrays)  # Keeps their addresses in use.
+        self._arrays = list_plain_arrays(arrays)  # Keeps their addresses in use.
         self._independent_ids: set[int] = set()
         if groups := list(find_overlapping_groups(self._arrays)):
             self._independent_ids = set(map(id, list_pandas_arrays(pandas_objects)))
@@ -128,31 +136,52 @@ class AliasTable:
             return None
         return self._reductions.get(_get_layout(array))
 
+    def has_aliases(self, arrays: Iterable[Any]) -> bool:
+        return any(map(self.find_reduction, list_plain_arrays(arrays)))
+
     def _add_read_only_array(self, array: Array) -> None:
         self._independent_ids.add(id(substitute := self._wrap_array(array)))
         self._reductions[_get_layout(array)] = build_read_only_view, (substitute,)
 
     def _add_group(self, group: list[Array]) -> None:
-        bounds = list(map(get_bounds, group))
-        start, stop = min(bounds)[0], max(item[1] for item in bounds)
-        is_sparse = sum(item.nbytes for item in group) < (stop - start) * _MIN_FILLED_FRACTION
-        if is_sparse or any(
-            type(item) is not np.ndarray or item.dtype.hasobject or id(item) in self._overridden_ids
+        layout = describe_layout(group)
+        if _is_sparse(group, layout):
+            layout = compact_layout(group)
+        if (_is_sparse(group, layout) and layout.size > _MAX_SPARSE_RANGE_SIZE) or any(
+            type(item) is not np.ndarray
+            or item.dtype.hasobject
+            or _get_layout(item) in self._overridden_layouts
             for item in group
         ):
             for item in group:
                 self._add_read_only_array(item)
             return
-        bases = (item for item in group if item.nbytes == stop - start and _can_be_base(item))
-        existing_base = next(bases, None)
+        bases = (item for item in group if item.nbytes == layout.size and _can_be_base(item))
+        existing_base = next(bases, None) if layout == describe_layout(group) else None
         # A new base has zeros in its gaps, where the original may have unrelated data.
-        base = np.zeros(stop - start, np.uint8) if existing_base is None else existing_base
+        base = np.zeros(layout.size, np.uint8) if existing_base is None else existing_base
         self._independent_ids.add(id(base))
-        for item in group:
-            layout = _describe_layout(item, start)
+        for item, offset, strides in zip(group, layout.offsets, layout.strides, strict=True):
             if existing_base is None:
-                np.ndarray(item.shape, item.dtype, base, layout[0], item.strides)[...] = item
-            self._reductions[_get_layout(item)] = build_view, (base, *layout)
+                np.ndarray(item.shape, item.dtype, base, offset, strides)[...] = item
+            arguments = base, offset, item.dtype, item.shape, strides, item.flags.writeable
+            self._reductions[_get_layout(item)] = build_view, arguments
+
+
+def _is_sparse(group: list[Array], layout: GroupLayout) -> bool:
+    return sum(item.nbytes for item in group) < layout.size * _MIN_FILLED_FRACTION
+
+
+def list_plain_arrays(arrays: Iterable[Any]) -> list[Any]:
+    """Replace each masked array with its data and its mask, which its reduction has."""
+    masked_type = getattr(sys.modules.get("numpy.ma"), "MaskedArray", None)
+    plain_arrays = []
+    for array in arrays:
+        if type(array) is not masked_type:
+            plain_arrays.append(array)
+        else:
+            plain_arrays += [array.data, array.mask] if array.mask.ndim else [array.data]
+    return plain_arrays
 
 
 def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
@@ -173,27 +202,15 @@ def find_overlapping_groups(arrays: Iterable[Any]) -> Iterator[list[Any]]:
             groups[-1].append(array)
             group_stop = max(group_stop, stop)
         for group in groups:
-            pairs = itertools.combinations(group, 2)
-            if any(item.flags.writeable for item in group) and (
-                len(group) > _MAX_PAIRWISE_ARRAY_COUNT or any(itertools.starmap(may_overlap, pairs))
-            ):
-                yield group
-
-
-def may_overlap(first: Any, second: Any) -> bool:
-    """The bounds of two columns intersect, but their items do not."""
-    return np.may_share_memory(first, second, _MAX_OVERLAP_CANDIDATE_COUNT)  # type: ignore[arg-type]
+            if len(group) > 1 and any(item.flags.writeable for item in group):
+                for component in split_by_overlap(group):
+                    if len(component) > 1 and any(item.flags.writeable for item in component):
+                        yield component
 
 
 def _get_layout(array: Array) -> object:
     address, is_read_only = array.__array_interface__["data"]
     return type(array), address, is_read_only, array.dtype, array.shape, array.strides
-
-
-def get_bounds(array: Array) -> tuple[int, int]:
-    extents = [(size - 1) * step for size, step in zip(array.shape, array.strides, strict=True)]
-    start = array.ctypes.data + sum(extent for extent in extents if extent < 0)
-    return start, start + sum(map(abs, extents)) + array.itemsize
 
 
 def list_blocks(frame: Any) -> list[tuple[int, Array]]:

@@ -1,6 +1,5 @@
 """Byte-stable reductions of NumPy objects. Imported only by processes that have loaded NumPy."""
 
-import functools
 import operator
 from collections.abc import Callable
 from typing import Any, Literal
@@ -19,6 +18,9 @@ def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any
     if value.dtype.hasobject or not value.dtype.itemsize:
         return NotImplemented
     if value_type is np.ndarray or value_type is np.memmap:
+        if axes := _list_axes_in_memory_order(value):
+            build, arguments = reduce_array(value.transpose(axes), wrap_buffer)
+            return build_transposed_array, (tuple(np.argsort(axes).tolist()), build, *arguments)
         order: Literal["C", "F"] = "F" if value.flags.fnc else "C"
         data = _clear_padding(np.asarray(value).ravel(order).view(np.uint8), value.dtype)
         dtype = get_dtype_code(value.dtype) or value.dtype
@@ -28,10 +30,27 @@ def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any
         return operator.getitem, (np.asarray(value), ())
     if value_type is np.recarray or value_type is np.matrix:
         return np.ndarray.view, (np.asarray(value), value_type)
-    if value_type is np.ma.MaskedArray:
-        # The public `fill_value` is a default that may not fit the dtype, such as 999999 in uint8.
-        return build_masked_array, (value.data, value.mask, value._fill_value, value.hardmask)
-    return NotImplemented
+    return reduce_masked_array(value)
+
+
+def reduce_masked_array(value: Any) -> Any:
+    value_type: type = type(value)
+    if value_type is not np.ma.MaskedArray:
+        return NotImplemented
+    # The public `fill_value` is a default that may not fit the dtype, such as 999999 in uint8.
+    return build_masked_array, (value.data, value.mask, value._fill_value, value.hardmask)
+
+
+def _list_axes_in_memory_order(array: Array) -> list[int] | None:
+    """Return None if C or Fortran order has them so. The order decides how NumPy rounds a sum."""
+    if array.flags.forc:
+        return None
+    # The strides of the other axes have no effect, so those keep their positions.
+    axes = [axis for axis, size in enumerate(array.shape) if size > 1 and array.strides[axis]]
+    sorted_axes = sorted(axes, key=lambda axis: -abs(array.strides[axis]))
+    replacements = dict(zip(axes, sorted_axes, strict=True))
+    order = [replacements.get(axis, axis) for axis in range(array.ndim)]
+    return None if axes == sorted_axes else order
 
 
 def reduce_scalar(value: np.generic) -> tuple[Any, ...] | None:
@@ -54,6 +73,12 @@ def build_array(buffer: Any, dtype: Any, order: Literal["C", "F"], *shape: int) 
     return np.ndarray(shape, dtype, buffer, 0, None, order)
 
 
+def build_transposed_array(
+    axes: tuple[int, ...], build: Callable[..., Array], *arguments: Any
+) -> Array:
+    return build(*arguments).transpose(axes)
+
+
 def build_masked_array(data: Array, mask: Array, fill_value: Any, is_hard_mask: bool) -> Any:
     masked_array: Any = np.ma.MaskedArray(
         data, mask if mask.ndim or not data.ndim else np.ma.nomask, hard_mask=is_hard_mask
@@ -65,25 +90,30 @@ def build_masked_array(data: Array, mask: Array, fill_value: Any, is_hard_mask: 
 def get_dtype_code(dtype: np.dtype[Any]) -> str | None:
     """Return the string that describes `dtype` completely, if there is one."""
     is_user_defined = dtype.isbuiltin == 2
-    if dtype.kind in "biufcmMSUO" and dtype.metadata is None and not is_user_defined:
+    is_extended = dtype.metadata is not None or dtype.names is not None
+    if dtype.kind in "biufcmMSUO" and not (is_extended or is_user_defined):
         return dtype.str
     return None
 
 
 def _clear_padding(data: Array, dtype: np.dtype[Any]) -> Array:
     """Zero the bytes of `data` that belong to no field: NumPy leaves them uninitialized."""
-    if dtype.names is None and dtype.char not in "gG":
+    if not _is_structure(dtype) and dtype.char not in "gG":
         return data
     mask = _build_value_mask(dtype)
     return data if mask.all() else (data.reshape(-1, dtype.itemsize) * mask).ravel()
 
 
-@functools.lru_cache
+def _is_structure(dtype: np.dtype[Any]) -> bool:
+    """A dtype with a base type may have fields too, but all of its bytes are its value."""
+    return dtype.names is not None and dtype.kind == "V"
+
+
 def _build_value_mask(dtype: np.dtype[Any]) -> Array:
     """Return, for each byte of an item of `dtype`, whether it is part of the value."""
     if dtype.subdtype is not None:
         return np.resize(_build_value_mask(dtype.subdtype[0]), dtype.itemsize)
-    if dtype.fields is not None:
+    if dtype.fields is not None and _is_structure(dtype):
         mask = np.zeros(dtype.itemsize, bool)
         for field_dtype, offset, *_ in dtype.fields.values():
             mask[offset : offset + field_dtype.itemsize] |= _build_value_mask(field_dtype)

@@ -35,6 +35,7 @@ from caravel.serialization.columns import (
 from caravel.serialization.columns import NUMBER_TYPES as NUMBER_TYPES
 from caravel.serialization.generators import SHARED_GENERATOR_KEY, reduce_generator
 from caravel.serialization.library_objects import find_stable_reducer
+from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
 from caravel.serialization.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
@@ -177,6 +178,7 @@ class ValuePickler(CanonicalPickler):
         self._unused_tokens: dict[str, Iterator[str]] = {}
         self.arrays: list[Any] = []  # Those that it has pickled.
         self.pandas_objects: list[object] = []
+        self._block_separator = BlockSeparator()
 
     def find_aliases(self) -> Any:
         """Return an `AliasTable` if the value must be pickled again with it."""
@@ -212,6 +214,8 @@ class ValuePickler(CanonicalPickler):
             return reduction or super().reducer_override(value)
         if str(value_type.__module__).startswith("pandas"):
             self.pandas_objects.append(value)
+            if (reduction := self._block_separator.reduce_object(value)) is not NotImplemented:
+                return reduction
         elif id(value) in shared_state.generators:
             return reduce_generator(value, SHARED_GENERATOR_KEY)
         reducer = find_stable_reducer(value_type)

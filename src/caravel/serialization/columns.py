@@ -3,6 +3,7 @@
 Pickles refer to the `load_*` functions by name, so they are part of the stored format.
 """
 
+import copyreg
 import datetime
 import itertools
 import marshal
@@ -71,7 +72,7 @@ class ColumnEncoder:
         (item_type,) = item_types
         if item_type in self._flattened_types:
             return self._encode_containers(items, item_type, depth, expansion)
-        if item_type.__bases__ == (tuple,) and _is_plain_named_tuple(item_type):
+        if item_type.__bases__ == (tuple,) and _are_plain_named_tuples(items, item_type):
             rows = self._encode_containers(list(map(tuple, items)), tuple, depth, expansion)
             return Reduction(itertools.starmap, (item_type, rows))
         if item_type is datetime.date:
@@ -133,8 +134,18 @@ class ColumnEncoder:
         return rows if item_type is tuple else Reduction(map, (list, rows))
 
 
-def _is_plain_named_tuple(cls: type) -> bool:
-    return "_fields" in vars(cls) and not {"__reduce__", "__reduce_ex__", "__iter__"} & {*vars(cls)}
+def _are_plain_named_tuples(items: Sequence[Any], cls: Any) -> bool:
+    """Return whether `cls(*item)` does what the load of each item's own pickle does."""
+    if "_fields" not in vars(cls) or type(cls) is not type or cls in copyreg.dispatch_table:
+        return False
+    if any(name in vars(cls) for name in ("__init__", "__iter__", "__reduce__", "__reduce_ex__")):
+        return False
+    for item in items:
+        constructor, arguments, state, *_ = item.__reduce_ex__(PICKLE_PROTOCOL)
+        is_plain = constructor is copyreg.__newobj__ and state is None  # type: ignore[attr-defined]
+        if not (is_plain and list(map(id, arguments[1:])) == list(map(id, item))):
+            return False
+    return True
 
 
 def _are_naive(times: Sequence[datetime.datetime]) -> bool:

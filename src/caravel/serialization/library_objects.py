@@ -88,7 +88,8 @@ def _reduce_plot_transform(transform: Any) -> Any:
 
 def _reduce_array_subclass(array: Any) -> Any:
     """NumPy's own pickle omits the attributes of an instance, such as a `nodata` value."""
-    if not (attributes := getattr(array, "__dict__", None)):
+    attributes = getattr(array, "__dict__", None) or None
+    if attributes is None and array.flags.forc:  # Otherwise that pickle omits the order of axes.
         return NotImplemented
     array_class = sys.modules["numpy"].ndarray
     arguments = array_class.view(array, array_class), type(array)

@@ -20,7 +20,7 @@ Region = tuple[Any, int]
 def list_views(value: Any) -> list[Array]:
     """Return arrays on the memory of an array, a pandas object or a value of `is_buffer_type`."""
     if is_array(value):
-        return [value]
+        return [np.asarray(value)]
     if hasattr(value, "_mgr"):  # One for each column, so that a task may change the others.
         return [column for _, block in list_blocks(value) for column in np.atleast_2d(block)]
     if hasattr(value, "buffers"):

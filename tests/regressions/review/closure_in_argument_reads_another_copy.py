@@ -1,4 +1,3 @@
-# known-issue: N57
 """A closure inside an argument gets its own copy of each object that the argument also holds.
 
 `--control` passes the same objects as outputs.

@@ -1,4 +1,3 @@
-# known-issue: N83
 """A masked array and its view in one argument become separate masks, without an error.
 
 `--control` passes the same pair as an output.

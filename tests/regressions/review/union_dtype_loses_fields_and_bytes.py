@@ -1,4 +1,3 @@
-# known-issue: N85
 """An array whose dtype has both a base type and fields loses the fields, and bytes of its values.
 
 NumPy documents this form as `(base_dtype, new_dtype)`. `--control` sends the array in a standard

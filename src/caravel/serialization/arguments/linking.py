@@ -181,7 +181,9 @@ def _link_state(
             if instances and not instances.keys().isdisjoint(instance_indices.keys()):
                 argument = replacements[key] = snapshot_argument(value, instance_indices)
             if argument.arrays:
-                arrays[key] = _dereference(argument.arrays)
+                from caravel.serialization.array_memory import list_plain_arrays
+
+                arrays[key] = list_plain_arrays(_dereference(argument.arrays))
             if argument.has_buffers:
                 buffers[key] = argument, groups[0].values()
             if argument.frames:

@@ -12,6 +12,7 @@ from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
+from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.state_reducers import Call
 
@@ -88,13 +89,14 @@ class ArgumentPickler(CodePickler):
         return _is_frame_type(type(value))  # type: ignore[arg-type]
 
     def _has_aliases(self, part: object) -> bool:
-        return bool(self._aliases) and any(
-            map(self._aliases.find_reduction, self.list_arrays(part))
-        )
+        return bool(self._aliases) and self._aliases.has_aliases(self.list_arrays(part))
 
     def reducer_override(self, value: Any) -> Any:
-        reduction = self._aliases and self._aliases.find_reduction(value)
-        return reduction or super().reducer_override(value)
+        if not (self._aliases and is_array(value)):
+            return super().reducer_override(value)
+        from caravel.serialization.arrays import reduce_masked_array
+
+        return self._aliases.find_reduction(value) or reduce_masked_array(value)
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
         self.objects, self.has_buffers = {}, False
@@ -143,7 +145,8 @@ class ArgumentPickler(CodePickler):
             return len(value) > MAX_INLINE_LITERAL_SIZE
         if value_type not in _COLLECTION_TYPES:
             if value_type is types.FunctionType:
-                return value.__module__ == "__main__" or "<" in value.__qualname__
+                is_by_value = value.__module__ == "__main__" or "<" in value.__qualname__
+                return is_by_value and (not _has_state(value) or bool(get_global_name(value)))
             return _is_array_type(value_type)
         if len(value) < MIN_SHARED_COLLECTION_LENGTH:
             return False
@@ -161,6 +164,13 @@ class ArgumentPickler(CodePickler):
         except Exception:
             return None
         return pickler.arrays
+
+
+def _has_state(function: types.FunctionType) -> bool:
+    """Return whether `function` may refer to an object that its container holds too."""
+    return any(
+        (function.__closure__, function.__defaults__, function.__kwdefaults__, vars(function))
+    )
 
 
 class _PlainDataPickler(pickle.Pickler):

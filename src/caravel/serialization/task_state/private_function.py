@@ -4,7 +4,7 @@ import functools
 import importlib
 import itertools
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from caravel.serialization.classes import list_copied_classes
@@ -130,15 +130,27 @@ class PrivateFunction:
             return deserialize_value(self._value_data)
         for name in self._stored.submodule_names:
             importlib.import_module(name)
-        literals = [memoryview(load_buffer()) for load_buffer in self.buffer_loaders]
-        buffers = [
-            bytearray(item) if isinstance(item, bytes) else literals[item[0]][item[1] : item[2]]
-            for item in self._stored.buffers
-        ]
+        buffers = list(self._load_buffers(self._stored.buffers))
         function, _, instances, generators = load_pickle(self._stored.pickle, buffers)
         self._state.instances = list(instances)
         self._generators = [generators[index][1] for index in self._stored.shared_generator_indices]
         return function
+
+    def _load_buffers(
+        self, locations: list[bytes | tuple[int, int, int]]
+    ) -> Iterator[bytearray | memoryview]:
+        """Equal buffers are stored once, so a range that is in use needs another copy."""
+        copies: dict[int, memoryview] = {}
+        used_sizes: dict[int, int] = {}
+        for location in locations:
+            if isinstance(location, bytes):
+                yield bytearray(location)
+                continue
+            index, start, stop = location
+            if index not in copies or start < used_sizes[index]:
+                copies[index] = memoryview(self.buffer_loaders[index]())
+            used_sizes[index] = stop
+            yield copies[index][start:stop]
 
     def _take_snapshot(self, roots: list[object]) -> None:
         state = self._state

@@ -1,0 +1,66 @@
+"""Separates the data that pandas shares under copy-on-write. Its pickles omit who shares it."""
+
+import copy
+import sys
+from typing import Any
+
+from caravel.serialization.pickler import PICKLE_PROTOCOL
+from caravel.serialization.task_state.buffers import is_array
+
+_MANAGER_CLASS_NAMES = "BlockManager", "SingleBlockManager"
+
+
+class _ArrayTable:
+    """The arrays of blocks or of indexes, by the `BlockValuesRefs` that tracks their sharing."""
+
+    def __init__(self) -> None:
+        # Each entry holds its objects, so that their `id` is not reused.
+        self._entries: dict[int, tuple[object, dict[int, object]]] = {}
+        self._extension_ids: set[int] = set()  # Of the references that have an extension array.
+
+    def add_array(self, references: object, array: object) -> None:
+        self._entries.setdefault(id(references), (references, {}))[1][id(array)] = array
+        if not is_array(array):
+            self._extension_ids.add(id(references))
+
+    def may_share_array(self, references: object, array: object) -> bool:
+        """Distinct NumPy arrays load as copies, but distinct extension arrays may wrap one."""
+        if (entry := self._entries.get(id(references))) is None:
+            return False
+        return id(array) in entry[1] or not is_array(array) or id(references) in self._extension_ids
+
+
+class BlockSeparator:
+    """Gives each block and index of one pickle its own array."""
+
+    def __init__(self) -> None:
+        self._block_arrays, self._index_arrays = _ArrayTable(), _ArrayTable()
+
+    def reduce_object(self, value: Any) -> Any:
+        """Return a reduction of a pandas object, or `NotImplemented` if its own is right."""
+        if type(value).__name__ in _MANAGER_CLASS_NAMES and _uses_copy_on_write():
+            blocks = tuple(map(self._separate_block, value.blocks))
+            if list(map(id, blocks)) != list(map(id, value.blocks)):
+                return value.from_blocks(blocks, value.axes).__reduce_ex__(PICKLE_PROTOCOL)
+        elif isinstance(value, sys.modules["pandas"].Index) and _uses_copy_on_write():
+            if (references := getattr(value, "_references", None)) is None:
+                return NotImplemented
+            if self._block_arrays.may_share_array(references, value._data):
+                return value.copy(deep=True).__reduce_ex__(PICKLE_PROTOCOL)
+            self._index_arrays.add_array(references, value._data)
+        return NotImplemented
+
+    def _separate_block(self, block: Any) -> Any:
+        values, tables = block.values, (self._block_arrays, self._index_arrays)
+        if any(table.may_share_array(block.refs, values) for table in tables):
+            # Unlike its method, `copy.copy` keeps the memory order of a NumPy array.
+            own_values = copy.copy(values) if is_array(values) else values.copy()
+            return block.make_block_same_class(own_values)
+        self._block_arrays.add_array(block.refs, values)
+        return block
+
+
+def _uses_copy_on_write() -> bool:
+    pandas = sys.modules["pandas"]
+    is_optional = int(pandas.__version__.partition(".")[0]) < 3
+    return not is_optional or pandas.get_option("mode.copy_on_write") is True
