@@ -48,15 +48,19 @@ def create_report_group(help_text: str, report: Callable[[Path | None, bool], No
     return print_default_report
 
 
-def print_json(value: object) -> None:
-    """Print `value` as JSON. Structs become objects with named fields."""
+def format_json(value: object) -> str:
+    """Return `value` as JSON. Structs become objects with named fields."""
     # ASCII output also escapes lone surrogates and the C1 controls that terminals interpret.
-    click.echo(json.dumps(convert_to_builtins(value), indent=2))
+    return json.dumps(convert_to_builtins(value), indent=2, allow_nan=False)
+
+
+def print_json(value: object) -> None:
+    click.echo(format_json(value))
 
 
 def print_json_line(value: object) -> None:
     """Print `value` as one line of a JSON Lines stream."""
-    click.echo(json.dumps(convert_to_builtins(value)))
+    click.echo(json.dumps(convert_to_builtins(value), allow_nan=False))
 
 
 def print_text(text: str, *, is_error: bool = False) -> None:

@@ -2,7 +2,9 @@
 
 import contextlib
 import math
+import os
 import sys
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -21,6 +23,8 @@ from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 TIMEOUT_EXIT_CODE = 3
 # Time to connect and to receive one reply, so that `--timeout 0` works.
 _MIN_REQUEST_TIMEOUT_S = 2.0
+# Longer, so that a request that times out by itself reports its more specific cause.
+_EXIT_DELAY_S = 3.0
 
 run_argument = click.argument("run_id", metavar="RUN")
 timeout_option = click.option(
@@ -46,6 +50,25 @@ def get_request_timeout(deadline: Deadline, default_s: float = REQUEST_TIMEOUT_S
     if math.isinf(deadline.timeout_s):
         return default_s
     return max(deadline.remaining_s, _MIN_REQUEST_TIMEOUT_S)
+
+
+@contextlib.contextmanager
+def exit_after_deadline(deadline: Deadline, problem: str, exit_code: int) -> Iterator[None]:
+    """Apply `--timeout` to work that cannot be cancelled, such as the user's code."""
+
+    def exit_process() -> None:
+        print_text(f"after timeout={deadline.timeout_s:g} s {problem}", is_error=True)
+        os._exit(exit_code)
+
+    delay_s = min(deadline.remaining_s + _EXIT_DELAY_S, threading.TIMEOUT_MAX)
+    timer = threading.Timer(delay_s, exit_process)
+    timer.daemon = True
+    if not math.isinf(deadline.timeout_s):
+        timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 def find_run(client: Client, run_id: str, deadline: Deadline) -> Run[Any]:

@@ -1,25 +1,28 @@
 """The commands that submit, wait for, cancel, retry and delete runs."""
 
 import contextlib
+import functools
+import io
 import os
 import sys
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 import click
 
 from caravel.cli.output import (
     cluster_option,
+    format_json,
     json_option,
-    print_json,
     print_report,
     print_text,
 )
 from caravel.cli.run_access import (
     describe_run_failures,
+    exit_after_deadline,
     find_run,
     get_request_timeout,
     open_client,
@@ -35,7 +38,7 @@ from caravel.client.options import SUBMIT_TIMEOUT_S
 from caravel.client.run import Run
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.client_messages import RunInfo
-from caravel.protocol.errors import RunStateError
+from caravel.protocol.errors import RunNotFoundError, RunStateError
 
 FAILED_EXIT_CODE = 1
 # A deletion waits for a commit, so one at a time cannot keep up with a busy cluster.
@@ -90,11 +93,11 @@ def submit_pipeline(
     from caravel.cli.pipeline_file import build_pipeline_outputs
 
     environment_variables = dict(map(_parse_assignment, assignments or []))
-    with open_client(cluster_file) as client:
-        # Standard output carries only the run ID, also when the pipeline file prints.
-        with contextlib.redirect_stdout(sys.stderr):
+    deadline = Deadline(timeout)
+    with open_client(cluster_file) as client, _detach_standard_output() as report_file:
+        problem = f"the run was not saved: {target} has not returned its graph"
+        with exit_after_deadline(deadline, problem, FAILED_EXIT_CODE):
             outputs = build_pipeline_outputs(target, arguments or [])
-        deadline = Deadline(timeout)
         run = client.submit(
             outputs,
             name=name or target.rpartition(":")[2],
@@ -107,7 +110,19 @@ def submit_pipeline(
             reuse=reuse,
             timeout=get_request_timeout(deadline, SUBMIT_TIMEOUT_S),
         )
-        _report_new_run(run, wait, deadline, as_json)
+        _report_new_run(run, wait, deadline, as_json, report_file)
+
+
+def _detach_standard_output() -> TextIO:
+    """Return standard output, which nothing else can write to for the rest of this process.
+
+    What the pipeline file, its threads and its child processes print goes to standard error.
+    """
+    report_file = open(os.dup(1), "w", encoding="utf-8")  # noqa: SIM115
+    os.dup2(2, 1)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(line_buffering=True)
+    return report_file
 
 
 @run_argument
@@ -123,7 +138,7 @@ def wait_for_run(
         run = find_run(client, run_id, deadline)
         info = wait_for_completion(run, deadline)
         _print_run_status(info, as_json)
-        _exit_if_failed(run, info)
+        _exit_if_failed(run, info, deadline)
 
 
 @run_argument
@@ -193,12 +208,19 @@ def delete_runs(
         if older_than is not None:
             finished_before = time.time() - parse_age(older_than, "--older-than")
             run_ids = _find_finished_runs(client, finished_before, user)
-        # Checking all runs first means that a wrong ID deletes nothing.
-        runs = list(pool.map(client.get_run, run_ids or []))
-        if older_than is None:
+            list(pool.map(functools.partial(_delete_listed_run, client), run_ids))
+        else:
+            # Checking all runs first means that a wrong ID deletes nothing.
+            runs = list(pool.map(client.get_run, run_ids))
             _require_final_runs(runs)
-        list(pool.map(Run.delete, runs))
-    print_report({"deleted": [run.id for run in runs]}, f"Deleted runs: {len(runs)}", as_json)
+            list(pool.map(Run.delete, runs))
+            run_ids = [run.id for run in runs]
+    print_report({"deleted": run_ids}, f"Deleted runs: {len(run_ids)}", as_json)
+
+
+def _delete_listed_run(client: Client, run_id: str) -> None:
+    with contextlib.suppress(RunNotFoundError):  # Another client has deleted it since the listing.
+        client.get_run(run_id).delete()
 
 
 def _require_final_runs(runs: list[Run[Any]]) -> None:
@@ -212,9 +234,11 @@ def _find_finished_runs(client: Client, finished_before: float, user: str | None
     return [run.id for run in runs if run.finished_at and run.finished_at < finished_before]
 
 
-def _report_new_run(run: Run[Any], wait: bool, deadline: Deadline, as_json: bool) -> None:
+def _report_new_run(
+    run: Run[Any], wait: bool, deadline: Deadline, as_json: bool, report_file: TextIO | None = None
+) -> None:
     if run.is_repeat:
-        info = run.get_info()
+        info = run.get_info(get_request_timeout(deadline))
         remedy = f"use `caravel retry {run.id}` or " if info.failure else "use "
         print_text(
             f"Nothing new ran: this idempotency key belongs to run {run.id}, which was submitted "
@@ -227,17 +251,19 @@ def _report_new_run(run: Run[Any], wait: bool, deadline: Deadline, as_json: bool
         if not run.is_repeat:
             print_text(f"Submitted run {run.id}", is_error=True)
     else:
-        print_report({"id": run.id}, run.id, as_json)
+        click.echo(format_json({"id": run.id}) if as_json else run.id, report_file)
     if wait:
         info = wait_for_completion(run, deadline)
         if as_json:
-            print_json(info)
-        _exit_if_failed(run, info)
+            click.echo(format_json(info), report_file)
+        _exit_if_failed(run, info, deadline)
 
 
-def _exit_if_failed(run: Run[Any], info: RunInfo) -> None:
+def _exit_if_failed(run: Run[Any], info: RunInfo, deadline: Deadline) -> None:
     if info.failure is not None:
-        print_text(describe_run_failures(run, info), is_error=True)
+        problem = f"the failures of the failed run {run.id} were not listed"
+        with exit_after_deadline(deadline, problem, FAILED_EXIT_CODE):
+            print_text(describe_run_failures(run, info), is_error=True)
         raise SystemExit(FAILED_EXIT_CODE)
 
 

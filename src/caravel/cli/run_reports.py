@@ -17,7 +17,9 @@ from caravel.cli.output import (
     print_text,
 )
 from caravel.cli.run_access import (
+    TIMEOUT_EXIT_CODE,
     describe_run_failures,
+    exit_after_deadline,
     find_run,
     open_client,
     run_argument,
@@ -144,25 +146,28 @@ def show_result(
     """Wait for a run, then print or save its outputs."""
     import pprint
 
-    import cloudpickle
+    from caravel.cli.result_file import pickle_result
 
     if follow and (output_file is not None or is_partial):
         raise click.BadParameter("excludes --output and --partial", param_hint="--follow")
     with open_client(cluster_file) as client:
         deadline = Deadline(timeout)
         run = find_run(client, run_id, deadline)
+        problem = f"the outputs of run {run.id} were not all downloaded"
         if follow:
-            for path, value in run.iter_completed(deadline.remaining_s):
-                if as_json:
-                    _print_value_as_json({"path": path, "value": value}, print_json_line)
-                else:
-                    print_text(f"{list(path)}: {value!r}")
+            with exit_after_deadline(deadline, problem, TIMEOUT_EXIT_CODE):
+                for path, value in run.iter_completed(deadline.remaining_s):
+                    if as_json:
+                        _print_value_as_json({"path": path, "value": value}, print_json_line)
+                    else:
+                        print_text(f"{list(path)}: {value!r}")
             return
         wait_for_completion(run, deadline)
         timeout_s = deadline.remaining_s
-        value = run.get_partial_result(timeout_s) if is_partial else run.result(timeout_s)
+        with exit_after_deadline(deadline, problem, TIMEOUT_EXIT_CODE):
+            value = run.get_partial_result(timeout_s) if is_partial else run.result(timeout_s)
     if output_file is not None:
-        _write_file(output_file, cloudpickle.dumps(value))
+        _write_file(output_file, pickle_result(value))
         print_report({"id": run.id, "file": output_file}, f"Wrote {output_file}", as_json)
     elif as_json:
         _print_value_as_json(value, print_json)

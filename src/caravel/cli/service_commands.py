@@ -19,6 +19,7 @@ from caravel.cli.node_options import (
     split_addresses,
 )
 from caravel.cli.output import cluster_option, json_option, print_json, print_text
+from caravel.cluster.directory_lock import DirectoryLock
 from caravel.cluster.launcher import Launcher, NodeProcess
 from caravel.cluster.launcher_messages import NodeSpec, StoreSpec, WorkerSpec
 from caravel.cluster.layout import WORKERS_DIRECTORY_NAME, get_replica_name
@@ -31,6 +32,7 @@ from caravel.configuration.cluster_file import (
     ObjectStorageConfig,
     load_cluster_config,
     resolve_cluster_file,
+    validate_shards,
 )
 from caravel.executor.executor_settings import predict_first_request
 from caravel.heap_trimming import limit_heap_fragmentation
@@ -65,12 +67,18 @@ def initialize_cluster(
     as_json: bool,
 ) -> None:
     """Create the cluster file, credentials and replica directories of a multi-machine cluster."""
-    from caravel.cluster.provisioning import create_cluster  # Loads the store's code.
+    # Loads the store's code.
+    from caravel.cluster.provisioning import create_cluster, require_no_cluster_file
 
     directory = resolve_cluster_directory(directory, cluster_file)
     shards = [split_addresses(addresses) for addresses in shard]
     use_tls = not are_loopback_shards(shards) if tls is None else tls
-    config = create_cluster(directory, shards, use_tls, object_storage)
+    validate_shards(shards)
+    require_no_cluster_file(directory)
+    # A concurrent command would take this one's replica directories for abandoned ones.
+    with contextlib.ExitStack() as resources:
+        resources.callback(DirectoryLock(directory).release)
+        config = create_cluster(directory, shards, use_tls, object_storage)
     file_name = str(directory / CLUSTER_FILE_NAME)
     if as_json:
         print_json({"cluster_file": file_name, "shards": shards, "uses_tls": use_tls})

@@ -1,14 +1,16 @@
 """Conversion of records and users' text for terminals and JSON."""
 
 import dataclasses
+import enum
 import math
 import re
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import PurePath
 from typing import Any
 
 import msgspec
 
+_NUMPY_TIME_NAMES = ("datetime64", "timedelta64")
 _CONTROL_SEQUENCES = re.compile(r"\r\n|[\x00-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069\ud800-\udfff]")
 
 
@@ -32,37 +34,58 @@ def convert_to_builtins(value: Any) -> Any:
         return value if math.isfinite(value) else None
     if dataclasses.is_dataclass(type(value)):
         value = {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
+    if attributes := getattr(type(value), "__attrs_attrs__", None):
+        value = {item.name: getattr(value, item.name) for item in attributes}
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.asdict(value)
     if isinstance(value, dict):
         return {key: convert_to_builtins(item) for key, item in _convert_keys(value).items()}
     if isinstance(value, list | tuple | set | frozenset):
         return [convert_to_builtins(item) for item in value]
-    return msgspec.to_builtins(value, enc_hook=_convert_to_string)
+    if isinstance(value, enum.Enum):
+        return convert_to_builtins(value.value)
+    if type(value).__name__ == "Decimal" and not value.is_finite():
+        return None
+    return msgspec.to_builtins(value, enc_hook=_convert_unsupported_type)
 
 
 def _convert_array(array: Any) -> Any:
     """Convert a NumPy array or scalar, or a pandas Series."""
     if hasattr(array, "items"):
         return _convert_keys(array)
-    # `tolist` turns times in nanoseconds, the unit of xarray, into bare integers.
-    if (dtype := str(getattr(array, "dtype", ""))) in ("datetime64[ns]", "timedelta64[ns]"):
-        array = array.astype(dtype.replace("[ns]", "[us]"))
+    # `tolist` turns a time into a bare integer if `datetime` cannot hold it, as for nanoseconds.
+    dtype = getattr(array, "dtype", None)
+    if (names := getattr(dtype, "names", None)) and re.search("[Mm]8", str(dtype)):
+        return list(array) if array.ndim else [array[name] for name in names]
+    if match := re.fullmatch(r"(datetime64|timedelta64|[<>][Mm]8)\[\d*(\w+)\]", str(dtype)):
+        if match[2] in ("ns", "ps", "fs", "as"):
+            array = array.astype(f"{match[1]}[us]")
+        if any(type(item) is int for item in array.ravel().tolist()):
+            raise ValueError(f"a value of dtype={dtype} is outside the range of Python's times")
     return array.tolist()
 
 
 def _convert_keys(mapping: Any) -> dict[str, Any]:
-    converted = {str(key): item for key, item in mapping.items()}
+    converted = {str(_convert_times(key)): item for key, item in mapping.items()}
     if len(converted) < len(mapping):
         raise ValueError(f"some keys of a {type(mapping).__name__} are equal as strings")
     return converted
 
 
-def _convert_to_string(value: object) -> str:
+def _convert_times(key: object) -> object:
+    if type(key) is tuple:
+        return tuple(map(_convert_times, key))
+    is_time = isinstance(key, datetime | timedelta) or type(key).__name__ in _NUMPY_TIME_NAMES
+    return (convert_to_builtins(key) or key) if is_time else key
+
+
+def _convert_unsupported_type(value: object) -> object:
     if isinstance(value, PurePath):
         return str(value)
     if isinstance(value, datetime):  # A subclass, such as `pandas.Timestamp`.
         return value.isoformat()
+    if isinstance(value, timedelta):
+        return timedelta(value.days, value.seconds, value.microseconds)
     raise TypeError(f"JSON has no type for a {type(value).__name__}")
 
 

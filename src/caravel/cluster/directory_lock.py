@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
@@ -45,6 +46,23 @@ class DirectoryLock:
         # Closing alone would leave the lock with any child that the user's process forked.
         fcntl.flock(self.descriptor, fcntl.LOCK_UN)
         os.close(self.descriptor)
+
+
+@contextlib.contextmanager
+def lock_worker_directory(directory: Path) -> Iterator[None]:
+    """A worker's start and exit delete the spill files in `directory`, whoever wrote them."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        if not poll_until(lambda: _try_lock(descriptor), _ACQUIRE_TIMEOUT_S):
+            raise ConfigurationError(
+                f"directory={directory} is in use by a running worker of the same name; "
+                "pass another --name or --directory"
+            )
+        yield
+    finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # Nodes that were forked meanwhile share the lock.
+        os.close(descriptor)
 
 
 def stop_lock_owner(directory: Path) -> bool:

@@ -21,6 +21,7 @@ import msgspec
 import psutil
 
 from caravel.cluster import launcher_messages as messages
+from caravel.cluster.directory_lock import lock_worker_directory
 from caravel.cluster.layout import get_log_file
 from caravel.cluster.node_logging import configure_logging
 from caravel.cluster.polling import poll_until
@@ -32,6 +33,7 @@ from caravel.executor.cpu_priority import SESSION_NICENESS_INTERVAL_MS
 from caravel.executor.fork_server import ForkServer
 from caravel.executor.mount_monitor import MountMonitor
 from caravel.executor.prctl import become_subreaper
+from caravel.protocol.errors import ConfigurationError
 from caravel.serialization.context.distributions import read_installed_versions
 
 logger = logging.getLogger("caravel.cluster.launcher")
@@ -52,6 +54,7 @@ class _NodeForker:
         self._settings = settings
         self._pid = os.getpid()
         self._specs_by_pid: dict[int, messages.NodeSpec] = {}
+        self._worker_locks: dict[str, contextlib.ExitStack] = {}  # By name.
         self._signal_reader, self._signal_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(self._signal_writer)
         for signal_number in _HANDLED_SIGNALS:
@@ -138,9 +141,10 @@ class _NodeForker:
 
     def _report_exit(self, spec: messages.NodeSpec, exit_code: int) -> None:
         logger.info("node %s exited with exit_code=%d", spec.name, exit_code)
-        if isinstance(spec, messages.WorkerSpec):
+        if (lock := self._worker_locks.pop(spec.name, None)) is not None:
             # Only the spill files: the directory may be one that the user already had.
             shutil.rmtree(Path(spec.directory, SPILL_DIRECTORY_NAME), ignore_errors=True)
+            lock.close()
         self._send_event(messages.NodeExited(spec.name, exit_code))
 
     def _execute_command(self, command: messages.LauncherCommand) -> None:
@@ -152,7 +156,15 @@ class _NodeForker:
                 os.kill(pid, command.signal_number)
 
     def _fork_node(self, command: messages.StartNode) -> None:
-        if isinstance(command.spec, messages.WorkerSpec):
+        if isinstance(spec := command.spec, messages.WorkerSpec):
+            lock = contextlib.ExitStack()
+            try:
+                lock.enter_context(lock_worker_directory(Path(spec.directory)))
+            except (OSError, ConfigurationError) as error:
+                self._send_event(messages.NodeFailed(spec.name, str(error)))
+                self._report_exit(spec, 1)
+                return
+            self._worker_locks[spec.name] = lock
             _cache_package_digests()
         # Blocked, so that the child never runs this process's signal handlers.
         signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED_SIGNALS)

@@ -27,6 +27,7 @@ from caravel.configuration.cluster_file import (
     load_cluster_config,
     save_cluster_config,
 )
+from caravel.file_system import sync_path
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.limits import MAX_SHARD_COUNT
 from caravel.raft.directory import remove_identity
@@ -97,6 +98,7 @@ def _separate_copy(
             f"directory={directory} is a copy, and would delete the original cluster's blobs in "
             f"bucket={config.object_storage.bucket}; to move the cluster, rename the original"
         )
+    _require_own_files(directory)
     with contextlib.ExitStack() as original_reservations:
         _reserve_addresses(config.shards, original_reservations)
         config.shards = _reserve_addresses(config.shards, reservations)
@@ -106,7 +108,11 @@ def _separate_copy(
     # The origins go last, so that an interrupted separation is repeated.
     for replica_directory in list_replica_directories(directory):
         remove_identity(replica_directory)
-    save_cluster_config(config, directory / CLUSTER_FILE_NAME)
+    # A save would follow a symbolic link, which can lead to the original's file.
+    separated_file = directory / f"{CLUSTER_FILE_NAME}.new"
+    save_cluster_config(config, separated_file)
+    separated_file.replace(directory / CLUSTER_FILE_NAME)
+    sync_path(directory)
     for replica_directory in list_replica_directories(directory):
         (replica_directory / ORIGIN_FILE_NAME).unlink()
     logger.warning(
@@ -114,6 +120,19 @@ def _separate_copy(
         directory,
     )
     return config
+
+
+def _require_own_files(directory: Path) -> None:
+    for replica_directory in list_replica_directories(directory):
+        original_directory = find_original_directory(replica_directory)
+        assert original_directory is not None
+        for path in replica_directory.iterdir():
+            original_path = original_directory / path.name
+            if path.exists() and original_path.exists() and path.samefile(original_path):
+                raise ConfigurationError(
+                    f"directory={directory} is a copy, but {path} is a link to the original's "
+                    "data; copy the directory again with `cp -rL`"
+                )
 
 
 def _validate_reopening(

@@ -79,7 +79,6 @@ def run_node(
             )
         else:
             lower_cpu_priority(WORKER_NICENESS)
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             settings = WorkerSettings(
                 spec.name,
                 spec.host,

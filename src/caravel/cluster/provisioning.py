@@ -46,6 +46,11 @@ def generate_cluster_id() -> str:
     return os.urandom(8).hex()
 
 
+def require_no_cluster_file(directory: Path) -> None:
+    if (cluster_file := directory / CLUSTER_FILE_NAME).exists():
+        raise ConfigurationError(f"cluster_file={cluster_file} exists; choose another directory")
+
+
 def create_cluster(
     directory: Path,
     shards: list[list[str]],
@@ -57,9 +62,7 @@ def create_cluster(
     validate_shards(shards)
     for addresses in shards:
         validate_replica_count(len(addresses))
-    cluster_file = directory / CLUSTER_FILE_NAME
-    if cluster_file.exists():
-        raise ConfigurationError(f"cluster_file={cluster_file} exists; choose another directory")
+    require_no_cluster_file(directory)
     for path in list_replica_directories(directory):
         _remove_incomplete_directory(path)
     if list_replica_directories(directory):
@@ -79,7 +82,7 @@ def create_cluster(
         credentials = add_certificates(credentials, directory)
     config = ClusterConfig(generate_cluster_id(), shards, credentials, object_storage)
     with _initialize_shards(config, range(len(shards)), directory):
-        save_cluster_config(config, cluster_file)
+        save_cluster_config(config, directory / CLUSTER_FILE_NAME)
     return config
 
 

@@ -62,7 +62,7 @@ def replace_replica(
     validate_shards(config.shards)
     is_repeat = newest.address == address and (is_running or members[0].role is not Role.VOTER)
     member_id = newest.member_id + (0 if is_repeat else MEMBER_ID_STRIDE)
-    change = MemberChange(member_id, address, is_lost)
+    change = MemberChange(member_id, address, is_lost, config.address_version)
     membership = run_coroutine(_commit_change(config, shard_index, membership, change))
     _publish_membership(cluster_file, config, shard_index, membership)
 
@@ -80,7 +80,7 @@ def grow_shard(cluster_file: Path, shard_index: int, addresses: list[str]) -> ra
         )
     validate_shards(config.shards)
     for replica_index in replica_indices:
-        change = MemberChange(replica_index, grown[replica_index])
+        change = MemberChange(replica_index, grown[replica_index], False, config.address_version)
         membership = run_coroutine(_commit_change(config, shard_index, membership, change))
     _publish_membership(cluster_file, config, shard_index, membership)
     return replica_indices
@@ -98,6 +98,11 @@ def _probe_shard(
             f"no replica of shard={shard_index} answers; start its other replicas first"
         )
     config.shards[shard_index] = membership.list_addresses()
+    # A follower can have restarted with a higher version than this file's or the leader's.
+    for report in reports:
+        if report.status is not None and report.shard_index == shard_index:
+            replica_version = report.status.membership.address_version
+            config.address_version = max(config.address_version, replica_version)
     return config, reports, membership
 
 

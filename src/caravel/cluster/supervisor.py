@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import os
-import queue
+import select
 import signal
 import time
 from pathlib import Path
@@ -14,6 +14,7 @@ from caravel.protocol.errors import CaravelError, NodeStartError
 
 logger = logging.getLogger(__name__)
 
+_STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 _MIN_RESTART_DELAY_S = 0.1
 _MAX_RESTART_DELAY_S = 10.0
 _STABLE_UPTIME_S = 5.0
@@ -35,11 +36,17 @@ class Supervisor:
         self._config = load_cluster_config(cluster_file)
         self._restart_delays: dict[str, float] = {}
         self._restart_times: dict[str, float] = {}
-        # True is a stop request. SimpleQueue.put is reentrant, so a signal handler may call it.
-        self._wakeups: queue.SimpleQueue[bool] = queue.SimpleQueue()
-        launcher.on_exit = lambda: self._wakeups.put(False)
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            signal.signal(signal_number, lambda *_: self._wakeups.put(True))
+        # Any thread can receive a signal, and only this pipe then wakes the main thread.
+        self._wakeup_reader, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.set_wakeup_fd(wakeup_writer)
+        for signal_number in _STOP_SIGNALS:
+            signal.signal(signal_number, lambda *_: None)
+
+        def report_exit() -> None:
+            with contextlib.suppress(BlockingIOError):  # A full pipe already causes wakeups.
+                os.write(wakeup_writer, b"\0")
+
+        launcher.on_exit = report_exit
 
     def supervise_nodes(self) -> None:
         """Restart dead nodes until a stop signal arrives or every node is a drained worker."""
@@ -82,8 +89,7 @@ class Supervisor:
 
     def _wait_for_wakeup(self, deadline: float | None) -> bool:
         """Wait for an exit, a stop signal or `deadline`. Return whether it was a stop signal."""
-        timeout_s = None if deadline is None else max(0.0, deadline - time.monotonic())
-        try:
-            return self._wakeups.get(timeout=timeout_s)
-        except queue.Empty:
-            return False
+        timeout_ms = None if deadline is None else 1000 * max(0.0, deadline - time.monotonic())
+        poller = select.poll()
+        poller.register(self._wakeup_reader, select.POLLIN)
+        return bool(poller.poll(timeout_ms)) and os.read(self._wakeup_reader, 1)[0] in _STOP_SIGNALS

@@ -76,6 +76,8 @@ class MemberChange(FrozenRecord, frozen=True):
     member_id: int
     address: str
     is_predecessor_lost: bool = False
+    # The highest in any cluster file. No file up to it may override the address of the new member.
+    address_version: int = 0
 
     def is_applied_in(self, membership: Membership) -> bool:
         members = membership.list_members(get_replica_index(self.member_id))

@@ -79,9 +79,10 @@ def apply_change(
     if change.member_id == next_id:
         members.append(Member(change.member_id, change.address, Role.LEARNER))
     changed = replace(membership, members=tuple(sorted(members, key=lambda item: item.member_id)))
-    if changed != membership:
-        _validate_change(changed, change, min_limited_role)
-    return changed
+    if changed == membership:
+        return membership
+    _validate_change(changed, change, min_limited_role)
+    return replace(changed, address_version=max(membership.address_version, change.address_version))
 
 
 def _validate_change(changed: Membership, change: MemberChange, min_role: Role) -> None:

@@ -84,7 +84,7 @@ class RaftNode:
         claim_directory(self._path)
         self._marker = TmpfsMarker(self._identity, self._replica_index, self._path)
         store = self._snapshot_store = SnapshotStore(self._directory.snapshot_root)
-        storage = RaftStorage(self._directory.wal, self._marker, Random())
+        storage = self._storage = RaftStorage(self._directory.wal, self._marker, Random())
         recovered = storage.recover(partial(restore_state_machine, self._state_machine, store))
         logger.info("recovered directory=%s with %r", self._path, recovered.hard_state)
         founding_membership = self._build_founding_membership(recovered)
@@ -136,6 +136,7 @@ class RaftNode:
         await self._tasks.cancel_all()
         await self._writer.stop()
         self._timer.cancel()
+        self._storage.record_stop()
         self._marker.close()
         self._directory.close()
 

@@ -21,7 +21,10 @@ from caravel.raft.wal import Record, WriteAheadLog
 
 # The WAL's chained checksum stands for the term, the vote and the whole log at once.
 _MARKER = struct.Struct("<IQQ")  # version, nonce, checksum of the last synced record
-_MARKER_VERSION = 1
+# Releases up to 0.4.0 write version 1. They treat others as missing, which allows a downgrade.
+_RUNNING_MARKER_VERSION = 2
+_STOPPED_MARKER_VERSION = 3
+_MARKER_VERSIONS = (1, _RUNNING_MARKER_VERSION, _STOPPED_MARKER_VERSION)
 
 _batch_decoder = msgpack.Decoder(WriteBatch)
 
@@ -67,9 +70,15 @@ class RaftStorage:
         self._wal.append(msgpack.encode(batch), is_base=batch.snapshot is not None)
         state = batch.hard_state
         if state.trust >= Trust.VERIFIED:
-            self._marker.write(_MARKER.pack(_MARKER_VERSION, state.nonce, self._wal.last_checksum))
+            checksum = self._wal.last_checksum
+            self._marker.write(_MARKER.pack(_RUNNING_MARKER_VERSION, state.nonce, checksum))
         else:
             self._marker.remove()
+
+    def record_stop(self) -> None:
+        """Call this after the last write of a process that an operator has stopped."""
+        if len(marker := self._marker.read()) == _MARKER.size:
+            self._marker.write(_MARKER.pack(_STOPPED_MARKER_VERSION, *_MARKER.unpack(marker)[1:]))
 
     def recover(self, load_snapshot: Callable[[SnapshotMetadata], bool]) -> WriteBatch:
         """Return the state to start from, which is durable.
@@ -96,13 +105,17 @@ class RaftStorage:
 
     def _assess_trust(self, state: HardState, records: list[Record]) -> Trust:
         marker = self._marker.read()
-        if len(marker) != _MARKER.size or _MARKER.unpack(marker)[0] != _MARKER_VERSION:
+        if len(marker) != _MARKER.size or _MARKER.unpack(marker)[0] not in _MARKER_VERSIONS:
             return min(state.trust, Trust.UNVERIFIED)
-        _, nonce, checksum = _MARKER.unpack(marker)
+        version, nonce, checksum = _MARKER.unpack(marker)
         is_continuous = nonce == state.nonce and any(
             checksum in (record.checksum, record.previous_checksum) for record in reversed(records)
         )
-        return state.trust if is_continuous else Trust.DAMAGED
+        if is_continuous:
+            return state.trust
+        # An operator who restores all stopped replicas must get the same result as after a reboot.
+        is_stopped = version == _STOPPED_MARKER_VERSION
+        return min(state.trust, Trust.UNVERIFIED if is_stopped else Trust.DAMAGED)
 
     def _renew_nonce(self, recovered: WriteBatch, trust: Trust) -> WriteBatch:
         state = replace(recovered.hard_state, nonce=draw_nonce(self._random), trust=trust)

@@ -24,7 +24,7 @@ from caravel.store.change_publisher import ChangePublisher
 from caravel.store.health import find_health_problem
 from caravel.store.leader.admission import describe_full_disk
 from caravel.store.leader.client_gateway import send_error, send_reply
-from caravel.store.leader.permissions import require_admin
+from caravel.store.leader.permissions import require_node
 from caravel.store.redirects import Redirector
 from caravel.store.replica import Replica
 from caravel.store.standby import get_standby_channel
@@ -139,7 +139,7 @@ class ReplicaEndpoints:
 
     def _change_member(self, connection: Connection, request_id: int, body: ChangeMember) -> None:
         try:
-            require_admin(connection.principal, "change the replicas of a shard")
+            require_node(connection.principal, "change the replicas of a shard")
             # A replica of another shard may have taken the address of a retired member.
             if body.shard_index == self._replica.shard_index:
                 self._replica.raft.request_change(body.change)

@@ -1,4 +1,3 @@
-# known-issue: N167
 """A replica accepts a membership change from the `admin` role, which only the client refuses.
 
 `caravel shard grow` refuses an admin's file, so the script sends the same request with that file.

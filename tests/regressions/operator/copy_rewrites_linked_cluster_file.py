@@ -1,4 +1,3 @@
-# known-issue: N37
 """`caravel up` on a copy overwrites the original's cluster.toml through a symbolic link (OPS3).
 
 The cluster file is kept in a configuration directory, and the cluster directory has a link to it.

@@ -1,4 +1,4 @@
-# known-issue: N41
+# marks: slow
 """`caravel delete --older-than` deletes nothing if another client deletes one of its runs (OPS14).
 
 A user deletes her own runs while the administrator's command runs.

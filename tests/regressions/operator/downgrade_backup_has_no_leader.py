@@ -1,4 +1,3 @@
-# known-issue: N33
 # requires: CARAVEL_030_PYTHON
 # marks: slow
 """The documented downgrade to 0.3.0 leaves the shard without a leader (UPG6).

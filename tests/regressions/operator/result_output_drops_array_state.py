@@ -1,4 +1,3 @@
-# known-issue: N39
 """`caravel result --output` drops state that `Run.result` returns (CLI4).
 
 The values are a masked array with a hard mask, and an array subclass with an attribute.

@@ -1,4 +1,4 @@
-# known-issue: N43
+# marks: slow
 """`caravel result --timeout 3` runs for 30 s while the replicas' blob processes are paused (CLI2).
 
 With --control, no process is paused.

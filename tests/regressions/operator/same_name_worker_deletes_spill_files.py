@@ -1,4 +1,4 @@
-# known-issue: N36
+# marks: slow
 """A second `caravel worker` with the same name deletes the first one's spill files (DUR6, WRK20).
 
 Both use the same cluster directory, as when a second service starts beside the systemd unit's

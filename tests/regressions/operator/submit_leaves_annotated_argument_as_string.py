@@ -1,4 +1,3 @@
-# known-issue: N34
 """`caravel submit` passes a string, with no error, where it cannot resolve an annotation (CLI3).
 
 The file has `from __future__ import annotations`. One function is a `functools.partial`, and the

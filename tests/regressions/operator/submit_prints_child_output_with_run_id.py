@@ -1,4 +1,3 @@
-# known-issue: N42
 """A child process of the pipeline file writes to the standard output of `caravel submit` (CLI3).
 
 `run=$(caravel submit ...)` then is no run ID, and `--json` is no JSON.

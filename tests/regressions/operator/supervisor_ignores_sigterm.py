@@ -1,4 +1,4 @@
-# known-issue: N35
+# marks: slow
 """A supervising command ignores a SIGTERM that another of its threads receives (OPS6, OPS7).
 
 Each supervising process is paused, and gets SIGTERM and SIGCONT, as from systemd or from a

@@ -37,6 +37,7 @@ _MIN_IMPORT_DURATION_S = 0.15
 
 def run_root_template(listener: socket.socket, connection: socket.socket) -> NoReturn:
     """Run the template that has imported nothing and, in forks, all of its descendants."""
+    socket_directory = os.path.dirname(listener.getsockname())
     try:
         os.setpgid(0, 0)
         with open(os.devnull, "rb") as null_file:
@@ -53,7 +54,9 @@ def run_root_template(listener: socket.socket, connection: socket.socket) -> NoR
     except (ConnectionError, msgspec.DecodeError):
         pass  # The registry has exited.
     except BaseException:
-        traceback.print_exc()
+        # The fork server's stop removes this directory, and can come before a template's `bind`.
+        if os.path.isdir(socket_directory):
+            traceback.print_exc()
     finally:
         os._exit(0)
 

@@ -17,6 +17,13 @@ def require_admin(principal: Principal, action: str) -> None:
         raise PermissionDeniedError(f"user={principal.name!r} may not {action}; ask an admin")
 
 
+def require_node(principal: Principal, action: str) -> None:
+    if principal.role != "node":
+        raise PermissionDeniedError(
+            f"role={principal.role!r} may not {action}; use the cluster file of the nodes"
+        )
+
+
 def require_owner(principal: Principal, owner: str, verb: str) -> None:
     if principal.name != owner:
         require_admin(principal, f"{verb} a run of user={owner!r}")
