@@ -80,12 +80,18 @@ class RunDriver:
         specs = self.apply_command(ClaimTasks, worker_id, tasks, False, is_starting).specs
         return specs[0] if specs else None
 
+    def is_durable(self, task_index):
+        """Return whether a worker would upload the task's output."""
+        if task_index not in self.record.assignments or self.record.status.is_final:
+            return False
+        return self.get_active_run().build_spec(task_index).is_durable
+
     def commit_task(
         self, worker_id, task_index, digest=b"first", epoch=0, is_restore=None, **fields
     ):
-        output = replace(
-            TaskOutput(digest, 10**6, None, 0.0, 0.0, [BlobReceipt(0, 0, 0)]), **fields
-        )
+        output = replace(TaskOutput(digest, 10**6, None, 0.0, 0.0), **fields)
+        if "receipts" not in fields and (output.returned_graph or self.is_durable(task_index)):
+            output.receipts = [BlobReceipt(0, 0, 0)]
         epoch = epoch or self.record.epochs[task_index]
         if is_restore is None:
             is_restore = self.record.outputs[task_index] is not None

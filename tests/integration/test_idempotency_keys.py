@@ -1,4 +1,5 @@
 import dataclasses
+import enum
 import functools
 import operator
 import os
@@ -6,12 +7,14 @@ import subprocess
 import sys
 
 import dask.array as da
+import dask.utils
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.spatial
 
 import caravel
-from caravel.graph.fingerprint import compute_graph_fingerprint
+from caravel.graph.fingerprint import compute_graph_fingerprint, matches_earlier_fingerprint
 from tests.integration.client_tasks import add, read_file
 
 PROGRAM = """
@@ -46,6 +49,10 @@ collections = [
 with caravel.connect(sys.argv[1]) as client:
     node = describe.bind(request, pathlib.Path("scene"), lambda band: band in {"x", "y", "z"})
     print(client.submit({"map": node}, idempotency_key="program").id)
+    dataset = xr.open_dataset(sys.argv[2], engine="scipy")
+    literals = dataset, table, Request({"red", "green", Band.RED}, Band), np.vectorize(abs)
+    node = caravel.task(lambda literals=literals: len(literals)).bind()
+    print(client.submit(node, idempotency_key="program-defaults").id)
     for index, collection in enumerate(collections):
         print(collection.compute(scheduler=client.get, idempotency_key=f"program-{index}"))
 """
@@ -54,6 +61,14 @@ with caravel.connect(sys.argv[1]) as client:
 @dataclasses.dataclass
 class Window:
     size: object
+
+
+@dataclasses.dataclass
+class CanalLock:
+    water_level: int
+
+    def add_level(self, value):
+        return self.water_level + value
 
 
 def build_distinct_graphs():
@@ -69,6 +84,14 @@ def build_distinct_graphs():
         *(Window(1), Window(2), Window(node), Window(add.bind(1, 3)), int, float, np.sin, np.cos),
         *(np.zeros(99_999), np.ones(99_999), np.zeros(99_999, "i8"), np.zeros((3, 33_333))),
         *(np.arange(6).reshape(2, 3).T, np.arange(6).reshape(3, 2), np.sum, np.mean),
+        *({"a": 1, "b": 2}, {"b": 2, "a": 1}, {1: 2}.keys(), {2: 2}.keys(), {1: 2}.values()),
+        *({1: 3}.values(), {1: 2}.items(), CanalLock(1), CanalLock(2)),
+        *(enum.Enum("Band", names) for names in ("RED GREEN", "NIR SWIR")),
+        *(enum.Enum("Band", {"RED": value}) for value in ((1, 2), (1, 3))),
+        *(type("Settings", (), {"scale": scale}) for scale in (1, 2)),
+        *(functools.cache(build_scaler(factor).function) for factor in (2, 3)),
+        *(scipy.spatial.KDTree(np.eye(size)) for size in (30, 31)),
+        *(np.ma.array([1, 2], mask=[0, 1], hard_mask=is_hard) for is_hard in (False, True)),
         *(pd.DataFrame({"a": ["x"]}), pd.DataFrame({"a": ["y"]}), pd.DataFrame({"b": ["x"]})),
     ]
     return [
@@ -78,6 +101,15 @@ def build_distinct_graphs():
         *(caravel.task(function).bind(1, 2) for function in (operator.mul, operator.sub)),
         *(caravel.task(functools.partial(pow, base)).bind(2) for base in (2, 3)),
         *(build_scaler(factor).bind(1) for factor in (2, 3)),
+        *(build_scaler(np.full(99_999, factor)).bind(1) for factor in (2, 3)),
+        *(build_scaler(list(range(count))).bind(1) for count in (9999, 10_000)),
+        *(build_scaler({Window, name}).bind(1) for name in "ab"),
+        *(build_scaler(enum.Enum("Band", name)).bind(1) for name in "ab"),
+        *(build_scaler(dask.utils.SerializableLock()).bind(index) for index in (1, 2)),
+        *(caravel.task(functools.cache(build_scaler(x).function)).bind(1) for x in (2, 3)),
+        *(caravel.task(lambda value, factor=factor: value * factor).bind(1) for factor in (2, 3)),
+        caravel.task(lambda value, factor=2: value + factor).bind(1),
+        *([add.bind(node, item), twin] for twin in [add.bind(1, 2)] for item in (node, twin)),
         caravel.task(lambda value: value + 1).bind(1),
         caravel.task(lambda value: value - 1).bind(1),
     ]
@@ -88,6 +120,50 @@ def test_fingerprints_are_equal_only_for_equal_graphs():
         [compute_graph_fingerprint(graph) for graph in build_distinct_graphs()] for _ in range(2)
     )
     assert list(map(fingerprints.index, repeated_fingerprints)) == list(range(len(fingerprints)))
+
+
+@pytest.mark.parametrize("kind", ["closure", "method", "default", "partial"])
+def test_fingerprint_has_the_literals_of_the_bind(kind):
+    def build_node(level, later_level):
+        lock = CanalLock(level)
+        functions = {
+            "closure": lambda value: lock.add_level(value),
+            "method": lock.add_level,
+            "default": lambda value, item=lock: item.add_level(value),
+            "partial": functools.partial(CanalLock.add_level, lock),
+        }
+        node = caravel.task(functions[kind]).bind(1)
+        lock.water_level = later_level
+        return node
+
+    first, equal, other = (
+        compute_graph_fingerprint(build_node(*levels)) for levels in ((1, 9), (1, 8), (2, 9))
+    )
+    assert first == equal != other
+
+
+def test_fingerprint_omits_the_globals_and_bodies_of_closures():
+    def compute_fingerprint(offset, operator_text):
+        source = f"def build(k):\n def f(x): return x {operator_text} k + OFFSET\n return f"
+        exec(source, namespace := {"OFFSET": offset, "__name__": "script"})
+        return compute_graph_fingerprint(caravel.task(namespace["build"](2)).bind(1))
+
+    assert compute_fingerprint(1, "*") == compute_fingerprint(2, "-")
+
+
+def build_stored_graph(size):
+    def scale_value(value):
+        return value * size
+
+    table = pd.DataFrame({"b": [1.5], "a": [2]}).to_dict("list")
+    node = caravel.task(scale_value).bind(np.arange(size))
+    return {"sum": add.bind(node, Window({"x", "y"})), "table": add.bind(table, right=node)}
+
+
+def test_fingerprint_of_0_4_0_matches_only_its_graph():
+    fingerprint = bytes.fromhex("8b7baca99ffca40fe0ed5729a6f4ee165ae48d77dc10baf4b78de76258391c07")
+    assert matches_earlier_fingerprint(build_stored_graph(3), fingerprint)
+    assert not matches_earlier_fingerprint(build_stored_graph(4), fingerprint)
 
 
 def test_key_of_another_graph_is_refused_also_after_deletion(client):

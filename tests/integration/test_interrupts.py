@@ -33,7 +33,7 @@ def interrupt_after_send(monkeypatch, request_type, interrupt):
 
     def send_and_interrupt(connection, call, request):
         send_call(connection, call, request)
-        if call.was_sent and isinstance(request.body, request_type):
+        if call.send_count and isinstance(request.body, request_type):
             asyncio.get_running_loop().call_soon(setattr, call, "future", asyncio.Future())
             interrupt()
 

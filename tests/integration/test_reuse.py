@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import json
+import operator
 import os
 import re
 import subprocess
@@ -400,3 +401,36 @@ def test_edit_of_a_module_that_a_setup_function_imports_prevents_reuse(cluster, 
     assert run_program("", "", first_id)[1:] == ["20", "10", "1"]
     assert run_program(": 10", ": 11", first_id)[1:] == ["20", "11", "0"]
     assert run_program("return 20", "return 21", first_id)[1:] == ["21", "10", "0"]
+
+
+def draw_samples(index):
+    return np.random.random(1000)
+
+
+@pytest.mark.parametrize("is_seeded", [False, True])
+def test_reused_task_is_restored_with_its_seed_and_no_new_task_has_it(client, is_seeded):
+    draw, get_item = caravel.task(draw_samples), caravel.task(operator.getitem)
+
+    def submit_graph(indices, positions, source):
+        np.random.seed(0 if is_seeded else None)
+        samples = draw.map(indices)
+        return client.submit(
+            [[get_item.bind(x, key) for key in positions] for x in samples], reuse=source
+        )
+
+    run = submit_graph([5, 6], [0], None)
+    expected = [row[0] for row in run.result()]
+    for indices, positions in ([4, 5, 6], [0]), ([3, 4, 5, 6], [0]), ([2, 3, 4, 5, 6], [0, 1]):
+        run = submit_graph(indices, positions, run)
+        values = [row[0] for row in run.result()]
+        assert values[1:] == expected and values[0] not in expected
+        expected = values
+
+
+def test_nothing_is_reused_from_a_release_that_computed_other_values(client, monkeypatch):
+    node = caravel.task(abs).bind(-1)
+    with monkeypatch.context() as patch:
+        patch.setattr("caravel.graph.environments.SEMANTICS_VERSION", 0)
+        (run := client.submit(node)).wait()
+    (summary,) = client.submit(node, reuse=run).explain_reuse()
+    assert (summary.reused_count, [item.kind for item in summary.reasons]) == (0, ["release"])

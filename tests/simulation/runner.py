@@ -135,12 +135,9 @@ class SimulatedRunner:
         if task.output_size <= MAX_INLINE_OUTPUT_SIZE and not is_restore:
             output.inline_data = digest
         elif spec.run_id in self._worker.scheduler.state.runs:
-            key, is_primary = (
-                (spec.run_id, spec.task_index, digest),
-                is_restore or not spec.is_durable,
-            )
+            key, is_primary = (spec.run_id, spec.task_index, digest), not spec.is_durable
             self._worker.data_plane.add_output(key, task.output_size, is_primary)
-        if spec.is_durable and output.inline_data is None and not is_restore:
+        if spec.is_durable and output.inline_data is None:
             self._start_upload(spec, output)
             self.events.handle_slot_released(spec)
         else:

@@ -45,6 +45,9 @@ class FakeHistory:
             return "absent"
         return "finished" if self.archives[run_id] else "deleted"
 
+    def get_keyed_run(self, change_index, user, key):
+        return None
+
     def get_run_blob_ids(self, run_id):
         return self.blob_ids[run_id]
 

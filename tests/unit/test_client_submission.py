@@ -54,10 +54,12 @@ def test_shard_changes_before_the_first_send():
     assert router.submissions == [(2, run_id, 2)]
 
 
-def test_refusals_keep_the_shard_and_run_id():
+def test_refusals_keep_the_shard_and_renew_the_run_id():
     router = ScriptedRouter([caravel.ClusterOverloadedError("", 0.01), StaleReceiptsError()])
     run_id = submit_graph(router)
-    assert router.submissions == [(1, run_id, 1), (1, run_id, 1), (1, run_id, 2)]
+    shard_indices, run_ids, epochs = zip(*router.submissions, strict=True)
+    assert (shard_indices, epochs) == ((1, 1, 1), (1, 1, 2))
+    assert len(set(run_ids)) == 3 and run_ids[-1] == run_id
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@ import pytest
 from caravel.protocol import limits
 from caravel.protocol.worker_messages import AdoptOutputs, OutputsConsumed
 from tests.run_driver import RunDriver
+from tests.unit.test_run_expansions import commit_graph
 
 ROOT, LEFT, RIGHT, JOIN = range(4)
 DIAMOND = [[], [ROOT], [ROOT], [LEFT, RIGHT]]
@@ -310,3 +311,47 @@ def test_release_of_a_reader_that_became_the_holder_is_independent_of_snapshots(
     for worker_id in "w1", "w2":
         run.table.release_worker(worker_id, True)
     assert run.record.released_holders == {"w1": True, "w2": True}
+
+
+@pytest.mark.parametrize("is_holder_alive", [False, True])
+def test_second_restore_is_stored_if_its_reader_cannot_reach_a_live_holder(is_holder_alive):
+    run = RunDriver([[], [0]])
+    run.commit_task("first", 0)
+    for holder in ("second", "third"):
+        if not is_holder_alive:
+            run.table.release_worker(run.record.outputs[0].holder, True)
+        run.claim_task("reader", 1)
+        run.report_output("reader", 0)
+        is_durable = run.claim_task(holder, 0).is_durable
+        if is_durable:
+            assert run.commit_task(holder, 0, receipts=[]).are_receipts_stale
+        run.commit_task(holder, 0)
+        expected = is_holder_alive and holder == "third"
+        assert is_durable == run.record.outputs[0].is_stored == expected
+
+
+def test_failed_restore_fails_only_its_dependents_with_finish_branches():
+    run = RunDriver([[], [0], [1], [1, 0], []], ["load", "scale", "read", "compare", "other"])
+    run.record.header.finish_branches = True
+    run.commit_task("holder", 0)
+    run.commit_task("holder", 1)
+    run.table.release_worker("holder", True)
+    run.report_output("reader", 1)
+    run.fail_attempt("reader", 0, "serialization")
+    assert [item.task_name for item in run.record.task_failures] == ["load", "read", "compare"]
+    assert list(run.record.assignments) == [4]
+    run.commit_task("reader", 4)
+    assert run.record.status == "failed" and run.record.outputs[4]
+
+
+def test_graph_replaces_an_unread_output():
+    run = RunDriver([[], [], [0, 1]])
+    run.commit_task("holder", 0)
+    run.table.release_worker("holder", True)
+    commit_graph(run, 0, [[]])
+    assert sum(run.record.template_commit_counts) == 1
+    for task_index in (3, 1):
+        run.commit_task("w1", task_index)
+    assert [item.task_index for item in run.claim_task("w1", 2).inputs] == [3, 1]
+    run.commit_task("w1", 2)
+    assert run.record.status == "completed" and not run.table.count_outstanding_tasks()

@@ -50,6 +50,9 @@ class DiamondRun:
         return self.context.outbox[-1][1]
 
     def commit_task(self, worker_id, task_index, digest=b"1", is_restore=False, receipts=RECEIPTS):
+        plan = self.record.plan
+        if task_index != plan.task_count - 1 and not plan.templates[0].is_checkpoint:
+            receipts = None  # A worker uploads only durable outputs.
         output = TaskOutput(digest, 10_000, None, 0.0, 0.0, receipts)
         return self.apply_command(CommitTask, worker_id, task_index, None, output, is_restore, 8, 0)
 

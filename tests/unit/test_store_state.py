@@ -6,7 +6,7 @@ import zlib
 import msgspec
 import pytest
 
-from caravel.protocol.client_messages import DeleteRun, PutUser, UserInfo
+from caravel.protocol.client_messages import DeleteRun, PutUser, UserInfo, WithdrawRun
 from caravel.protocol.errors import RunNotFoundError, RunStateError, StaleReceiptsError
 from caravel.protocol.identifiers import compute_content_blob_id
 from caravel.protocol.tasks import BlobReceipt, TaskOutput
@@ -66,6 +66,19 @@ def build_commit(run_id, task_index=0):
 def apply_operations(state, *operations):
     commands = [ClientCommand(0, operation) for operation in operations]
     return [outcome for _, outcome in state.apply_batch(1, Batch(1.0, commands), True).outcomes]
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_withdrawn_run_is_never_saved_and_a_saved_one_stays(state, is_written):
+    saved_id, late_id = RUN_IDS[:2]
+    withdrawals = WithdrawRun(saved_id), WithdrawRun(late_id), WithdrawRun(late_id)
+    outcomes = apply_operations(state, build_add_run(saved_id), *withdrawals)
+    assert outcomes == [saved_id, saved_id, None, None]
+    if is_written:
+        asyncio.run(state.history.sync())
+    outcomes = apply_operations(state, build_add_run(late_id), build_add_retry(saved_id, late_id))
+    assert list(map(type, outcomes)) == [RunStateError] * 2
+    assert list(state.table.runs) == [saved_id]
 
 
 def test_repeated_submission_does_not_recreate_a_deleted_run(state):

@@ -71,7 +71,7 @@ def test_released_run_has_no_events_and_its_slot_is_usable_at_once(run_scenario)
 
 
 @pytest.mark.parametrize("size", [10_000, MIB, 12 * MIB])
-def test_upload_releases_the_slot_and_is_retried_but_a_restore_is_not_uploaded(run_scenario, size):
+def test_upload_releases_the_slot_and_is_retried_also_for_a_restore(run_scenario, size):
     async def check_upload(harness):
         harness.blob_client.remaining_upload_failures = 1
         spec = harness.build_spec(lambda: bytes(size), is_durable=True)
@@ -85,8 +85,9 @@ def test_upload_releases_the_slot_and_is_retried_but_a_restore_is_not_uploaded(r
         assert await harness.events.get() == ("interrupted", None)
 
         spec.expected_digest = output.digest
-        assert (await harness.produce_output(spec)).digest == output.digest
-        assert blob_id not in harness.blob_client.blobs
+        assert await harness.run_task(spec) == ("released", None)
+        assert (await harness.events.get())[1].receipts is not None
+        assert is_blob_intact(blob_id, harness.blob_client.blobs[blob_id])
 
     run_scenario(check_upload)
 

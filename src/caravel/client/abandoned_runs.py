@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from typing import Any
 
-from caravel.protocol.client_messages import CancelRun
+from caravel.protocol.client_messages import CancelRun, RequestBody, WithdrawRun
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId, get_shard_index
 
@@ -15,7 +16,7 @@ _REQUEST_TIMEOUT_S = 3600.0
 
 class AbandonedRuns:
     def __init__(
-        self, call_shard: Callable[[int, CancelRun, None, float], Awaitable[None]]
+        self, call_shard: Callable[[int, RequestBody, Any, float], Awaitable[Any]]
     ) -> None:
         self._call_shard = call_shard
         self._tasks: set[asyncio.Task[None]] = set()
@@ -31,7 +32,8 @@ class AbandonedRuns:
             await asyncio.wait(self._tasks, timeout=_WAIT_TIMEOUT_S)
 
     async def _send_cancellation(self, run_id: RunId) -> None:
-        with contextlib.suppress(CaravelError):  # The run may never have been saved.
-            await self._call_shard(
-                get_shard_index(run_id), CancelRun(run_id), None, _REQUEST_TIMEOUT_S
-            )
+        shard_index = get_shard_index(run_id)
+        with contextlib.suppress(CaravelError):
+            # The submission may still be in transit, also on an earlier connection.
+            if await self._call_shard(shard_index, WithdrawRun(run_id), bool, _REQUEST_TIMEOUT_S):
+                await self._call_shard(shard_index, CancelRun(run_id), None, _REQUEST_TIMEOUT_S)

@@ -115,11 +115,13 @@ class AsyncClient:
         return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
-        from caravel.client.submission import submit_compiled_graph
+        from caravel.client.submission import find_keyed_run, submit_compiled_graph
 
         self.router.bind_event_loop()
         deadline = Deadline(options.timeout)
         await asyncio.to_thread(refuse_own_secret, graph, self.router.credentials)
+        if keyed_run_id := await find_keyed_run(self.router, options, deadline):
+            return AsyncRun(self.router, keyed_run_id, is_repeat=True)
         imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
         for run_id in {output.run_id for output in graph.referenced_outputs.values()}:
             await self.get_run(run_id, deadline.remaining_s)  # Raises if it was deleted.

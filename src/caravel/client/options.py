@@ -48,6 +48,7 @@ class SubmitOptions:
     shared: bool = False
     reuse: RunHandle | str | None = None  # Validation replaces a run with its ID.
     graph_fingerprint: bytes = dataclasses.field(default=b"", init=False)
+    _keyed_outputs: object = dataclasses.field(default=None, init=False)
 
     def __post_init__(self) -> None:
         self.name = validate_text("name", self.name)
@@ -67,7 +68,13 @@ class SubmitOptions:
         if self.idempotency_key is not None:
             from caravel.graph.fingerprint import compute_graph_fingerprint
 
-            self.graph_fingerprint = compute_graph_fingerprint(get_outputs())
+            self._keyed_outputs = get_outputs()
+            self.graph_fingerprint = compute_graph_fingerprint(self._keyed_outputs)
+
+    def matches_earlier_fingerprint(self, fingerprint: bytes) -> bool:
+        from caravel.graph.fingerprint import matches_earlier_fingerprint
+
+        return matches_earlier_fingerprint(self._keyed_outputs, fingerprint)
 
 
 def split_options(options: dict[str, Any]) -> tuple[SubmitOptions, dict[str, Any]]:

@@ -2,6 +2,9 @@
 
 import asyncio
 import logging
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from caravel.client.rerun_reasons import Call, RerunAnalysis
 from caravel.client.stored_tasks import StoredTasks
@@ -10,7 +13,8 @@ from caravel.graph.compiler import CompiledGraph, pause_garbage_collection
 from caravel.protocol.client_messages import RerunReason
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, is_content_blob
-from caravel.protocol.run_data_messages import ReuseTable, RunImports
+from caravel.protocol.plan import Plan, pack_indices, unpack_indices
+from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunImports
 from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.identity.differences import Difference
 from caravel.store.runs.matching import compute_signature, match_tasks, select_reused_outputs
@@ -108,9 +112,15 @@ def _select_imports(
     imports = RunImports(graph.referenced_outputs, reused_outputs)
     imports.package_versions = source.templates[0].package_versions
     has_executed_tasks = len(reused_outputs) + len(digests) < len(task_indices)
-    if has_executed_tasks and any(task.is_returned for task in source.tasks.values()):
+    if has_executed_tasks and any(task.parent_index is not None for task in source.tasks.values()):
+        covered_indices = _list_covered_tasks(source, reused_outputs.values())
+        covered_ids = {id(source.tasks[index].output) for index in covered_indices}
         unmatched_outputs = (
-            (key, items[match_counts.get(key, 0) :]) for key, items in table.items()
+            (
+                key,
+                [item for item in items[match_counts.get(key, 0) :] if id(item) not in covered_ids],
+            )
+            for key, items in table.items()
         )
         imports.reuse_table = {key: items for key, items in unmatched_outputs if items}
         imports.matched_indices = sorted(matched_indices)
@@ -121,7 +131,7 @@ def _select_imports(
             if index not in reused_outputs
             and matched_indices.issuperset(task_graph.get_inputs(index))
         ]
-    # A run's outputs must be durable, and a restore stores nothing.
+    # A run's outputs must be durable when they commit, so a further task reads each of these.
     copied_indices = [
         index
         for index in sorted(task_graph.output_indices & reused_outputs.keys())
@@ -130,4 +140,28 @@ def _select_imports(
     if copied_indices or imports.reuse_table:
         assert graph.recompile is not None
         graph = graph.recompile(copied_indices, bool(imports.reuse_table))
+        _mark_checkpoints(graph.plan, copied_indices)  # A later run then finds them durable.
     return graph, imports, reasons
+
+
+def _list_covered_tasks(source: StoredTasks, reused_outputs: Iterable[ImportedOutput]) -> set[int]:
+    """Return the returned tasks whose values are part of `reused_outputs`. Each counts once."""
+    reused_ids, covered_indices = set(map(id, reused_outputs)), set[int]()
+    for index, task in sorted(source.tasks.items()):
+        if (parent_index := task.parent_index) is not None and (
+            parent_index in covered_indices or id(source.tasks[parent_index].output) in reused_ids
+        ):
+            covered_indices.add(index)
+    return covered_indices
+
+
+def _mark_checkpoints(plan: Plan, task_indices: list[int]) -> None:
+    template_indices = list(unpack_indices(plan.template_indices))
+    indices_by_template = {template: index for index, template in enumerate(plan.templates)}
+    for task_index in task_indices:
+        template = replace(plan.templates[template_indices[task_index]], is_checkpoint=True)
+        template_indices[task_index] = indices_by_template.setdefault(
+            template, len(indices_by_template)
+        )
+    plan.templates = list(indices_by_template)
+    plan.template_indices = pack_indices(template_indices)

@@ -9,13 +9,19 @@ from caravel.client.deadline import Deadline
 from caravel.client.options import SubmitOptions
 from caravel.client.router import ShardRouter
 from caravel.graph.compiler import CompiledGraph
-from caravel.protocol.client_messages import RerunReason, RetryRun, SubmitRun
+from caravel.protocol.client_messages import FindKeyedRun, RerunReason, RetryRun, SubmitRun
 from caravel.protocol.errors import (
     ClusterOverloadedError,
     ClusterUnavailableError,
     StaleReceiptsError,
+    build_key_error,
 )
-from caravel.protocol.identifiers import RunId, generate_run_id, get_shard_index
+from caravel.protocol.identifiers import (
+    RunId,
+    generate_retry_run_id,
+    generate_run_id,
+    get_shard_index,
+)
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.tasks import BlobReceipt
@@ -23,6 +29,7 @@ from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
 from caravel.serialization.random_seeds import task_seeder
+from caravel.store.connection import get_new_run_id
 from caravel.store.runs.reports import list_stored_imports
 
 # The only shard on which all clients agree, whichever version of the shard map each has.
@@ -30,6 +37,29 @@ IDEMPOTENCY_SHARD_INDEX = 0
 STALE_RECEIPTS_DELAY_S = 0.05
 # With less time left for the reply, a resend would turn a definite refusal into an unknown outcome.
 MIN_REPLY_TIME_S = 0.5
+
+
+async def find_keyed_run(
+    router: ShardRouter, options: SubmitOptions, deadline: Deadline
+) -> RunId | None:
+    """Return the run that `options` repeats. Call this before any step that a repeat may fail."""
+    if (key := options.idempotency_key) is None:
+        return None
+    request, reply_type = FindKeyedRun(key, options.user), tuple[RunId, bytes] | None
+    try:
+        reply = await router.call(
+            IDEMPOTENCY_SHARD_INDEX, request, reply_type, deadline.remaining_s
+        )
+    except ClusterUnavailableError as error:
+        raise _build_unsaved_error(error) from None
+    if reply is None:
+        return None
+    run_id, fingerprint = reply
+    if fingerprint != options.graph_fingerprint and not await asyncio.to_thread(
+        options.matches_earlier_fingerprint, fingerprint
+    ):
+        raise build_key_error(run_id, key)
+    return RunId(run_id)
 
 
 async def submit_compiled_graph(
@@ -45,7 +75,7 @@ async def submit_compiled_graph(
     graph.plan.random_seeds = task_seeder.draw_seeds()
     fixed_index = _select_fixed_shard(options, imports)
     shard_index, receipts = await _prepare_shard(router, graph, fixed_index, deadline)
-    # From here on the request may reach a leader, so the shard and the run ID never change.
+    # From here on the request may reach a leader, so the shard never changes.
     request = SubmitRun(
         run_id=generate_run_id(shard_index),
         plan=graph.plan,
@@ -74,6 +104,7 @@ async def submit_compiled_graph(
             if deadline.remaining_s < MIN_REPLY_TIME_S:
                 raise _build_unsaved_error(error) from None
         await asyncio.sleep(STALE_RECEIPTS_DELAY_S)
+        _renew_run_id(request)
         _, request.receipts = await _prepare_shard(router, graph, shard_index, deadline)
 
 
@@ -98,8 +129,7 @@ async def send_until_admitted(
         except asyncio.CancelledError:
             # The caller never receives the run ID. With a key, it can find the run again.
             if request.idempotency_key is None:
-                run_id = request.new_run_id if isinstance(request, RetryRun) else request.run_id
-                await router.abandoned_runs.cancel_run(run_id)
+                await router.abandoned_runs.cancel_run(get_new_run_id(request))
             raise
         except ClusterOverloadedError as error:
             # Jitter keeps refused clients from returning together.
@@ -107,6 +137,15 @@ async def send_until_admitted(
             if delay_s + MIN_REPLY_TIME_S > deadline.remaining_s:
                 raise
         await asyncio.sleep(delay_s)
+        _renew_run_id(request)
+
+
+def _renew_run_id(request: SubmitRun | RetryRun) -> None:
+    """The store may have recorded the refusal of the previous ID."""
+    if isinstance(request, RetryRun):
+        request.new_run_id = generate_retry_run_id(request.run_id)
+    else:
+        request.run_id = generate_run_id(get_shard_index(request.run_id))
 
 
 async def _prepare_shard(

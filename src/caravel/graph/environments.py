@@ -16,6 +16,7 @@ from caravel.serialization.modules.package_data import (
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.sources import ModuleSource, get_source
 from caravel.serialization.modules.stored_environment import (
+    SEMANTICS_VERSION,
     EnvironmentSpec,
     StoredSetup,
     initializing_module_names,
@@ -63,6 +64,7 @@ def build_environment(captures: Iterable[FunctionCapture]) -> EnvironmentSpec:
         distributions=collect_distributions() if has_metadata else [],
         setups=stored_setups,
         unsent_module_names=sorted(unsent_names - sources.keys()),
+        semantics_version=SEMANTICS_VERSION,
     )
 
 

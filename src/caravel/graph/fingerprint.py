@@ -5,6 +5,7 @@ hold class tokens, file names, lock IDs and hash order (journal/idempotency-keys
 """
 
 import copyreg
+import enum
 import functools
 import graphlib
 import hashlib
@@ -21,32 +22,42 @@ from caravel.protocol.errors import GraphError
 from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
-from caravel.serialization.reducers import OUTPUT_REDUCERS_BY_TYPE_NAME
+from caravel.serialization.canonical import ValuePickler
+from caravel.serialization.classes import describe_class_layout
+from caravel.serialization.identity.captured_literals import hash_captured_literals, is_library_lock
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.pickler import is_class_pickled_by_value
+from caravel.serialization.reducers import (
+    CACHED_FUNCTION_TYPE,
+    OUTPUT_REDUCERS_BY_TYPE_NAME,
+    get_global_name,
+)
+from caravel.serialization.task_state.class_state import select_attributes
+from caravel.serialization.task_state.resources import describe_resource
+from caravel.serialization.task_state.state_reducers import find_state_reducer, reduce_cell
 from caravel.serialization.values import deserialize_value
 
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
+_CODE_TYPES = Task, types.ModuleType, types.FunctionType, types.CodeType, types.MappingProxyType
 # Later versions record which equal objects are identical.
 _MARSHAL_VERSION = 2
+_FINGERPRINT_PREFIX = b"caravel2"
 
 
 def compute_graph_fingerprint(outputs: object) -> bytes:
     """Call this only for `outputs` that compile."""
-    hasher = _GraphHasher()
-    try:
-        nodes = _sort_nodes(outputs)
-        for node in nodes:  # In topological order, so that a long chain does not recurse.
-            hasher.hash_value(node)
-    except RecursionError:
-        raise GraphError(
-            "an argument is nested too deeply to be compared for an idempotency_key; "
-            "flatten it, or submit without a key"
-        ) from None
-    # Two equal calls differ from one shared call only in this count.
-    call_count = sum(node.task.function is not run_steps for node in nodes)
-    return hasher.hash_value((outputs, call_count))
+    return _FINGERPRINT_PREFIX + _GraphHasher().hash_graph(outputs)[len(_FINGERPRINT_PREFIX) :]
 
 
-def _sort_nodes(outputs: object) -> list[Node[Any]]:
+def matches_earlier_fingerprint(outputs: object, fingerprint: bytes) -> bool:
+    """Return whether a release before 0.5.0 may have stored `fingerprint` for `outputs`."""
+    if fingerprint.startswith(_FINGERPRINT_PREFIX):
+        return False
+    return not fingerprint or _BaseHasher().hash_graph(outputs) == fingerprint
+
+
+def _sort_nodes(outputs: object) -> dict[Node[Any], list[Node[Any]]]:
+    """Return the inputs of each node, in topological order."""
     inputs: dict[Node[Any], list[Node[Any]]] = {}
     pending_nodes = list(_iterate_nodes(outputs))
     while pending_nodes:
@@ -54,7 +65,7 @@ def _sort_nodes(outputs: object) -> list[Node[Any]]:
             arguments = node.arguments[1] if node.task.function is run_steps else node.arguments
             inputs[node] = list(_iterate_nodes(arguments))
             pending_nodes += inputs[node]
-    return list(graphlib.TopologicalSorter(inputs).static_order())
+    return {node: inputs[node] for node in graphlib.TopologicalSorter(inputs).static_order()}
 
 
 def _iterate_nodes(value: Any) -> Iterator[Node[Any]]:
@@ -67,13 +78,32 @@ def _iterate_nodes(value: Any) -> Iterator[Node[Any]]:
             yield from _iterate_nodes(item)
 
 
-class _GraphHasher:
-    """A Merkle hash of values, in which a node stands for its call."""
+class _BaseHasher:
+    """A Merkle hash of values, in which a node stands for its call.
+
+    0.3.0 and 0.4.0 stored its digests, so they must not change. It confuses some values.
+    """
 
     def __init__(self) -> None:
         # Each entry holds its object, so that the `id` is not reused.
         self._digests: dict[int, tuple[bytes, object]] = {}
         self._snapshot_values: dict[ArgumentSnapshot, Any] = {}
+
+    def hash_graph(self, outputs: object) -> bytes:
+        try:
+            nodes = _sort_nodes(outputs)
+            for node in nodes:  # In topological order, so that a long chain does not recurse.
+                self.hash_value(node)
+        except RecursionError:
+            raise GraphError(
+                "an argument is nested too deeply to be compared for an idempotency_key; "
+                "flatten it, or submit without a key"
+            ) from None
+        return self.hash_value((outputs, self._describe_sharing(outputs, nodes)))
+
+    def _describe_sharing(self, outputs: object, nodes: dict[Node[Any], list[Node[Any]]]) -> object:
+        """Two equal calls differ from one shared call in this count."""
+        return sum(node.task.function is not run_steps for node in nodes)
 
     def hash_value(self, value: Any) -> bytes:
         if type(value) in _SCALAR_TYPES:
@@ -109,7 +139,10 @@ class _GraphHasher:
             return b"".join(sorted(map(self.hash_value, items)))
         if type(value) in (bytearray, pickle.PickleBuffer):
             return pickle.PickleBuffer(value).raw()
-        return self.hash_value(_list_components(value))
+        return self.hash_value(self._list_components(value))
+
+    def _list_components(self, value: Any) -> object:
+        return _list_components(value)
 
     def _load_argument(self, argument: Any) -> Any:
         if type(argument) is not ArgumentSnapshot:
@@ -129,6 +162,96 @@ class _GraphHasher:
 
         hashed_steps = [(functools.partial(hash_call, step[0]), *step[1:]) for step in steps]
         return bytes(run_steps(hashed_steps, input_nodes))
+
+
+class _GraphHasher(_BaseHasher):
+    """Hashes the form in which `bind` sends a value, and refuses a value that has none."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._pickler = ValuePickler(None, flattens_mutable_items=False)
+        self._capture_digests: dict[bytes, bytes] = {}
+
+    def _describe_sharing(self, outputs: object, nodes: dict[Node[Any], list[Node[Any]]]) -> object:
+        """Number the calls in the order of their first use. Dask's steps have no stable order."""
+        numbers: dict[Node[Any], int] = {}
+        uses, pending_nodes = [], list(_iterate_nodes(outputs))
+        while pending_nodes:
+            if (node := pending_nodes.pop()).task.function is not run_steps:
+                if node not in numbers:
+                    pending_nodes += nodes[node]
+                uses.append(numbers.setdefault(node, len(numbers)))
+        return uses, super()._describe_sharing(outputs, nodes)
+
+    def _encode_content(self, value: Any) -> bytes | memoryview:
+        if type(value) is dict:  # A task sees the order of its items.
+            return b"".join(map(self.hash_value, value.items()))
+        return super()._encode_content(value)
+
+    def _list_components(self, value: Any) -> object:
+        if isinstance(value, Node):
+            return value.task.name, self._get_function(value), value.arguments, value.keyword_names
+        if isinstance(value, type):
+            return value.__module__, value.__qualname__, _describe_class(value)
+        if isinstance(value, memoryview):
+            return value.format, value.shape, value.tobytes()
+        if type(value) is types.CellType:
+            return reduce_cell(value)[2:]
+        if type(value) is CACHED_FUNCTION_TYPE:
+            return vars(value)["__wrapped__"]
+        if isinstance(value, _CODE_TYPES):
+            return super()._list_components(value)
+        if is_library_lock(type(value)):
+            return None
+        try:
+            return type(value), self._reduce_object(value)
+        except Exception as error:
+            if description := describe_resource(value):
+                return description
+            raise GraphError(
+                f"a {type(value).__qualname__} cannot be compared for an idempotency_key "
+                f"({error}); create it inside the task, or submit without a key"
+            ) from None
+
+    def _get_function(self, node: Node[Any]) -> object:
+        """The client may have changed the function's literals since `bind`."""
+        function = node.task.function
+        if node.binding is None or (
+            type(function) is types.FunctionType
+            and not (function.__closure__ or function.__defaults__ or function.__kwdefaults__)
+        ):
+            return function
+        capture = node.binding.capture
+        if (key := capture.data) not in self._capture_digests:
+            self._capture_digests[key] = hash_captured_literals(capture, self.hash_value)
+        return self._capture_digests[key]
+
+    def _reduce_object(self, value: Any) -> object:
+        cls = type(value)
+        reduction = self._pickler.reducer_override(value)
+        for reducer in self._pickler.dispatch_table.get(cls), find_state_reducer(cls):
+            if reduction is NotImplemented and reducer is not None:
+                reduction = reducer(value)
+        if reduction is NotImplemented:
+            reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+        return _convert_reduction(reduction)
+
+
+def _describe_class(cls: type) -> object:
+    """The attributes of a class that is a global count as globals."""
+    if get_module_kind(cls.__module__) not in USER_KINDS and not is_class_pickled_by_value(cls):
+        return None
+    members = cls.__members__.items() if issubclass(cls, enum.Enum) else ()
+    attributes = {} if get_global_name(cls) or members else select_attributes(cls)
+    return (
+        describe_class_layout(cls),
+        [(name, member.value) for name, member in members],
+        {
+            name: item
+            for name, item in attributes.items()
+            if not name.startswith(("__", "_abc_")) and not hasattr(type(item), "__set__")
+        },
+    )
 
 
 class _Digest(bytes):
@@ -169,6 +292,10 @@ def _reduce_object(value: Any) -> object:
     reduction = NotImplemented if reducer is None else reducer(value)
     if reduction is NotImplemented:
         reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    return _convert_reduction(reduction)
+
+
+def _convert_reduction(reduction: Any) -> object:
     if isinstance(reduction, str):
         return reduction
     return *reduction[:3], *(list(items or ()) for items in reduction[3:5])

@@ -307,6 +307,19 @@ class RetryRun(Message):
     idempotency_key: str | None = None
 
 
+class FindKeyedRun(Message):
+    """Returns the ID and the fingerprint of the user's run with `idempotency_key`, or None."""
+
+    idempotency_key: str
+    user: str | None = None  # As in `SubmitRun`.
+
+
+class WithdrawRun(Message):
+    """Returns whether `run_id` is saved. If it is not, no submission in transit can save it."""
+
+    run_id: RunId
+
+
 class WatchRun(Message):
     """Returns `RunResult` when the run is final or after `timeout_s`, which may be 0."""
 
@@ -420,6 +433,8 @@ class ListUsers(Message):
 RequestBody = (
     SubmitRun
     | RetryRun
+    | FindKeyedRun
+    | WithdrawRun
     | WatchRun
     | ListRuns
     | ListTasks

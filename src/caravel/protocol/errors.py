@@ -106,6 +106,13 @@ class IdempotencyKeyError(InvalidArgumentError):
         return str(self).removeprefix("run_id=").partition(" ")[0]
 
 
+def build_key_error(run_id: str, key: str) -> IdempotencyKeyError:
+    return IdempotencyKeyError(
+        f"run_id={run_id} already has idempotency_key={key!r} and differs in its functions, "
+        "structure or arguments, or in the run that it retries; use another key"
+    )
+
+
 class StorageFullError(CaravelError):
     """An object fits neither in a worker's memory nor on its disk."""
 

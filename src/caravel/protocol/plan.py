@@ -59,6 +59,8 @@ class Plan(Record):
     metadata: bytes  # An encoded `RunMetadata`.
     python_version: str | None = None  # Set by the leader. Older stored plans have none.
     random_seeds: bytes = b""  # See `serialization.random_seeds`. Empty before 0.4.0.
+    # By task index, the seeds that differ from `build_task_seed`. The store sets them for `reuse`.
+    task_seeds: dict[int, bytes] = {}
 
 
 class ReturnedGraph(Record):

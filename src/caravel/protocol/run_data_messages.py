@@ -14,6 +14,8 @@ class ImportedOutput(Record):
     read_token: bytes = b""
     producer_id: WorkerId = ""
     duration_s: float = 0.0
+    # Of the task that computed it. Of another user's task, only the position at its end.
+    random_seed: bytes = b""
 
 
 ReuseTable = dict[bytes, list[ImportedOutput]]
@@ -42,7 +44,7 @@ class TaskDefinition(Record):
     arguments: bytes  # For anyone but the run's owner and admins, their content blob ID.
     literal_blob_ids: list[BlobId]
     output: ImportedOutput | None  # If the task returned a graph, the result of that graph.
-    is_returned: bool  # It is part of a graph that a task returned.
+    parent_index: int | None  # The task that returned the graph of which it is a part.
     random_seed: bytes = b""  # Only for the run's owner and admins.
 
 

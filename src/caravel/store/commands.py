@@ -2,7 +2,13 @@
 
 import msgspec
 
-from caravel.protocol.client_messages import DeleteRun, PutUser, SetShardAddresses, TaskLog
+from caravel.protocol.client_messages import (
+    DeleteRun,
+    PutUser,
+    SetShardAddresses,
+    TaskLog,
+    WithdrawRun,
+)
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.plan import Plan
@@ -47,7 +53,9 @@ class CancelActiveRun(Message):
     slot_s: float = 0.0
 
 
-ClientOperation = AddRun | AddRetry | CancelActiveRun | DeleteRun | SetShardAddresses | PutUser
+ClientOperation = (
+    AddRun | AddRetry | CancelActiveRun | DeleteRun | SetShardAddresses | PutUser | WithdrawRun
+)
 Outcome = RunId | CaravelError | None
 
 

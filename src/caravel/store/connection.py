@@ -21,7 +21,9 @@ from caravel.protocol.client_messages import (
     StoreToClient,
     SubmitRun,
     WatchRun,
+    WithdrawRun,
 )
+from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.protocol.shard_map import ShardMap
 from caravel.store.leader_link import LeaderLink
@@ -38,7 +40,9 @@ class _PendingCall:
     request: Request
     future: asyncio.Future[msgspec.Raw]
     started_at: float
-    was_sent: bool = False
+    send_count: int = 0
+    # The leader refused it, but an earlier connection may yet deliver it.
+    is_refusal_uncertain: bool = False
 
     def build_resent_request(self) -> Request:
         """A new leader would otherwise restart a watch, and reply after the caller's timeout."""
@@ -95,7 +99,10 @@ class ShardConnection:
         return self._is_leader_confirmed and self._link.is_connected
 
     async def call(self, body: RequestBody, result_type: Any, timeout_s: float | None) -> Any:
-        """Return the leader's reply to `body`, decoded as `result_type`."""
+        """Return the leader's reply to `body`, decoded as `result_type`.
+
+        The refusal of a submission is final, so a further attempt needs a new run ID.
+        """
         loop = asyncio.get_running_loop()
         request_id = next(self._request_ids)
         call = _PendingCall(Request(request_id, body), loop.create_future(), time.monotonic())
@@ -107,7 +114,14 @@ class ShardConnection:
             self._send_call(call, call.request)
             self._schedule_ping()
             async with asyncio.timeout(timeout_s):
-                value = await call.future
+                try:
+                    value = await call.future
+                except errors.CaravelError:
+                    if not (call.is_refusal_uncertain and isinstance(body, SubmitRun | RetryRun)):
+                        raise
+                    if not await self._withdraw_submission(call, get_new_run_id(body)):
+                        raise
+                    return get_new_run_id(body)
         except TimeoutError:
             reason = (
                 f"no leader among addresses={self.addresses} answered within "
@@ -117,6 +131,13 @@ class ShardConnection:
         finally:
             del self._calls[request_id]
         return msgspec.msgpack.decode(value, type=result_type)
+
+    async def _withdraw_submission(self, call: _PendingCall, run_id: RunId) -> bool:
+        """Make the refusal of `call` final, or return True if an earlier copy has saved the run."""
+        try:
+            return bool(await self.call(WithdrawRun(run_id), bool, None))
+        except errors.CaravelError as error:
+            raise _build_unavailable_error(call, str(error)) from None
 
     def close(self) -> None:
         self._is_closed = True
@@ -141,7 +162,7 @@ class ShardConnection:
 
     def _send_call(self, call: _PendingCall, request: Request) -> None:
         if self.has_leader:
-            call.was_sent = True
+            call.send_count += 1
             self._link.send(request)
 
     def _handle_connect(self) -> None:
@@ -157,13 +178,15 @@ class ShardConnection:
         if not self._is_leader_confirmed:
             self._is_leader_confirmed = True
             for pending_call in self._calls.values():
-                self._send_call(pending_call, pending_call.build_resent_request())
+                if not pending_call.future.done():
+                    self._send_call(pending_call, pending_call.build_resent_request())
         call = self._calls.get(reply.request_id)
         if call is None or call.future.done():
             return
         if isinstance(reply, Reply):
             call.future.set_result(reply.value)
         else:
+            call.is_refusal_uncertain = call.send_count > 1
             call.future.set_exception(decode_error(reply))
 
     def _schedule_ping(self) -> None:
@@ -181,13 +204,17 @@ class ShardConnection:
             self._schedule_ping()
 
 
+def get_new_run_id(request: SubmitRun | RetryRun) -> RunId:
+    return request.run_id if isinstance(request, SubmitRun) else request.new_run_id
+
+
 def _build_unavailable_error(call: _PendingCall, reason: str) -> errors.ClusterUnavailableError:
     body = call.request.body
     if not isinstance(body, SubmitRun | RetryRun):
         return errors.ClusterUnavailableError(reason)
-    if not call.was_sent:
+    if not call.send_count:
         return errors.ClusterUnavailableError(f"the run was not saved: {reason}")
-    run_id = body.run_id if isinstance(body, SubmitRun) else body.new_run_id
+    run_id = get_new_run_id(body)
     return errors.ClusterUnavailableError(
         f"the run may have been saved (`caravel status {run_id}` reports it): {reason}", run_id
     )

@@ -14,12 +14,13 @@ from caravel.protocol.client_messages import (
     RunResult,
     SetShardAddresses,
     UserInfo,
+    WithdrawRun,
 )
 from caravel.protocol.errors import (
-    IdempotencyKeyError,
     RunNotFoundError,
     RunStateError,
     StaleReceiptsError,
+    build_key_error,
 )
 from caravel.protocol.identifiers import BlobId, RunId, WorkerId
 from caravel.protocol.shard_map import ShardVersion
@@ -48,6 +49,8 @@ from caravel.store.runs.table import RunTable, RunTableSnapshot
 # Workers ask about a finished run in their next heartbeat, so a few seconds of runs suffice.
 MAX_RECENTLY_FINISHED_COUNT = 4096
 MAX_RECENTLY_FINISHED_AGE_S = 30.0
+# The history holds each withdrawn run ID as an idempotency key of this name, which no user has.
+_WITHDRAWN_USER = ""
 
 
 class ShardSnapshot(Record):
@@ -203,6 +206,8 @@ class ShardState:
                 return self.find_saved_run(header, key, fingerprint) or self._add_retry(operation)
             case CancelActiveRun(run_id, user_name, logs, slot_s):
                 self.table.cancel_run(run_id, user_name, logs, slot_s)
+            case WithdrawRun(run_id):
+                return self._withdraw_run(run_id)
             case DeleteRun(run_id):
                 return self._delete_run(run_id)
             case SetShardAddresses():
@@ -260,6 +265,17 @@ class ShardState:
                 index, header.user, key, header.run_id, operation.graph_fingerprint
             )
 
+    def _withdraw_run(self, run_id: RunId) -> RunId | None:
+        """Return `run_id` if it is saved. Otherwise refuse its submission from now on."""
+        if self.is_saved(run_id):
+            return run_id
+        if not self._is_withdrawn(run_id):
+            self.history.add_key(self._advance_change_index(), _WITHDRAWN_USER, run_id, run_id, b"")
+        return None
+
+    def _is_withdrawn(self, run_id: RunId) -> bool:
+        return self.history.get_keyed_run(self.change_index, _WITHDRAWN_USER, run_id) is not None
+
     def _delete_run(self, run_id: RunId) -> Outcome:
         if run_id in self.table.runs:
             return RunStateError(f"run_id={run_id} is not finished; cancel it before deleting it")
@@ -268,12 +284,12 @@ class ShardState:
             self.history.delete_run(self._advance_change_index(), run_id)
         return None
 
-    def find_saved_run(
-        self, header: RunHeader, key: str | None, fingerprint: bytes
-    ) -> RunId | IdempotencyKeyError | None:
+    def find_saved_run(self, header: RunHeader, key: str | None, fingerprint: bytes) -> Outcome:
         """Return the run that an earlier submission with this run ID or idempotency key saved."""
         if self.is_saved(header.run_id):
             return header.run_id
+        if self._is_withdrawn(header.run_id):
+            return RunStateError(f"run_id={header.run_id} was not saved: its client withdrew it")
         if key is None:
             return None
         if (keyed_run := self.history.get_keyed_run(self.change_index, header.user, key)) is None:
@@ -282,10 +298,7 @@ class ShardState:
         # A key from before 0.3.0 has no fingerprint.
         if first_fingerprint in (fingerprint, b""):
             return run_id
-        return IdempotencyKeyError(
-            f"run_id={run_id} already has idempotency_key={key!r} and differs in its functions, "
-            "structure or arguments, or in the run that it retries; use another key"
-        )
+        return build_key_error(run_id, key)
 
     def get_history_state(self, run_id: RunId) -> HistoryState:
         return self.history.get_run_state(self.change_index, run_id)

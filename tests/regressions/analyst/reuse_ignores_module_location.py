@@ -1,4 +1,3 @@
-# known-issue: N124
 """`reuse=` takes the outputs of a local module in another directory, although tasks read `__file__`.
 
 Two project directories have equal code and their own `region.txt`. Both are started from their

@@ -1,4 +1,3 @@
-# known-issue: N143
 """DUR9, REU1: the output of a task with `checkpoint=True` must be stored, and never recomputed.
 
 As docs/reuse.md advises, the user adds `checkpoint=True` to the expensive step, and then edits the

@@ -1,4 +1,3 @@
-# known-issue: N147
 """API7: with `finish_branches=True`, every task that does not depend on a failure must finish.
 
 A worker crash loses the output of `read_input`, whose file has been removed since, so its

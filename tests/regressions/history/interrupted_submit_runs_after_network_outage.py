@@ -1,4 +1,3 @@
-# known-issue: N142
 # requires: root nft
 """API3: Ctrl-C during `submit` must cancel the new run.
 

@@ -1,4 +1,3 @@
-# known-issue: N145
 """DUR7, REU5, REU8: a repeat of a keyed request must return its first run, at any age.
 
 Each of three requests takes data from an earlier run, which is deleted once the request has

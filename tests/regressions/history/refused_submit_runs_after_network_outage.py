@@ -1,4 +1,3 @@
-# known-issue: N123
 # requires: root nft
 """DUR3: after `ClusterOverloadedError` nothing was saved, and no task executes.
 

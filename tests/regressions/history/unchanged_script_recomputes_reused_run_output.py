@@ -1,4 +1,3 @@
-# known-issue: N150
 """REU1: with `reuse=`, an unchanged script must take every run output, and execute nothing.
 
 The second version of a script also returns an intermediate value. Every later run is that same

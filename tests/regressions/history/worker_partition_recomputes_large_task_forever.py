@@ -1,4 +1,3 @@
-# known-issue: N120
 # requires: root nft
 """WRK4: a run must finish while workers cannot reach each other.
 

@@ -1,4 +1,3 @@
-# known-issue: K40
 """K40: a lost output that no task has read is not replaced if its recomputation returns a graph.
 
 With --control, the recomputation returns other bytes, which replace it.

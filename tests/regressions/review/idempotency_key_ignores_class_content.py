@@ -1,4 +1,3 @@
-# known-issue: N127
 """A repeated key with another enum class of the same name returns the first run's result.
 
 `--control` gives the second class another name.

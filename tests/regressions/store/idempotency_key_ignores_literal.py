@@ -1,4 +1,3 @@
-# known-issue: N121
 """An idempotency key does not compare some literal arguments, and returns another graph's result.
 
 Each case submits two calls that differ in one literal under one key. The second must raise

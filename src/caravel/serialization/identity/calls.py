@@ -4,7 +4,7 @@ import functools
 import hashlib
 import marshal
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import Any, NamedTuple
 
 import msgspec
@@ -17,7 +17,7 @@ from caravel.serialization.columns import MARSHAL_VERSION
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.identity.pickles import PickleHasher
 from caravel.serialization.modules.stored_environment import (
-    ENVIRONMENT_VERSION,
+    SEMANTICS_VERSION,
     EnvironmentSpec,
     StoredSetup,
     decode_environment,
@@ -25,6 +25,11 @@ from caravel.serialization.modules.stored_environment import (
 from caravel.serialization.task_state.stored_function import StoredFunction, decode_function
 
 _VARIABLE_ACCESS_NAMES = frozenset({"environ", "environb", "expandvars", "getenv", "getenvb"})
+_PATH_ACCESS_NAMES = frozenset(
+    {"__file__", "__path__", "__spec__", "__loader__", "co_filename", "find_spec", "get_data"}
+    | {"getabsfile", "getfile", "getframeinfo", "getsourcefile", "currentframe", "extract_stack"}
+    | {"importlib.resources", "importlib_resources", "pkg_resources", "resources", "inspect"}
+)
 _SET_OR_CODE = re.compile(rb"[\x8f\x91]\x94|_create_code")  # Other pickles need no parsing.
 # Shells, tools and the imports of libraries set these.
 _TOOL_VARIABLE = re.compile(
@@ -115,7 +120,23 @@ class CallHasher:
             # It may compute the name of a variable that has been set since, and was not sent.
             variables = self._decode_environment(environment_id).context.private_variable_names
             digest += ascii([x for x in variables or () if not _TOOL_VARIABLE.match(x)]).encode()
+        digest += ascii(
+            self.list_module_paths(function_id, environment_id, argument_names)
+        ).encode()
         return hashlib.sha256(digest + self._hash_environment(environment_id)).digest()
+
+    def list_module_paths(
+        self, function_id: BlobId, environment_id: BlobId | None, argument_names: Set[str]
+    ) -> list[object]:
+        """Return the locations of the function's local modules, if its code can read them."""
+        if _PATH_ACCESS_NAMES.isdisjoint(self.hash_function(function_id)[1] | argument_names):
+            return []
+        modules = self._decode_environment(environment_id).modules
+        return [
+            (module.file_path, module.search_paths)
+            for name in self.read_function(function_id)[0].module_names
+            if (module := modules.get(name))
+        ]
 
     def _compute_function_digest(self, function_id: BlobId) -> tuple[bytes, set[str]]:
         """Return the digest, and the names and strings in the function."""
@@ -142,10 +163,8 @@ class CallHasher:
 
     def _normalize_environment(self, blob_id: BlobId | None) -> EnvironmentSpec | None:
         """Return what can affect a task, or None for an earlier release. New fields count."""
-        if (
-            not blob_id
-            or (spec := self._decode_environment(blob_id)).version != ENVIRONMENT_VERSION
-        ):
+        spec = self._decode_environment(blob_id) if blob_id else None
+        if spec is None or spec.semantics_version != SEMANTICS_VERSION:
             return None
         return msgspec.structs.replace(
             spec,

@@ -52,6 +52,9 @@ class CodeComparison:
             return Difference("global", _remove_script_name(name))
         if old_spec != new_spec:
             return Difference("context", "the data files or the metadata of a local package")
+        list_paths = functools.partial(self._hasher.list_module_paths, argument_names=set())
+        if list_paths(*old_key) != list_paths(*new_key):
+            return Difference("context", "the directory of a local module, which the code reads")
         is_equal = self._hasher.hash_function(old_key[0]) == self._hasher.hash_function(new_key[0])
         if is_equal:
             return Difference("context", "the set of environment variables, which the code reads")

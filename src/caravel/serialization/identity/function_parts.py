@@ -13,10 +13,10 @@ from caravel.serialization.identity.pickles import PickleHasher
 _MUTATING_OPCODES = frozenset({"ADDITEMS", "APPEND", "APPENDS", "BUILD", "SETITEM", "SETITEMS"})
 
 
-class _Node:
+class PickleNode:
     __slots__ = ("children", "opcode", "value")
 
-    def __init__(self, opcode: str, value: object, children: list["_Node"]) -> None:
+    def __init__(self, opcode: str, value: object, children: list["PickleNode"]) -> None:
         self.opcode, self.value, self.children = opcode, value, children
 
 
@@ -27,10 +27,10 @@ class PartDigests(NamedTuple):
 
 def hash_function_parts(pickle: bytes, buffers: Sequence[bytes]) -> dict[str, PartDigests]:
     """Return the digests of each global, and under the name "" those of the function itself."""
-    payload, calls = _parse_pickle(pickle, buffers)
+    payload, calls = parse_pickle(pickle, buffers)
     parts = {"": payload.children[0]}
     for call in calls:
-        function_name, arguments = _get_function_name(call), call.children[1].children
+        function_name, arguments = get_function_name(call), call.children[1].children
         if function_name == "assign_global":
             module_names = list(_iterate_strings(arguments[0].children[1:]))[:1]
             parts[".".join([*module_names, str(arguments[1].value)])] = arguments[2]
@@ -44,12 +44,15 @@ def hash_function_parts(pickle: bytes, buffers: Sequence[bytes]) -> dict[str, Pa
     return {name: _hash_part(node, names) for name, node in parts.items()}
 
 
-def _parse_pickle(pickle: bytes, buffers: Sequence[bytes]) -> tuple[_Node, list[_Node]]:
-    """Return the pickled object, and every call that builds it."""
+def parse_pickle(pickle: bytes, buffers: Sequence[object]) -> tuple[PickleNode, list[PickleNode]]:
+    """Return the pickled object, and every call that builds it.
+
+    The `value` of a call is "discarded" if only its effect counts, as that of a state setter.
+    """
     stack: list[Any] = []
     marks: list[int] = []
-    memo: list[_Node] = []
-    calls: list[_Node] = []
+    memo: list[PickleNode] = []
+    calls: list[PickleNode] = []
     remaining_buffers = iter(buffers)
     for opcode, value, _ in pickletools.genops(pickle):
         if (name := opcode.name) == "MARK":
@@ -69,19 +72,21 @@ def _parse_pickle(pickle: bytes, buffers: Sequence[bytes]) -> tuple[_Node, list[
                 stack[-1].children += operands
             elif name == "BINPERSID":  # The pickler's way to unify equal values.
                 stack += operands
+            elif name == "POP" and operands[0].opcode == "REDUCE":
+                operands[0].value = "discarded"
             elif opcode.stack_after:
                 value = next(remaining_buffers) if name == "NEXT_BUFFER" else value
-                stack.append(_Node(name, value, operands))
+                stack.append(PickleNode(name, value, operands))
                 calls += stack[-1:] if name == "REDUCE" else ()
     return stack[-1], calls
 
 
-def _get_function_name(call: _Node) -> str:
+def get_function_name(call: PickleNode) -> str:
     function = call.children[0]
     return function.children[1].value if function.opcode == "STACK_GLOBAL" else ""  # type: ignore[return-value]
 
 
-def _iterate_strings(nodes: list[_Node]) -> Iterator[str]:
+def _iterate_strings(nodes: list[PickleNode]) -> Iterator[str]:
     """Only tuples are entered, since other objects can contain themselves."""
     for node in nodes:
         if type(node.value) is str:
@@ -90,10 +95,10 @@ def _iterate_strings(nodes: list[_Node]) -> Iterator[str]:
             yield from _iterate_strings(node.children)
 
 
-def _hash_part(root: _Node, names: dict[_Node, str]) -> PartDigests:
+def _hash_part(root: PickleNode, names: dict[PickleNode, str]) -> PartDigests:
     """Another global's value counts only by its name, since it is a part of its own."""
     hasher, code_hash, content_hash = PickleHasher(), hashlib.sha256(), hashlib.sha256()
-    pending_nodes, indices = [root], dict[_Node, int]()
+    pending_nodes, indices = [root], dict[PickleNode, int]()
     while pending_nodes:
         node = pending_nodes.pop()
         if node in indices or (node in names and node is not root):

@@ -12,6 +12,8 @@ from caravel.protocol.structs import Record
 from caravel.serialization.context.record import ClientContext
 
 ENVIRONMENT_VERSION = 3
+# Raised by a release that corrects what tasks compute. `reuse` takes no output of another version.
+SEMANTICS_VERSION = 1
 # The format version, then the bytecode version.
 _HEADER = bytes([ENVIRONMENT_VERSION]) + importlib.util.MAGIC_NUMBER
 
@@ -83,6 +85,7 @@ class EnvironmentSpec(Record):
     # Local modules that are not in `modules`. A worker that has their files must not import them.
     unsent_module_names: list[str] = []
     version: int = ENVIRONMENT_VERSION  # `decode_environment` takes it from the header.
+    semantics_version: int = 0  # See `SEMANTICS_VERSION`.
 
 
 initializing_module_names: set[str] = set()

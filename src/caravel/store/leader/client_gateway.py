@@ -131,6 +131,11 @@ class ClientGateway:
         match body:
             case messages.SubmitRun():
                 return await self._submissions.submit_run(principal, body, issue_token)
+            case messages.FindKeyedRun():
+                return await self._submissions.find_keyed_run(principal, body)
+            case messages.WithdrawRun(run_id):
+                await self._wait_for_submission(run_id)
+                return await self._submissions.withdraw_run(body)
             case messages.WatchRun():
                 result = await self.queries.watch_run(principal, body)
                 return redact_code(principal, result.info.user, result)
@@ -168,12 +173,12 @@ class ClientGateway:
             case messages.RetryRun(run_id, new_run_id):
                 if self._state.is_saved(new_run_id):
                     return new_run_id
+                if retry_id := await self._submissions.find_keyed_retry(principal, body):
+                    return retry_id
                 record = await self.queries.read_record(principal, run_id)
                 return await self._submissions.retry_run(principal, record, body)
             case messages.CancelRun(run_id):
-                # An interrupted client cancels a run whose submission is not yet answered.
-                if (submission := self._submission_tasks.get(run_id)) is not None:
-                    await asyncio.wait([submission])
+                await self._wait_for_submission(run_id)
                 await self._check_owner(principal, run_id, "cancel")
                 if run := self._state.table.runs.get(run_id):
                     operation = await self._running_tasks.build_cancellation(run, principal.name)
@@ -204,6 +209,11 @@ class ClientGateway:
                 await self._raft.confirm_read()
                 return list(self._state.users.values())
         return None
+
+    async def _wait_for_submission(self, run_id: str) -> None:
+        """An interrupted client cancels a run whose submission is not yet answered."""
+        if (submission := self._submission_tasks.get(run_id)) is not None:
+            await asyncio.wait([submission])
 
     async def _follow_logs(self, principal: Principal, run_id: str, start: int) -> messages.LogPage:
         record = await self.queries.read_record(principal, run_id)

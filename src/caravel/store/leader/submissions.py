@@ -8,11 +8,17 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from caravel.protocol import limits
-from caravel.protocol.client_messages import RerunReason, RetryRun, RunStatus, SubmitRun
+from caravel.protocol.client_messages import (
+    FindKeyedRun,
+    RerunReason,
+    RetryRun,
+    RunStatus,
+    SubmitRun,
+    WithdrawRun,
+)
 from caravel.protocol.errors import (
     CaravelError,
     GraphTooLargeError,
-    IdempotencyKeyError,
     IncompatibleVersionError,
     InvalidArgumentError,
     RunStateError,
@@ -130,6 +136,25 @@ class RunSubmissions:
 
         return await self._save_run(header, plan, key, fingerprint, prepare_operation)
 
+    async def find_keyed_run(
+        self, principal: Principal, request: FindKeyedRun
+    ) -> tuple[RunId, bytes] | None:
+        user, state = request.user or principal.name, self._state
+        require_owner(principal, user, "submit")
+        await self._raft.confirm_read()
+        return state.history.get_keyed_run(state.change_index, user, request.idempotency_key)
+
+    async def find_keyed_retry(self, principal: Principal, request: RetryRun) -> RunId | None:
+        """Return the retry that has the request's key. Its failed run may have been deleted."""
+        if request.idempotency_key is None:
+            return None
+        keyed_run = await self.find_keyed_run(principal, FindKeyedRun(request.idempotency_key))
+        return keyed_run[0] if keyed_run and keyed_run[1] == request.run_id.encode() else None
+
+    async def withdraw_run(self, request: WithdrawRun) -> bool:
+        self._check_run_id(request.run_id)
+        return await self._batcher.execute_operation(request) is not None
+
     async def retry_run(self, principal: Principal, record: RunRecord, request: RetryRun) -> RunId:
         run_id, new_run_id, key = request.run_id, request.new_run_id, request.idempotency_key
         fingerprint = run_id.encode()  # The key matches only another retry of the same run.
@@ -183,7 +208,7 @@ class RunSubmissions:
         while (earlier_submission := self._in_flight.get(identity)) is not None:
             await earlier_submission.wait()
         if outcome := self._state.find_saved_run(header, key, fingerprint):
-            if isinstance(outcome, IdempotencyKeyError):
+            if isinstance(outcome, CaravelError):
                 raise outcome
             return outcome
         self._in_flight[identity] = asyncio.Event()
@@ -199,10 +224,12 @@ class RunSubmissions:
             if header.run_id not in self._state.table.runs:
                 self._admission.release_run(header.run_id)
 
-    def _check_header(self, header: RunHeader, key: str | None) -> None:
-        run_id = header.run_id
+    def _check_run_id(self, run_id: RunId) -> None:
         if parse_run_id(run_id) != run_id or get_shard_index(run_id) != self._shard_index:
             raise InvalidArgumentError(f"{run_id=} is not an ID of shard_index={self._shard_index}")
+
+    def _check_header(self, header: RunHeader, key: str | None) -> None:
+        self._check_run_id(header.run_id)
         if abs(header.priority) > limits.MAX_PRIORITY:
             raise InvalidArgumentError(
                 f"abs(priority={header.priority}) exceeds max_priority={limits.MAX_PRIORITY}"

@@ -24,7 +24,11 @@ def commit_task(run: ActiveRun, command: CommitTask) -> CommandResult:
         if graph is None:
             return run.commit_first_output(command)
         return expansions.commit_expansion(run, command, graph)
-    ready_indices = restores.commit_restore(run, command, output)
+    is_replaceable = run.record.assignments[task_index].is_replaceable
+    if graph is not None and is_replaceable and run.context.rules.version >= 4:
+        return expansions.commit_expansion(run, command, graph)
+    if (ready_indices := restores.commit_restore(run, command, output)) is None:
+        return CommandResult(command.request_id, [], [], are_receipts_stale=True)
     result = run.build_result(command.request_id, ready_indices, command.spec_count)
     result.is_output_rejected = not _has_committed_digest(run, command)
     return result

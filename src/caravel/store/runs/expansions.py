@@ -7,6 +7,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.plan import Plan, ReturnedGraph, TaskTemplate
 from caravel.protocol.tasks import OutputReference, TaskFailure
 from caravel.protocol.worker_messages import CommandResult, CommitTask
+from caravel.store.runs.attempts import abandon_task
 from caravel.store.runs.record import AddedTask, Expansion
 from caravel.store.runs.reuse import reuse_returned_tasks
 from caravel.store.runs.run import ActiveRun
@@ -24,8 +25,13 @@ def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) 
     if not context.are_receipts_current(command.output.receipts or [], blob_ids):
         return CommandResult(command.request_id, [], [], are_receipts_stale=True)
     if failure := _check_needs(graph) or _reserve_size(run, graph):
-        run.fail_task(parent_index, failure)
+        abandon_task(run, parent_index, failure)
         return CommandResult(command.request_id, [], [], is_output_rejected=True)
+    if record.outputs[parent_index] is not None:
+        # The graph replaces an unread output. Its restore already counts as a first execution in
+        # the counters of its inputs and successors.
+        record.template_commit_counts[run.get_template_index(parent_index)] -= 1
+        run.remaining_task_count += 1
     run.prepare_limiter(graph.plan.templates)
     _add_blobs(run, graph.plan, blob_ids)
     expansion, run_indices = _convert_graph(run, parent_index, graph)

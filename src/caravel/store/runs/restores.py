@@ -99,13 +99,23 @@ def restore_awaited_output(run: ActiveRun, task_index: int) -> None:
             pending_counts[index] += 1
 
 
-def commit_restore(run: ActiveRun, command: CommitTask, output: OutputReference) -> list[int]:
-    """Apply the result of the current restore of `output`, and return the successors now ready."""
+def commit_restore(
+    run: ActiveRun, command: CommitTask, output: OutputReference
+) -> list[int] | None:
+    """Apply the result of the current restore of `output`, and return the successors now ready.
+
+    Return None, and change nothing, if the result was uploaded and its receipts are stale.
+    """
     task_index, worker_id, result = command.task_index, command.worker_id, command.output
     faults = run.get_fault_counts(task_index)
     assignment = run.record.assignments[task_index]
     is_replaceable = assignment.is_replaceable and not result.returned_graph
     if result.digest == output.digest or is_replaceable:
+        is_uploaded = result.receipts is not None and not result.returned_graph
+        if is_uploaded and run.context.rules.version >= 4:
+            if not run.add_output_blob(result):
+                return None
+            output = replace(output, is_stored=True, source_run_id=None)
         faults.restore_count += 1
         if result.digest != output.digest:
             output = replace(output, digest=result.digest, size=result.size)
@@ -199,13 +209,37 @@ def abandon_restore(
             # Another leader's clock may be behind that of the first failure.
             elapsed_s = abs(run.context.now - faults.first_failed_restore_at)
             if faults.failed_restore_count >= max_count and elapsed_s >= timeout_s:
-                run.fail_task(failed_output.task_index, failure)
-                return
+                if not run.record.header.finish_branches or run.context.rules.version < 4:
+                    run.fail_task(failed_output.task_index, failure)
+                    return
+                _fail_waiting_tasks(run, failed_output, outputs, failure)
+                break
     # The run may finish without these restores. A reader that needs one of the outputs, and still
     # cannot reach its holder, reports it again.
     for output in outputs:
         for task_index in _end_restore(run, output, None):
             run.request_directed_offer(task_index)
+
+
+def _fail_waiting_tasks(
+    run: ActiveRun,
+    failed_output: OutputReference,
+    outputs: list[OutputReference],
+    failure: TaskFailure,
+) -> None:
+    """Fail only the uncommitted tasks that wait for `outputs`, so that other branches finish."""
+    record, failed_index = run.record, failed_output.task_index
+    if all(item.task_index != failed_index for item in record.task_failures):
+        run.record_failure(failed_index, failure)
+    message = (
+        f"it depends on the lost output of {run.get_template(failed_index).name}, whose "
+        f"recomputation failed with {failure.type_name:.80}"
+    )
+    for output in outputs:
+        for task_index in _list_waiting_tasks(run, output):
+            if record.outputs[task_index] is None:
+                run.release_inputs(task_index)
+                run.fail_task(task_index, TaskFailure("worker_loss", "InputLost", message))
 
 
 def _end_restore(run: ActiveRun, output: OutputReference, owner: WorkerId | None) -> list[int]:

@@ -37,7 +37,7 @@ def checkpoint_mismatched_function(record: RunRecord) -> RunRecord:
 
 
 def _discard_unrestorable_inputs(record: RunRecord) -> None:
-    """Discard each checkpoint and each returned graph's value that the retry would restore."""
+    """Discard each output that the retry would need, and could not restore."""
     graph, outputs = TaskGraph(record.plan, record.expansions), record.outputs
     child_indices = defaultdict[int | None, list[int]](list)
     for index in range(record.plan.task_count, len(outputs)):
@@ -60,7 +60,9 @@ def _discard_unrestorable_inputs(record: RunRecord) -> None:
         for index in graph.get_inputs(pending_indices.pop()):
             if (output := outputs[index]) is None or output.is_durable:
                 continue
-            if graph.get_template(index).is_checkpoint or not output.is_readable:
+            template = graph.get_template(index)
+            is_mismatched = template.name in record.checkpointed_names
+            if is_mismatched or template.concurrency_limit or not output.is_readable:
                 pending_indices += discard_output(index)
             elif index not in executed_indices:
                 executed_indices.add(index)
@@ -90,5 +92,10 @@ def _remove_discarded_expansions(record: RunRecord) -> None:
         (output := record.outputs[old_index]) and replace(output, task_index=new_index)
         for old_index, new_index in new_indices.items()
     ]
+    record.plan.task_seeds = {
+        new_indices[index]: seed
+        for index, seed in record.plan.task_seeds.items()
+        if index in new_indices
+    }
     record.commits = [record.commits[index] for index in new_indices]
     record.ready_indices = [record.ready_indices[index] for index in new_indices]

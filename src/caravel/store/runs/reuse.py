@@ -12,6 +12,7 @@ from caravel.protocol.tasks import OutputReference
 from caravel.store.runs.matching import match_tasks, select_reused_outputs
 from caravel.store.runs.record import Commit, ReuseState, RunRecord
 from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.seeds import assign_reuse_seeds
 from caravel.store.runs.task_graph import TaskGraph
 
 
@@ -37,6 +38,8 @@ def reuse_durable_outputs(run: ActiveRun, failed_record: RunRecord) -> None:
 def import_outputs(run: ActiveRun, imports: RunImports) -> None:
     for task_index, output in sorted((imports.reused_outputs | imports.referenced_outputs).items()):
         _import_output(run, task_index, output)
+    run.record.plan.task_seeds = {}  # The logged plan has the same dict.
+    assign_reuse_seeds(run, imports.reused_outputs, range(run.record.plan.task_count))
     if imports.reuse_table:
         run.record.reuse = ReuseState(
             imports.reuse_table,
@@ -64,7 +67,13 @@ def reuse_returned_tasks(
         if all(index in state.matched_indices for index in origin_indices):
             state.reusing_indices[task_index] = None
     executed_indices = [index for index in new_indices if index not in matches] + new_indices[-1:]
-    for index, item in sorted(select_reused_outputs(plan_graph, matches, executed_indices).items()):
+    reused_outputs = select_reused_outputs(plan_graph, matches, executed_indices)
+    assign_reuse_seeds(
+        run,
+        {run_indices[index]: item for index, item in reused_outputs.items()},
+        map(run_indices.__getitem__, new_indices),
+    )
+    for index, item in sorted(reused_outputs.items()):
         _import_output(run, run_indices[index], item)
         if item.reference.is_stored:
             run.context.new_blob_ids.append(item.reference.get_blob_id(item.run_id))

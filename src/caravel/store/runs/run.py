@@ -10,7 +10,7 @@ from caravel.protocol import limits
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import BlobId, WorkerId, build_output_blob_id, get_cpu_type
 from caravel.protocol.plan import TaskTemplate
-from caravel.protocol.tasks import OutputReference, TaskFailure, TaskSpec
+from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.concurrency import ConcurrencyLimiter
 from caravel.store.runs.context import ApplyContext
@@ -77,6 +77,12 @@ class ActiveRun:
         for index in graph.get_inputs(task_index):  # Before Python 3.12, a comprehension is a call.
             inputs.append(outputs[index])
         is_durable = template.is_checkpoint or task_index in graph.durable_indices
+        faults = record.fault_counts.get(task_index)
+        if output and faults and faults.restore_count:
+            # A reader could not get the previous restore from a live worker, nor may it this one.
+            is_durable |= output.holder in self.context.live_worker_ids and bool(
+                record.assignments[task_index].waiters
+            )
         spec = TaskSpec(
             self.run_id,
             task_index,
@@ -93,7 +99,7 @@ class ActiveRun:
             self.inline_sizes.max_sizes[is_durable],
             random_seed=graph.get_random_seed(task_index),
         )
-        if (faults := record.fault_counts.get(task_index)) or record.declines:
+        if faults or record.declines:
             spec.excluded_worker_ids = self.list_excluded_workers(task_index)
         if output is not None:  # Until it starts, a restore can be cancelled.
             spec.must_claim_start = not record.assignments[task_index].is_started
@@ -175,13 +181,12 @@ class ActiveRun:
         task_index, output, worker_id = command.task_index, command.output, command.worker_id
         is_inline = output.inline_data is not None
         is_stored = not is_inline and (
-            task_index in graph.durable_indices or graph.get_template(task_index).is_checkpoint
+            task_index in graph.durable_indices
+            or graph.get_template(task_index).is_checkpoint
+            or (output.receipts is not None and context.rules.version >= 4)
         )
-        if is_stored:
-            blob_id = build_output_blob_id(self.run_id, output.digest)
-            if not context.are_receipts_current(output.receipts or [], [blob_id]):
-                return CommandResult(command.request_id, [], [], are_receipts_stale=True)
-            context.new_blob_ids.append(blob_id)
+        if is_stored and not self.add_output_blob(output):
+            return CommandResult(command.request_id, [], [], are_receipts_stale=True)
         reference = OutputReference(
             task_index,
             output.digest,
@@ -202,6 +207,13 @@ class ActiveRun:
         if ready_indices and context.sends_results:
             self._add_tasks(result, ready_indices, command.spec_count)
         return result
+
+    def add_output_blob(self, output: TaskOutput) -> bool:
+        """Reference the blob of an uploaded `output`, or return False if its receipts are stale."""
+        blob_id = build_output_blob_id(self.run_id, output.digest)
+        if is_current := self.context.are_receipts_current(output.receipts or [], [blob_id]):
+            self.context.new_blob_ids.append(blob_id)
+        return is_current
 
     def count_run_output(self, task_index: int) -> None:
         self.record.pending_output_count -= 1
@@ -277,10 +289,7 @@ class ActiveRun:
         """Fail the run: now or, with `finish_branches`, once no other task can run."""
         record = self.record
         self.ownership.unassign_task(task_index)
-        faults = self.get_fault_counts(task_index)
-        attempt_count = faults.failure_count + faults.crash_count + faults.isolated_loss_count
-        name = self.get_template(task_index).name
-        self._record_failure(RunFailure(task_index, name, max(attempt_count, 1), failure))
+        self.record_failure(task_index, failure)
         if record.header.finish_branches and record.outputs[task_index] is None:
             for index in self.limiter.admit_tasks(task_index, [], None) if self.limiter else ():
                 self.request_directed_offer(index)
@@ -288,8 +297,11 @@ class ActiveRun:
         else:
             self.finish(RunStatus.FAILED)
 
-    def _record_failure(self, run_failure: RunFailure) -> None:
-        record, rules = self.record, self.context.rules
+    def record_failure(self, task_index: int, failure: TaskFailure) -> None:
+        record, rules, faults = self.record, self.context.rules, self.get_fault_counts(task_index)
+        attempt_count = faults.failure_count + faults.crash_count + faults.isolated_loss_count
+        name = self.get_template(task_index).name
+        run_failure = RunFailure(task_index, name, max(attempt_count, 1), failure)
         record.failure = record.failure or run_failure
         failure = replace(run_failure.failure, log_text="")
         if record.task_failures and record.failure_size >= rules.max_total_failure_size:

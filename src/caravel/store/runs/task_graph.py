@@ -73,6 +73,8 @@ class TaskGraph:
 
     def get_random_seed(self, task_index: int) -> bytes:
         """The index of an added task depends on the order of commits, so its seed does not."""
+        if task_index in self._plan.task_seeds:
+            return self._plan.task_seeds[task_index]
         if task_index in self._added_seeds:
             return self._added_seeds[task_index]
         return build_task_seed(self._plan.random_seeds, task_index)

@@ -36,9 +36,11 @@ def read_task_definitions(
             arguments if may_read_code else compute_content_blob_id(arguments),
             literal_blob_ids if may_read_code else list(map(redact_blob_id, literal_blob_ids)),
             _export_output(record, task_index, graph.get_result_index(task_index), issue_token),
-            task_index >= record.plan.task_count,
+            graph.get_parent_index(task_index),
             graph.get_random_seed(task_index) if may_read_code else b"",
         )
+        if task.output:
+            task.output.random_seed = task.random_seed or task_index.to_bytes(4, "little")
         page.tasks.append(task)
         page.templates[task.template_index] = graph.get_template(task_index)
         blob_ids.update(literal_blob_ids)

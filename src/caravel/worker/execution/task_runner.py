@@ -417,7 +417,7 @@ class TaskRunner:
 
 
 def _needs_upload(spec: TaskSpec, output: TaskOutput) -> bool:
-    return (spec.is_durable and spec.expected_digest is None) or output.returned_graph is not None
+    return spec.is_durable or output.returned_graph is not None
 
 
 def _build_storage_failure(error: StorageFullError) -> TaskFailure:

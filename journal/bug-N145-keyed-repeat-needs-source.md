@@ -1,0 +1,17 @@
+# N145: a keyed repeat failed once its source run was deleted
+
+**Found by.** A model tester, on 0.4.0.
+
+**Symptom.** `submit(reuse=)`, a graph with `get_output`, and `retry` raised `RunNotFoundError` instead of returning the first
+run.
+
+**Cause.** The source was read before the key.
+
+**Fix.** The client looks its key up first, with `FindKeyedRun`, and the leader does so before it reads a failed run.
+
+**Remaining.** An admin's keyed retry of another user's run has that user's key. Once the failed run is deleted, its owner is
+unknown, so only that user's repeat finds the retry.
+
+**Tests.** `keyed_repeat_fails_after_source_deletion.py`.
+
+**Cost.** One more round trip for a keyed submission. A repeat saves its uploads.
