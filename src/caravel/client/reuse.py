@@ -110,7 +110,7 @@ def _select_imports(
     for text in {item.describe_difference() for item in reasons if item.kind == "context"}:
         logger.warning("some tasks cannot reuse run %s: %s", source.run_id, text)
     imports = RunImports(graph.referenced_outputs, reused_outputs)
-    imports.package_versions = source.templates[0].package_versions
+    imports.package_versions = source.templates[source.tasks[0].template_index].package_versions
     has_executed_tasks = len(reused_outputs) + len(digests) < len(task_indices)
     if has_executed_tasks and any(task.parent_index is not None for task in source.tasks.values()):
         covered_indices = _list_covered_tasks(source, reused_outputs.values())

@@ -11,15 +11,20 @@ from caravel.executor.scratch_directories import scratch_directories
 from caravel.protocol.code_limits import MAX_PACKAGE_DATA_FILE_COUNT, MAX_PACKAGE_DATA_SIZE
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, PackageData
+from caravel.serialization.output_stability import output_stability
 
 
 def map_package_directories(spec: EnvironmentSpec) -> dict[bytes, bytes]:
     """Return a copy's directory for each package whose files differ at the client's path."""
-    return {
+    copies = {
         package.directory: _write_package(package, spec)
         for package in spec.package_data
         if not _is_shared(package)
     }
+    output_stability.set_package_directories(
+        copies.get(package.directory, package.directory) for package in spec.package_data
+    )
+    return copies
 
 
 def _is_shared(package: PackageData) -> bool:

@@ -99,6 +99,7 @@ class TaskSucceeded(Message):
     duration_s: float
     should_retire: bool = False
     is_graph: bool = False  # The output is a `ReturnedGraph` and its stored blobs.
+    is_stable: bool = True  # A deterministic function would give these bytes in any executor.
 
 
 class ExecutorChanged(Message):

@@ -13,6 +13,7 @@ import itertools
 import marshal
 import pickle
 import sys
+import types
 from collections.abc import Hashable, Iterator
 from typing import Any
 
@@ -84,7 +85,7 @@ class CanonicalPickler(CodePickler):
         # Each entry holds the original too, so that its `id` is not reused.
         self._replacements: dict[int, tuple[object, object]] = {}
         self._first_bytes: dict[Hashable, bytes] = {}
-        self._set_sorter = SetSorter()
+        self.set_sorter = SetSorter()
 
     def persistent_id(self, value: Any) -> object:
         """Return the object to pickle instead of `value`, or None to pickle `value` itself."""
@@ -133,7 +134,7 @@ class CanonicalPickler(CodePickler):
     def _replace_collection(self, value: Any) -> object:
         if type(value) is tuple:
             return self._representatives.setdefault(self._build_key(value), value)
-        items = self._set_sorter.sort_items(value)
+        items = self.set_sorter.sort_items(value)
         if type(value) is set:
             # The set exists before its items load, because they may refer to it.
             return Reduction(set, (), items, None, None, set.update)
@@ -178,6 +179,8 @@ class ValuePickler(CanonicalPickler):
         self._unused_tokens: dict[str, Iterator[str]] = {}
         self.arrays: list[Any] = []  # Those that it has pickled.
         self.pandas_objects: list[object] = []
+        self.object_types: set[type] = set()  # Of the objects that have a reduction.
+        self.definitions: list[object] = []  # The classes and functions among them.
         self._block_separator = BlockSeparator()
 
     def find_aliases(self) -> Any:
@@ -208,6 +211,10 @@ class ValuePickler(CanonicalPickler):
         value_type: type = type(value)
         if value_type is _LargeCollection:
             return value.reduce_to_columns(self._encoder)
+        if value_type is types.FunctionType or issubclass(value_type, type):
+            self.definitions.append(value)
+        else:
+            self.object_types.add(value_type)
         if value_type.__name__ == "ndarray" and value_type.__module__ == "numpy":
             self.arrays.append(value)
             reduction = self.aliases and self.aliases.find_reduction(value)
@@ -242,7 +249,7 @@ class ValuePickler(CanonicalPickler):
         if len(value) < MIN_COLUMN_LENGTH:
             return super()._replace_collection(value)
         cls: type = type(value)
-        items = value if cls is tuple else sort_large_set(value, self._set_sorter)
+        items = value if cls is tuple else sort_large_set(value, self.set_sorter)
         collection = _LargeCollection(cls, items)
         if cls is set:
             return collection

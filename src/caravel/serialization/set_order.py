@@ -24,12 +24,14 @@ _MAX_KEY_SET_DEPTH = 4
 
 class SetSorter:
     def __init__(self) -> None:
+        self.has_ties = False  # Items with equal keys keep an order that depends on addresses.
         # Each entry holds its item, so that the `id` is not reused.
         self._keys: dict[tuple[int, int], tuple[bytes, object]] = {}
 
     def sort_items(self, items: Set[Any]) -> list[Any]:
         if set(map(type, items)) in _SORTABLE_TYPES:
             return sorted(items)
+        self.has_ties |= len(set(map(self.compute_key, items))) < len(items)
         return sorted(items, key=self.compute_key)
 
     def compute_key(self, item: object, depth: int = 0) -> bytes:
@@ -61,6 +63,7 @@ def sort_large_set(value: Set[Any], sorter: SetSorter) -> list[Any]:
         hashes = array.array("Q", map(hash_key, keys))
     except ValueError:  # An item is not plain data.
         hashes = array.array("Q", map(hash_key, map(_KeyPickler(sorter, 0).pickle_item, items)))
+        sorter.has_ties |= len(set(hashes)) < len(hashes)
     if numpy is None:
         order = sorted(range(len(items)), key=hashes.__getitem__)
     else:

@@ -25,6 +25,7 @@ from caravel.protocol.limits import KIB
 from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, SharedContainerError
 from caravel.serialization.generators import mark_shared_generators
+from caravel.serialization.output_stability import output_stability
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
 
 BUFFER_ALIGNMENT = 64
@@ -86,6 +87,9 @@ def _pickle_object(
             continue
     if aliases := pickler.find_aliases():
         return _pickle_object(value, references, aliases)
+    if references is None:
+        output_stability.check_objects(pickler.object_types, pickler.definitions)
+        output_stability.is_verified &= not pickler.set_sorter.has_ties
     return _build_segments(pickler.chunks, pickler.buffers)
 
 
@@ -106,8 +110,13 @@ def _build_segments(chunks: list[bytes], buffers: list[memoryview]) -> list[byte
 
 
 def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | memoryview]:
-    """Like `serialize_value`, but a recomputed output keeps the format of its commit."""
+    """Like `serialize_value`, but a recomputed output keeps the format of its commit.
+
+    It also sets `output_stability.is_verified`.
+    """
+    output_stability.is_verified = True
     segments = serialize_value(value)
+    output_stability.check_segments(segments)
     if expected_digest is None or compute_segments_digest(segments) == expected_digest:
         return segments
     with contextlib.suppress(Exception):  # An earlier release may be unable to pickle `value`.

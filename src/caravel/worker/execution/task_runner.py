@@ -258,6 +258,7 @@ class TaskRunner:
             output.inline_data = data
             self.events.handle_task_success(spec, output)
             return
+        spec.is_durable |= not reply.is_stable
         key = (spec.run_id, spec.task_index, reply.digest)
         # Once it is uploaded, the local copy of a durable output is only a cache.
         is_primary = not _needs_upload(spec, output)

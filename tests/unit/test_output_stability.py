@@ -1,0 +1,92 @@
+"""An output is either verified, with bytes that no earlier task affects, or stored durably."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from caravel.serialization.output_stability import output_stability
+from caravel.serialization.values import serialize_output
+
+PROGRAM = """
+import collections, dataclasses, datetime, decimal, json, pathlib, sys, typing, uuid
+import numpy as np, pandas as pd, pyarrow as pa, scipy.interpolate, scipy.sparse, shapely
+import xarray as xr
+from caravel.serialization.output_stability import output_stability
+from caravel.serialization.values import compute_segments_digest, serialize_output
+
+def build_frame():
+    times = pd.date_range("2020-01-01", periods=6, tz="UTC")
+    columns = {"zone": list("abcabc"), "area": np.arange(6.0), "time": times, "step": times - times[0]}
+    return pd.DataFrame(columns).assign(kind=lambda frame: frame.zone.astype("category"))
+
+def build_dataset():
+    coordinates = {"time": pd.date_range("2020-01-01", periods=3), "band": ["red", "nir"]}
+    return xr.Dataset({"depth": (("time", "band"), np.ones((3, 2)))}, coordinates)
+
+STABLE = {
+    "containers": lambda: [collections.Counter("abc"), {(1, "a"), (2, "b")}, uuid.UUID(int=1)],
+    "scalars": lambda: (datetime.date(2020, 1, 1), decimal.Decimal(1), pathlib.Path("a")),
+    "arrays": lambda: [np.ma.array([1, 2], mask=[0, 1]), np.array(["a", None]), np.float32(1)],
+    "frame": build_frame,
+    "groups": lambda: build_frame().groupby(["zone", "kind"], observed=True).area.sum(),
+    "series": lambda: build_frame().set_index("time").area,
+    "dataset": lambda: [build_dataset(), build_dataset().depth.mean("time")],
+    "table": lambda: pa.Table.from_pandas(build_frame()),
+    "sparse": lambda: scipy.sparse.csr_array(np.eye(3)),
+    "geometry": lambda: shapely.Point(1, 2).buffer(1),
+}
+UNSTABLE = {
+    "nullable": lambda: build_frame().convert_dtypes(),
+    "closure": lambda: lambda value: np.polynomial.Polynomial(value),
+    "class": lambda: dataclasses.make_dataclass("Row", ["value"])(1),
+    "rows": lambda: list(map(collections.namedtuple("Row", "value"), range(99))),
+    "type variable": lambda: [typing.TypeVar("T")],
+    "annotation": lambda: typing.List[typing.Union[int, float]],
+    "spline": lambda: scipy.interpolate.UnivariateSpline(range(9), range(9)),
+}
+if sys.argv[1] == "used":
+    for frame in build_frame(), build_frame().convert_dtypes():
+        frame.groupby("zone").area.mean(), frame.describe(), repr(frame), frame.merge(frame)
+    build_dataset().resample(time="2D").mean(), repr(build_dataset())
+    for build_value in [*STABLE.values(), *UNSTABLE.values()]:
+        repr(build_value())
+reports = {}
+for name, build_value in (STABLE | UNSTABLE).items():
+    digest = compute_segments_digest(serialize_output(build_value(), None)).hex()
+    reports[name] = output_stability.is_verified and digest
+print(json.dumps([list(STABLE), reports]))
+"""
+
+
+def test_verified_outputs_have_equal_bytes_in_a_new_process_and_a_used_one():
+    (stable_names, reports), (_, used_reports) = (
+        json.loads(subprocess.check_output([sys.executable, "-c", PROGRAM, history]))
+        for history in ("new", "used")
+    )
+    assert [name for name, digest in reports.items() if digest] == stable_names
+    assert used_reports == reports
+
+
+class Tile:
+    def __init__(self, metadata, index):
+        self.metadata, self.index = metadata, index
+
+
+@pytest.mark.parametrize("tile_count", [3, 100])
+@pytest.mark.parametrize("entry_count", [1, 100])
+def test_set_is_verified_only_if_its_order_is_certain(tile_count, entry_count):
+    metadata = {f"key{index}": index for index in range(entry_count)}
+    serialize_output({Tile(metadata, index) for index in range(tile_count)}, None)
+    assert output_stability.is_verified == (entry_count == 1)
+
+
+def test_output_with_the_path_of_package_data_is_not_verified():
+    output_stability.set_package_directories([b"/copies/tables"])
+    try:
+        for path, expected in ("/copies/tables/a.nc", False), ("/data/a.nc", True):
+            serialize_output({"source": path}, None)
+            assert output_stability.is_verified == expected
+    finally:
+        output_stability.set_package_directories([])
