@@ -18,7 +18,8 @@ from caravel.serialization.values import compute_segments_digest, serialize_outp
 
 def build_frame():
     times = pd.date_range("2020-01-01", periods=6, tz="UTC")
-    columns = {"zone": list("abcabc"), "area": np.arange(6.0), "time": times, "step": times - times[0]}
+    columns = {"zone": list("abcabc"), "area": np.arange(6.0), "time": times}
+    columns["step"] = times - times[0]
     return pd.DataFrame(columns).assign(kind=lambda frame: frame.zone.astype("category"))
 
 def build_dataset():
