@@ -67,6 +67,8 @@ class Replica:
         if len(self.shard.membership.retired_addresses) < 2:
             # No ended membership can have a quorum, and the delay would hide races of lost votes.
             self.core.damaged_vote_time = self.clock.now
+        else:
+            self.core.delay_unverified_votes(self.clock.now)
         self.is_leader = self._is_saving = self._is_checking_blobs = False
         self._batch_in_flight = self._timer_deadline = None
         self._reads = []

@@ -4,7 +4,7 @@ import contextlib
 import os
 import re
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import click
@@ -35,6 +35,7 @@ from caravel.configuration.cluster_file import (
     validate_shards,
 )
 from caravel.executor.executor_settings import predict_first_request
+from caravel.file_system import sync_path
 from caravel.heap_trimming import limit_heap_fragmentation
 from caravel.protocol.errors import NodeStartError
 from caravel.protocol.resources import parse_pool_name
@@ -183,6 +184,7 @@ def _run_nodes(
     from caravel.cluster.metrics_endpoint import serve_metrics_endpoint  # Loads an HTTP server.
 
     config = load_cluster_config(cluster_file)
+    _sync_copied_files(filter(None, [cluster_file, config.credentials.certificate_file]))
     isolation = prepare_task_isolation(cluster_file, directory)
     request = None
     if isinstance(spec := specs[0], WorkerSpec):
@@ -206,6 +208,15 @@ def _run_nodes(
         raise SystemExit(os.EX_CONFIG) from None  # The systemd unit does not restart after this.
     finally:
         launcher.stop()
+
+
+def _sync_copied_files(paths: Iterable[Path | str]) -> None:
+    """`cp` and `scp` do not sync, and after a power loss no node starts without these files."""
+    for path in map(Path, paths):
+        for synced_path in (path, path.resolve().parent, path.parent):
+            # A read-only mount has nothing to sync, and a node reports a missing file itself.
+            with contextlib.suppress(OSError):
+                sync_path(synced_path)
 
 
 def _print_started_nodes(nodes: list[NodeProcess], as_json: bool) -> None:

@@ -26,7 +26,6 @@ from caravel.raft.messages import (
     AppendReply,
     AppendRequest,
     CampaignRequest,
-    Entry,
     HardState,
     Message,
     PreVoteReply,
@@ -87,6 +86,7 @@ class RaftCore:
         rank = (replica_index - preferred_leader_index) % replica_count
         self._timer = ElectionTimer(rank, random, now)
         self.damaged_vote_time = now + DAMAGED_VOTE_DELAY_S
+        self._unverified_vote_time = now
         self._now = self._tick_time = self._leader_contact_time = now
         # As a follower: the newest accepted request, and how far the log matches its sender's.
         self._accepted_request: AppendRequest | SnapshotRequest | None = None
@@ -158,6 +158,11 @@ class RaftCore:
             if version > self.log.membership.version:
                 self._become_follower()
 
+    def delay_unverified_votes(self, now: float) -> None:
+        """Wait for a retirement notice as a damaged replica does: the disk may be from a backup."""
+        if self.log.last_index and self.log.membership.count_replicas() > 1:
+            self._unverified_vote_time = now + DAMAGED_VOTE_DELAY_S
+
     def list_peers(self) -> list[Member]:
         """Return the members to which this replica sends requests."""
         members = self.log.list_recipients() if self.is_member else []
@@ -225,7 +230,7 @@ class RaftCore:
             return False
         if self._transfer_id is not None and self._is_leaving():
             return False  # Its successor needs the whole log, and a busy shard would outrun it.
-        self.log.append(Entry(self.state.term, payload))
+        self.replication.append_entry(payload)
         return True
 
     def _is_leaving(self) -> bool:
@@ -341,6 +346,8 @@ class RaftCore:
 
     def handle_message(self, message: Message, now: float) -> None:
         self._now = now
+        if self.state.is_forked:
+            return
         if isinstance(message, (Reply, VoteRequest)):
             if message.recipient_nonce != self.state.nonce:
                 return
@@ -390,6 +397,13 @@ class RaftCore:
             # Sequence 0 confirms nothing, should the sender lead this newer term as well.
             self._send_append_reply(request, 0, False, 0)
             return
+        if self.log.contradicts_commit(request):
+            # Either log can hold confirmed runs, so this one is kept for the operator.
+            self._become_follower()
+            self._accepted_request, self._match_index = None, 0
+            self._invalidate_nonce()
+            self.state = replace(self.state, is_forked=True)
+            return
         self.leader_id, self._leader_contact_time = request.sender_id, self._now
         self._campaign = None
         self.declarations.clear()
@@ -397,11 +411,14 @@ class RaftCore:
         self._timer.restart(self._now)
         log = self.log
         if isinstance(request, SnapshotRequest):
-            if not log.has_entry(request.snapshot.index, request.snapshot.term):
-                log.install_snapshot(request.snapshot)
-            self._accept_request(request, request.snapshot.index, request.snapshot.index)
+            snapshot = request.snapshot
+            if not log.has_entry(snapshot.index, snapshot.term, snapshot.leader_nonce):
+                log.install_snapshot(snapshot)
+            self._accept_request(request, snapshot.index, snapshot.index)
             self._acknowledge_entries()
-        elif log.has_entry(request.previous_index, request.previous_term):
+        elif log.has_entry(
+            request.previous_index, request.previous_term, request.previous_leader_nonce
+        ):
             log.merge_entries(request.previous_index + 1, request.entries)
             last_index = request.previous_index + len(request.entries)
             self._accept_request(request, last_index, request.commit_index)
@@ -445,6 +462,8 @@ class RaftCore:
         )
 
     def _is_vote_delayed(self) -> bool:
+        if self.state.trust is Trust.UNVERIFIED:
+            return self._now < self._unverified_vote_time
         return self.state.trust is Trust.DAMAGED and self._now < self.damaged_vote_time
 
     def _handle_pre_vote_request(self, request: PreVoteRequest) -> None:
@@ -457,7 +476,9 @@ class RaftCore:
             self._timer.postpone(self._now)
         logged_nonce = self.log.latest_nonces.get(self.member_id, NO_NONCE)
         header = self._get_reply_header(request)
-        reply = PreVoteReply(*header, request.campaign_id, is_granted, logged_nonce)
+        reply = PreVoteReply(
+            *header, request.campaign_id, is_granted, logged_nonce, self.state.inherited_nonce
+        )
         self._outbox.append((request.sender_id, reply))
 
     def _handle_vote_request(self, request: VoteRequest) -> None:
@@ -471,7 +492,7 @@ class RaftCore:
 
     def _start_campaign(self, is_transfer: bool) -> None:
         self.leader_id = None
-        if not self.is_member:
+        if not self.is_member or self.state.is_forked:
             return
         campaign_id = draw_nonce(self._random)
         self._campaign = Campaign(campaign_id)
@@ -499,7 +520,8 @@ class RaftCore:
             isinstance(reply, PreVoteReply)
             and reply.trust is not Trust.FORCED
             and self.log.membership.version == 0
-            and self.log.latest_nonces.get(reply.sender_id) not in (None, reply.logged_nonce)
+            and self.log.latest_nonces.get(reply.sender_id)
+            not in (None, reply.logged_nonce, reply.inherited_nonce)
         )
         trust = Trust.DAMAGED if is_superseded else reply.trust
         return Voter(reply.sender_id, reply.sender_nonce, trust)
@@ -521,7 +543,7 @@ class RaftCore:
         if campaign.is_pre_vote:
             self._request_votes(campaign)
         else:
-            self._become_leader()
+            self._become_leader(any(voter.trust is Trust.FORCED for voter, _ in votes))
 
     def _request_votes(self, pre_vote: Campaign) -> None:
         self._enter_term(self.state.term + 1, voted_for=self.member_id)
@@ -532,12 +554,14 @@ class RaftCore:
             request = VoteRequest(*self._get_header(), voter.nonce, *self.log.get_last_position())
             self._outbox.append((member_id, request))
 
-    def _become_leader(self) -> None:
+    def _become_leader(self, is_forced: bool) -> None:
         self._campaign = None
         self._timer.failed_election_count = 0
         self.leader_id = self.member_id
         # A forced replica may lack committed versions. It logs its members under a current one.
         version = max(self.log.membership.version, self.state.min_membership_version)
+        if is_forced:  # Only clients and workers may know those versions. See `force_verification`.
+            version = max(version, self.state.term)
         self.replication = Replication(
             self.state.term,
             self.voter,

@@ -3,6 +3,7 @@
 import fcntl
 import hashlib
 import os
+import time
 from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
@@ -141,7 +142,8 @@ def force_verify_replica(directory: Path, identity: str, replica_index: int) -> 
         closing(TmpfsMarker(identity, replica_index, directory)) as marker,
     ):
         marker.remove()  # With fs.protected_regular, not even root can open another account's.
-        RaftStorage(raft_directory.wal, marker, SystemRandom()).force_verification()
+        # The disk does not show how far the shard had advanced. No count reaches the Unix time.
+        RaftStorage(raft_directory.wal, marker, SystemRandom()).force_verification(int(time.time()))
         copy_owner(directory, [_get_marker_path(identity, replica_index), *directory.iterdir()])
 
 

@@ -2,7 +2,15 @@
 
 from caravel.protocol.membership import Member, Membership, Role
 from caravel.raft.membership import override_addresses
-from caravel.raft.messages import NO_NONCE, Entry, HardState, SnapshotMetadata, WriteBatch
+from caravel.raft.messages import (
+    NO_NONCE,
+    AppendRequest,
+    Entry,
+    HardState,
+    SnapshotMetadata,
+    SnapshotRequest,
+    WriteBatch,
+)
 
 ENTRY_OVERHEAD_BYTES = 128
 
@@ -34,7 +42,7 @@ class RaftLog:
         self.base_index = self.applied_index = self.commit_index = snapshot.index
         self.last_index: int = snapshot.index
         self.latest_nonces = dict(snapshot.nonces)
-        self._base_term = snapshot.term
+        self._base_entry = Entry(snapshot.term, leader_nonce=snapshot.leader_nonce)
         self._entries: list[Entry] = []
         self._nonce_indexes: list[int] = []
         self._memberships = {0: snapshot.membership}  # By log index.
@@ -45,16 +53,40 @@ class RaftLog:
         return self._entries[index - self.base_index - 1]
 
     def get_term(self, index: int) -> int:
-        return self._base_term if index == self.base_index else self.get_entry(index).term
+        return self._base_entry.term if index == self.base_index else self.get_entry(index).term
+
+    def get_leader_nonce(self, index: int) -> int:
+        entry = self._base_entry if index == self.base_index else self.get_entry(index)
+        return entry.leader_nonce
 
     def get_last_position(self) -> tuple[int, int]:
         """Return the last term and index, which order logs by recency."""
         return self.get_term(self.last_index), self.last_index
 
-    def has_entry(self, index: int, term: int) -> bool:
-        """Test for an entry of a current leader. Compacted entries are committed, so they match."""
-        return index < self.base_index or (
-            index <= self.last_index and self.get_term(index) == term
+    def has_entry(self, index: int, term: int, leader_nonce: int | None = None) -> bool:
+        """Test for an entry of a current leader. A compacted one matches unless it is too new."""
+        if index < self.base_index and term < self._base_entry.term:
+            return True
+        index = max(index, self.base_index)
+        return (
+            index <= self.last_index
+            and self.get_term(index) == term
+            and leader_nonce in (None, self.get_leader_nonce(index))
+        )
+
+    def contradicts_commit(self, request: AppendRequest | SnapshotRequest) -> bool:
+        """Whether a current leader lacks a committed entry, which only a fork can cause."""
+        if isinstance(request, SnapshotRequest):
+            snapshot = request.snapshot
+            first_index, entries = snapshot.index, []
+            previous = Entry(snapshot.term, leader_nonce=snapshot.leader_nonce)
+        else:
+            first_index, entries = request.previous_index, request.entries
+            previous = Entry(request.previous_term, leader_nonce=request.previous_leader_nonce)
+        indices = range(first_index, self.commit_index + 1)
+        return not all(
+            self.has_entry(index, entry.term, entry.leader_nonce)
+            for index, entry in zip(indices, (previous, *entries), strict=False)
         )
 
     def find_probe_index(self, rejected_index: int) -> int:
@@ -79,7 +111,7 @@ class RaftLog:
     def merge_entries(self, first_index: int, entries: list[Entry]) -> None:
         """Add a leader's entries, dropping a suffix that conflicts with them."""
         for index, entry in enumerate(entries, first_index):
-            if not self.has_entry(index, entry.term):
+            if not self.has_entry(index, entry.term, entry.leader_nonce):
                 if index <= self.last_index:
                     self._truncate_after(index - 1)
                 self.append(entry)
@@ -139,7 +171,11 @@ class RaftLog:
     def describe_applied_state(self) -> SnapshotMetadata:
         index = self.applied_index
         return SnapshotMetadata(
-            index, self.get_term(index), self.get_nonces(index), self.get_logged_membership(index)
+            index,
+            self.get_term(index),
+            self.get_nonces(index),
+            self.get_logged_membership(index),
+            self.get_leader_nonce(index),
         )
 
     def compact(self, snapshot: SnapshotMetadata, retained_bytes: int) -> None:
@@ -154,7 +190,8 @@ class RaftLog:
             if retained_bytes < 0:
                 break
             base_index -= 1
-        self._base_term = self.get_term(base_index)
+        leader_nonce = self.get_leader_nonce(base_index)
+        self._base_entry = Entry(self.get_term(base_index), leader_nonce=leader_nonce)
         del self._entries[: base_index - self.base_index]
         self.base_index = base_index
 

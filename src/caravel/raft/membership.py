@@ -17,7 +17,7 @@ from caravel.protocol.membership import (
 from caravel.raft.quorum import get_majority, get_tolerated_loss_count
 
 # Each retired address costs every replica one connection attempt per notice interval.
-MAX_RETIRED_ADDRESS_COUNT = 2 * MAX_REPLICA_COUNT
+MAX_RETIRED_ADDRESS_COUNT = 100
 
 
 def create_founding_membership(addresses: Iterable[str], address_version: int = 0) -> Membership:

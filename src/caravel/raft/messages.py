@@ -32,6 +32,9 @@ class HardState(Struct, frozen=True, array_like=True, gc=False):
     trust: Trust
     member_id: int | None = None  # None for the founding member of the replica's index.
     min_membership_version: int = 0  # A committed version, which this replica's log may lack.
+    is_forked: bool = False  # A leader's log contradicts an entry that this one has as committed.
+    # Before the first membership entry: the nonce with which the previous release stopped.
+    inherited_nonce: int = NO_NONCE
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -42,6 +45,8 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     member_id: int = 0
     nonce: int = NO_NONCE
     membership: Membership | None = None
+    # Of the leader that appended it. Forked logs can have other entries of equal index and term.
+    leader_nonce: int = NO_NONCE
 
 
 class SnapshotMetadata(Struct, frozen=True, array_like=True):
@@ -51,6 +56,7 @@ class SnapshotMetadata(Struct, frozen=True, array_like=True):
     term: int = 0
     nonces: dict[int, int] = {}
     membership: Membership | None = None  # None until one is logged.
+    leader_nonce: int = NO_NONCE
 
 
 class WriteBatch(Struct, frozen=True, array_like=True):
@@ -91,6 +97,7 @@ class PreVoteReply(Reply, frozen=True):
     campaign_id: int
     is_granted: bool
     logged_nonce: int  # The sender's latest nonce in its own log.
+    inherited_nonce: int = NO_NONCE
 
 
 class VoteRequest(Envelope, frozen=True):
@@ -111,6 +118,7 @@ class AppendRequest(Envelope, frozen=True):
     previous_term: int
     entries: list[Entry]
     commit_index: int
+    previous_leader_nonce: int = NO_NONCE
 
 
 class KeepAliveRequest(AppendRequest, frozen=True):

@@ -47,6 +47,12 @@ class Quorum:
         self._retained_ids = {voter.member_id for voter in voters if voter.role is Role.VOTER}
         self._voter_ids = {voter.member_id for voter in voters if voter.role is not Role.LOST}
         self._lost_ids = [voter.member_id for voter in voters if voter.role is Role.LOST]
+        # A successor that votes holds every commit and blob, so it makes up for the loss.
+        self._uncovered_lost_ids = [
+            member_id
+            for member_id in self._lost_ids
+            if get_replica_index(member_id) not in map(get_replica_index, self._retained_ids)
+        ]
         self._leaving_members = [voter for voter in voters if voter.role is Role.LEAVING]
         successor_ids = {
             newest_members[member.replica_index].member_id for member in self._leaving_members
@@ -88,7 +94,8 @@ class Quorum:
         damaged_ids = {voter.member_id for voter in voters if voter.trust is Trust.DAMAGED}
         damaged_ids &= member_ids & self._voter_ids
         # A member and its successor count once: the other voters include one of every majority.
-        return len(_list_indices([*damaged_ids, *self._lost_ids])) > self._tolerated_loss_count
+        indices = _list_indices([*damaged_ids, *self._uncovered_lost_ids])
+        return len(indices) > self._tolerated_loss_count
 
     def describe_absence(self, reachable: Collection[Voter]) -> str:
         """Tell an operator why the `reachable` members have no leader, and what to do about it."""

@@ -84,6 +84,7 @@ class Replication:
         """`membership` elected `leader`. It has the same voters as the one in `log`."""
         self._term = term
         self._leader = leader
+        self._first_nonce = leader.nonce  # With the term, it identifies the entries of this leader.
         self._log = log
         self._limits = limits
         self._quorum = Quorum(membership)
@@ -93,16 +94,27 @@ class Replication:
         self.followers: dict[int, Progress] = {}
         self._tick_commit_indexes = deque([log.last_index], maxlen=MAX_LAG_TICK_COUNT)
         if membership == log.get_logged_membership(log.last_index):
-            log.append(Entry(term))
+            self.append_entry()
             self._update_followers()
         else:
             self.append_membership(membership)
         self._append_nonce_if_absent(leader)
 
+    def append_entry(
+        self,
+        payload: bytes | None = None,
+        member_id: int = 0,
+        nonce: int = NO_NONCE,
+        membership: Membership | None = None,
+    ) -> None:
+        self._log.append(
+            Entry(self._term, payload, member_id, nonce, membership, self._first_nonce)
+        )
+
     def append_membership(self, membership: Membership) -> None:
         version = max(membership.version, self._log.membership.version + 1)
         membership = replace(membership, version=version)
-        self._log.append(Entry(self._term, membership=membership))
+        self.append_entry(membership=membership)
         self._quorum = Quorum(membership)
         self._update_followers()
 
@@ -111,7 +123,7 @@ class Replication:
         self._update_followers()
         if len(self.followers) > follower_count:
             # Only a write records the commit index, without which a restart forgets the learners.
-            self._log.append(Entry(self._term))
+            self.append_entry()
 
     def _update_followers(self) -> None:
         self.followers = {
@@ -141,7 +153,7 @@ class Replication:
         # A superseded nonce is never reinstated: its replica draws a new one on seeing the log.
         is_logged = self._log.latest_nonces.get(voter.member_id) == voter.nonce
         if not is_logged and voter.trust is not Trust.VERIFIED:
-            self._log.append(Entry(self._term, None, voter.member_id, voter.nonce))
+            self.append_entry(member_id=voter.member_id, nonce=voter.nonce)
 
     def request_heartbeats(self) -> int:
         """Schedule a request to each follower, and return the first sequence number they use."""
@@ -297,5 +309,10 @@ class Replication:
         progress.is_heartbeat_due = False
         previous_term = log.get_term(previous_index)
         return AppendRequest(
-            *self._create_header(), previous_index, previous_term, entries, log.commit_index
+            *self._create_header(),
+            previous_index,
+            previous_term,
+            entries,
+            log.commit_index,
+            log.get_leader_nonce(previous_index),
         )

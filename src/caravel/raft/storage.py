@@ -57,6 +57,11 @@ def _replay_records(records: list[Record]) -> WriteBatch:
     )
 
 
+def _has_membership(recovered: WriteBatch) -> bool:
+    assert recovered.snapshot is not None
+    return bool(recovered.snapshot.membership) or any(item.membership for item in recovered.entries)
+
+
 class RaftStorage:
     """The WAL and its continuity marker. Every method blocks."""
 
@@ -91,6 +96,10 @@ class RaftStorage:
         assert recovered.snapshot is not None
         if not load_snapshot(recovered.snapshot):
             recovered, trust = _create_empty_state(Trust.DAMAGED), Trust.DAMAGED
+        if trust is Trust.UNVERIFIED and not _has_membership(recovered):
+            state = recovered.hard_state
+            state = replace(state, inherited_nonce=state.inherited_nonce or state.nonce)
+            recovered = replace(recovered, hard_state=state)
         if trust < Trust.VERIFIED:
             return self._renew_nonce(recovered, trust)
         # The last record may have come from the page cache, unsynced or ahead of the marker.
@@ -98,10 +107,17 @@ class RaftStorage:
         self.write(WriteBatch(recovered.hard_state, recovered.commit_index, next_index, []))
         return recovered
 
-    def force_verification(self) -> None:
-        """Make the replica count as verified, whatever it has lost."""
-        records, _ = self._wal.recover()
-        self._renew_nonce(_replay_records(records), Trust.FORCED)
+    def force_verification(self, min_term: int = 0) -> None:
+        """Make the replica count as verified, whatever it has lost.
+
+        `min_term` should exceed every term and membership version that the shard has reached.
+        A log of the abandoned history then wins no election, and no client refuses the new leader.
+        """
+        recovered = _replay_records(self._wal.recover()[0])
+        state = replace(recovered.hard_state, is_forked=False)
+        if min_term > state.term:
+            state = replace(state, term=min_term, voted_for=None)
+        self._renew_nonce(replace(recovered, hard_state=state), Trust.FORCED)
 
     def _assess_trust(self, state: HardState, records: list[Record]) -> Trust:
         marker = self._marker.read()

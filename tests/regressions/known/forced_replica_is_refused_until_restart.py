@@ -1,4 +1,3 @@
-# known-issue: K44
 """K44: after `force-verify` of a disk from before a replacement, running nodes refuse its shard.
 
 With --control, the backup is from after the replacement.
