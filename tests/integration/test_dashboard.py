@@ -322,6 +322,108 @@ def test_cancel_then_retry_leads_to_a_result_and_back(page, dashboard_url, clien
     page.locator(".badge.cancelled").wait_for()
 
 
+@pytest.mark.parametrize("delay_ms", [150, 400])
+def test_repeated_click_retries_once(page, dashboard_url, client, delay_ms):
+    (run := client.submit(classify_tile.bind("north"), name=f"twice-{os.urandom(4).hex()}")).wait()
+    page.goto(f"{dashboard_url}#/runs/{run.id}")
+    page.locator("#actions > button:enabled").wait_for()
+    # It clicks whichever button is shown `delay_ms` after the first click, or else the next one.
+    was_disabled = page.evaluate(
+        """async (delayMs) => {
+            const getButton = () => document.querySelector("#actions > button");
+            const first = getButton();
+            first.click();
+            const start = performance.now();
+            while (!getButton() || getButton() === first) await new Promise((x) => setTimeout(x));
+            const isDisabled = getButton().disabled;
+            const remainingMs = start + delayMs - performance.now();
+            if (remainingMs > 0) await new Promise((x) => setTimeout(x, remainingMs));
+            if (performance.now() - start < 1000) getButton().click();
+            return isDisabled;
+        }""",
+        delay_ms,
+    )
+    assert was_disabled
+    wait_for_text(page, "#run-heading", f"Retry of {run.id}")
+    page.locator("#actions > button:enabled", has_text="Retry run").wait_for()
+    assert len(client.list_runs(name_prefix=run.get_info().name)) == 2
+
+
+def test_action_in_an_outage_says_that_nothing_was_done(page, shell, tmp_path):
+    shell.run("up --workers 1 --slots 1 --detach")
+    with caravel.connect(shell.cluster_file) as client:
+        run = client.submit(wait_for_file.bind(tmp_path / "release"))
+    with start_dashboard(shell.cluster_file) as url:
+        page.goto(f"{url}#/runs/{run.id}")
+        page.on("dialog", lambda dialog: dialog.accept())
+        wait_for_text(page, "#running-tasks", "wait_for_file")
+        shell.run("down")
+        page.get_by_role("button", name="Cancel run").click()
+        wait_for_text(page, "#action-error", re.compile("Cancel run.*nothing was done"))
+        assert "cluster is unavailable" not in page.inner_text("#action-error")
+        (tmp_path / "release").touch()
+        shell.run("up --workers 1 --slots 1 --detach")
+        page.locator(".badge.completed").wait_for()
+        assert page.inner_text("#action-error") == ""
+
+
+def test_completed_run_notices_a_shards_return_and_its_own_deletion(page):
+    with (
+        caravel.LocalCluster(1, 1, shards=2, replicas=1) as cluster,
+        cluster.connect() as client,
+        start_dashboard(cluster.cluster_file) as url,
+    ):
+        (run := client.submit(add.bind(1, 2))).wait()
+        [replica] = [x for x in cluster.list_nodes() if x.shard == 1 - int(run.id[:2], 16)]
+        os.kill(replica.pid, signal.SIGKILL)
+        page.goto(f"{url}#/runs/{run.id}")
+        page.locator(".badge.completed").wait_for()
+        for _ in range(2):  # The second request follows the final status.
+            page.wait_for_event("requestfinished", lambda request: "/timeline" in request.url)
+        notice = page.locator("#findings p", has_text="did not answer")
+        notice.wait_for()
+        cluster.restart_node(replica.name)
+        notice.wait_for(state="detached")
+        assert page.inner_text("#timeline-summary").startswith("1 tasks on 1 worker processes")
+        run.delete()
+        wait_for_text(page, "[role=alert]", "deleted")
+
+
+def test_paused_worker_is_lost_until_it_resumes(tmp_path):
+    with (
+        caravel.LocalCluster(1, 1, shards=2, replicas=1) as cluster,
+        cluster.connect() as client,
+        start_dashboard(cluster.cluster_file) as url,
+    ):
+
+        def fetch_report():
+            report = json.load(HTTP_OPENER.open(url.replace("?", "api/cluster?")))
+            return report["workers"], {event["kind"] for event in report["events"]}
+
+        run = client.submit(wait_for_file.bind(tmp_path / "release"))
+        wait_until(run.list_running_tasks)
+        [worker] = [node for node in cluster.list_nodes() if node.role == "worker"]
+        os.kill(worker.pid, signal.SIGSTOP)
+        wait_until(lambda: "lost" in fetch_report()[1], timeout_s=120, interval_s=0.2)
+        assert fetch_report() == ([], {"lost"})
+        os.kill(worker.pid, signal.SIGCONT)
+        wait_until(lambda: "reconnected" in fetch_report()[1], interval_s=0.2)
+
+
+def test_slots_of_workers_with_short_tasks_show_as_busy():
+    with caravel.LocalCluster(3, 1, replicas=1) as cluster, cluster.connect() as client:
+        run = client.submit(caravel.task(time.sleep).map([0.1] * 3000))
+        wait_until(lambda: run.get_info().committed_count > 30)
+
+        def count_busy_slots():
+            output = run_caravel("nodes", "--json", "--cluster", cluster.cluster_file).stdout
+            return sum(x["worker"]["busy_slot_count"] for x in json.loads(output) if x["worker"])
+
+        assert sum(count_busy_slots() for _ in range(4)) >= 10
+        run.cancel()
+        wait_until(lambda: count_busy_slots() == 0)
+
+
 def test_retry_and_original_show_their_own_executions_and_link_to_each_other(
     page, dashboard_url, client, tmp_path
 ):

@@ -80,3 +80,21 @@ def test_failed_attempts_count_as_slot_time(cluster):
         report = run.explain_time()
         assert report.phase_durations_s["uncommitted"] >= 2 * 0.1
         assert run.list_tasks()[0].last_error == "ValueError: no valid pixels"
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="N171: a run's slots are spread evenly over its duration"
+)
+def test_wait_does_not_name_a_user_whose_run_was_between_two_executions(tmp_path):
+    with caravel.LocalCluster(1, 2, replicas=1) as cluster, cluster.connect() as client:
+        first = caravel.task(time.sleep).bind(1)
+        # Its second task needs both slots, so the run holds none while `blocking_run` holds one.
+        blocking_run = client.submit(wait_for_file.bind(tmp_path / "release"), user="bob")
+        wait_until(blocking_run.list_running_tasks)
+        idle_run = client.submit(caravel.task(str, cpus=2).bind(first), user="carol")
+        wait_until(lambda: idle_run.get_info().committed_count)
+        run = client.submit(caravel.task(abs, cpus=2).bind(-1), user="ada")
+        time.sleep(2)
+        (tmp_path / "release").touch()
+        assert run.wait() == idle_run.wait() == "completed"
+        assert run.explain_time().user_slot_counts.get("carol", 0) < 0.1

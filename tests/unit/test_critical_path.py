@@ -58,3 +58,9 @@ def test_path_ends_at_the_longest_running_task():
     path = find_critical_path(RUN_INFO, tasks, running_tasks)
     assert path.task_indices == [2, 0]
     assert (path.phase_durations_s["execute"], path.phase_durations_s["queue"]) == (97, 2)
+
+
+def test_wait_before_a_worker_loss_is_not_recovery():
+    task = build_task(0, [], 101, 103, 103, loss_count=1, first_attempt_at=100)
+    durations_s = find_critical_path(RUN_INFO, [task]).phase_durations_s
+    assert (durations_s["queue"], durations_s["recovery"]) == (98, 3)

@@ -99,3 +99,8 @@ def test_retry_counts_none_of_the_original_executions():
     tasks = [build_task(0, [], -90, -10, -9, is_reused=True), build_task(1, [0], 1, 3, 3)]
     report = build_report(tasks)
     assert (report.duration_s, report.slot_s, report.chain_s) == (3, 2, 2)
+
+
+def test_wait_among_tiny_tasks_does_not_deny_them():
+    tasks = [build_task(index, [], index + 1, index + 1.001, index + 1.001) for index in range(99)]
+    assert "meanwhile, tasks held fewer than 0.1 of 4 slots" in str(build_report(tasks))

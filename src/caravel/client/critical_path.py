@@ -1,5 +1,6 @@
 """Where a run's time went, along the chain of tasks that determined its end."""
 
+import math
 import time
 from collections.abc import Iterator, Sequence
 from typing import Literal, get_args
@@ -132,9 +133,10 @@ def _list_phase_ends(
         is_repeated = task.loss_count > 0 or task.attempts > (task.started_at is not None)
         has_restored_input = any(tasks[index].restore_count for index in task.inputs)
         wait_phase: Phase = "recovery" if is_repeated or has_restored_input else "queue"
-        # Nothing records when a lost attempt started, so the whole wait before it is recovery.
-        if task.first_attempt_at is not None and not (task.loss_count or has_restored_input):
-            yield task.index, "queue", task.first_attempt_at
+        if task.first_attempt_at is not None and not has_restored_input:
+            # Nothing records when a lost attempt started, but it ran no longer than a whole one.
+            max_lost_s = (get_execution_time(task) or math.inf) if task.loss_count else 0.0
+            yield task.index, "queue", task.first_attempt_at - max_lost_s
         if task.started_at is None or task.finished_at is None or task.committed_at is None:
             if info.finished_at is None:
                 yield task.index, wait_phase, time.time()

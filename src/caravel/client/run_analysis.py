@@ -22,6 +22,7 @@ class RunAnalysis:
     path: CriticalPath
     report: TimeReport
     worker_names: dict[WorkerId, str]  # Of the connected workers.
+    missing_shard_count: int = 0
 
 
 async def analyze_run(
@@ -40,4 +41,4 @@ async def analyze_run(
     report = await asyncio.to_thread(build_time_report, info, tasks, path, slot_counts, names)
     if (missing_count := len(router.shards) - len(shard_counts)) > 0:
         report.findings.append(f"The slot counts omit {missing_count} shards that did not answer.")
-    return RunAnalysis(info, tasks, path, report, names)
+    return RunAnalysis(info, tasks, path, report, names, missing_count)

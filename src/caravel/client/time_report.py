@@ -241,7 +241,7 @@ def _describe_slot_holders(report: TimeReport) -> str:
     counts = _sort_descending(counts | {"this run": report.own_slot_count})
     items = [(holder, count) for holder, count in counts.items() if round(count, 1)]
     if not items:
-        return "; no task was executing meanwhile"
+        return f"; meanwhile, tasks held fewer than 0.1 of {report.slot_count} slots"
     texts = [f"{holder} held {count:.1f}" for holder, count in items[:MAX_NAMED_COUNT]]
     if other_items := items[MAX_NAMED_COUNT:]:
         texts.append(f"all others {sum(count for _, count in other_items):.1f}")

@@ -24,7 +24,7 @@ from caravel.dashboard.run_list import read_run_page
 from caravel.dashboard.task_calls import add_task_calls
 from caravel.dashboard.timeline import build_timeline
 from caravel.protocol.client_messages import ListRuns, LogPage, RunFailure, RunInfo, TaskLog
-from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.errors import ClusterUnavailableError, InvalidArgumentError
 from caravel.protocol.identifiers import get_shard_index
 from caravel.protocol.run_data_messages import FollowLogs
 
@@ -123,14 +123,25 @@ class DashboardApi:
         return _build_json_response(await self._client.list_usage(*period, timeout=USAGE_TIMEOUT_S))
 
     async def cancel_run(self, request: Request) -> Response:
-        run = await self._find_run(request)
-        await run.cancel()
+        async with self._open_action(request) as run:
+            await run.cancel()
         return _build_json_response({"id": run.id})
 
     async def retry_run(self, request: Request) -> Response:
-        run = await self._find_run(request)
-        retry = await run.retry(idempotency_key=request.query_params.get("idempotency_key"))
+        async with self._open_action(request) as run:
+            retry = await run.retry(idempotency_key=request.query_params.get("idempotency_key"))
         return _build_json_response({"id": retry.id})
+
+    @contextlib.asynccontextmanager
+    async def _open_action(self, request: Request) -> AsyncIterator[AsyncRun]:
+        """Yield the run of `request`. The error of an outage says whether the run may change."""
+        outcome = "nothing was done"
+        try:
+            run = await self._find_run(request)
+            outcome = "it may still take effect, and it is safe to click again"
+            yield run
+        except ClusterUnavailableError as error:
+            raise ClusterUnavailableError(f"{outcome}. The cause then was: {error}") from None
 
     async def _find_run(self, request: Request) -> AsyncRun:
         return await self._client.get_run(request.path_params["run_id"], STATUS_TIMEOUT_S)

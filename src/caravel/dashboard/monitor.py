@@ -113,6 +113,13 @@ class ClusterMonitor:
         # In this order, a worker that is in both lists has reconnected.
         disconnects = await self._list_all(ListWorkerDisconnects(), list[WorkerDisconnect])
         reports: list[WorkerInfo] = await self._list_all(ListWorkers(), list[WorkerInfo])
+        # A shard on which a silent worker owns nothing keeps it long after another has lost it.
+        loss_times = {
+            item.id: item.disconnected_at
+            for item in sorted(disconnects, key=lambda item: item.disconnected_at)
+            if item.was_silent
+        }
+        reports = [item for item in reports if item.reported_at >= loss_times.get(item.id, 0.0)]
         # A worker rarely reports to a shard on which it owns nothing, so the newest report wins.
         workers: dict[str, WorkerInfo] = {}
         for report in sorted(reports, key=lambda worker: worker.reported_at):

@@ -33,6 +33,7 @@ def build_timeline(analysis: RunAnalysis) -> dict[str, Any]:
     retried_tasks.sort(key=lambda task: task.digest is not None)
     return {
         "critical_task_indices": analysis.path.task_indices,
+        "missing_shard_count": analysis.missing_shard_count,
         **convert_to_builtins(analysis.report),
         "reuse": _build_reuse_rows(analysis) if info.reused_count or info.reuse_of else [],
         "slowest_tasks": [

@@ -130,7 +130,7 @@ export function createTimeline() {
     const criticalIndices = new Set(data.critical_task_indices);
     drawCriticalPath(context, bars.filter(({ execution }) => criticalIndices.has(execution.index)));
     summary.textContent =
-      `${formatCount(executions.length)} tasks on ${formatCount(firstRows.size)} workers`;
+      `${formatCount(executions.length)} tasks on ${formatCount(firstRows.size)} worker processes`;
   }
 
   canvas.onpointerdown = canvas.onpointermove = ({ offsetX, offsetY }) => {

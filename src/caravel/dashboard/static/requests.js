@@ -16,7 +16,10 @@ export async function fetchJson(path, parameters = {}, options = {}) {
   const response = await fetch(url, { ...options, headers }).catch(() => {
     throw new Error(`The dashboard's server is unreachable. ${STALE_TEXT}`);
   });
-  if (!response.ok) throw new Error((ERROR_PREFIXES[response.status] ?? "") + await response.text());
+  if (!response.ok) {
+    const cause = await response.text();
+    throw new Error((ERROR_PREFIXES[response.status] ?? "") + cause, { cause });
+  }
   return response.json();
 }
 

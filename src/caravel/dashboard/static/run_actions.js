@@ -1,7 +1,9 @@
 // The buttons that change a run, and the commands to copy.
 import { createElement } from "./elements.js";
 import { fetchJson } from "./requests.js";
-import { updateChildren } from "./updates.js";
+
+// A new button takes the position of the previous one, so it must not get a repeated click.
+const ACTIVATION_DELAY_MS = 1000;
 
 export function createCommand(text) {
   function copyCommand({ currentTarget }) {
@@ -18,6 +20,7 @@ export function createRunActions(path) {
   const errorNotice = createElement("p", { className: "notice failed", id: "action-error" });
   // A click that is repeated after a lost reply must not start a second retry.
   const parameters = { idempotency_key: `dashboard-${Date.now()}-${Math.random()}` };
+  let shownAction;
 
   async function postAction(button, action) {
     button.disabled = true;
@@ -25,8 +28,9 @@ export function createRunActions(path) {
     try {
       return await fetchJson(`${path}/${action}`, parameters, { method: "POST" });
     } catch (error) {
-      errorNotice.textContent = error.message;
-    } finally {
+      const time = new Date().toLocaleTimeString([], { hourCycle: "h23" });
+      errorNotice.textContent = `"${button.textContent}" at ${time} was not confirmed: ` +
+        (error.cause ?? "the dashboard's server did not answer. It is safe to click again.");
       button.disabled = false;
     }
   }
@@ -40,18 +44,29 @@ export function createRunActions(path) {
     if (retry && buttons.isConnected) location.hash = `#/runs/${retry.id}`;
   }
 
+  function createButton(label, onclick) {
+    const button = createElement("button", { onclick, disabled: true }, label);
+    setTimeout(() => (button.disabled = false), ACTIVATION_DELAY_MS);
+    return button;
+  }
+
+  function updateActions(info) {
+    const action = { completed: "none", failed: "retry" }[info.status] ?? "cancel";
+    if (action === shownAction) return;
+    shownAction = action;
+    errorNotice.textContent = "";
+    buttons.replaceChildren(...createActions(info));
+  }
+
   function createActions({ id, status }) {
     if (status === "completed") return [createCommand(`caravel result ${id}`)];
     if (status === "failed") {
-      return [createElement("button", { onclick: retryRun }, "Retry run"),
+      return [createButton("Retry run", retryRun),
         createCommand(`caravel retry ${id}`), createCommand(`caravel result --partial ${id}`)];
     }
-    return [createElement("button", { onclick: cancelRun }, "Cancel run"),
+    return [createButton("Cancel run", cancelRun),
       createCommand(`caravel cancel ${id}`), createCommand(`caravel result ${id}`)];
   }
 
-  return {
-    elements: [buttons, errorNotice],
-    update: (info) => updateChildren(buttons, ...createActions(info)),
-  };
+  return { elements: [buttons, errorNotice], update: updateActions };
 }

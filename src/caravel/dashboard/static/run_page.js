@@ -51,8 +51,9 @@ export function createRunPage(runId) {
   function createDetailPoller(name, showDetail, getRequestParameters) {
     return createPoller(async (fetchJson) => {
       const wasFinal = isFinal; // Only a request after the final status gives complete data.
-      showDetail(await fetchJson(`${path}/${name}`, getRequestParameters?.()));
-      return wasFinal;
+      const detail = await fetchJson(`${path}/${name}`, getRequestParameters?.());
+      showDetail(detail);
+      return wasFinal && !detail.missing_shard_count;
     });
   }
 
@@ -82,7 +83,7 @@ export function createRunPage(runId) {
     updateChildren(runningTasks, createTaskTable(running_tasks, ["Worker", "Time so far", "Attempt"],
       logView.createLogLink, "No task is executing."));
     timeline.setColors(colors);
-    return info.status === "completed"; // A failed run can still get a retry.
+    return false; // A final run can still be retried or deleted.
   }
 
   function showTimeline(data) {

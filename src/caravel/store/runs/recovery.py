@@ -31,6 +31,8 @@ def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> Non
 def _release_task(run: ActiveRun, task_index: int, worker_id: WorkerId, has_exited: bool) -> None:
     assignment, faults = run.record.assignments[task_index], run.get_fault_counts(task_index)
     faults.loss_count += 1
+    if run.context.rules.version >= 4:
+        faults.first_attempt_at = faults.first_attempt_at or run.context.now
     faults.started_loss_count += assignment.is_started
     if assignment.is_isolated:
         faults.isolated_loss_count += 1

@@ -141,11 +141,15 @@ class HeartbeatExchange:
         shard.can_confirm_drain = state.is_draining and not self._commands.pending
         is_complete = shard.is_new_connection or state.is_draining
         runs = self._select_runs(shard_index, is_complete)
+        busy_slot_count = state.slot_count - state.free_slot_count
         if includes_load:
             self._loads.send_load(shard_index)
+        elif state.reporting_slot_count:  # It follows a commit, when a slot is between two tasks.
+            busy_slot_count = min(busy_slot_count + state.reporting_slot_count, state.slot_count)
+            shard.has_stale_report = True
         heartbeat = Heartbeat(
             [run.run_id for run in runs],
-            busy_slot_count=state.slot_count - state.free_slot_count,
+            busy_slot_count=busy_slot_count,
             queued_task_count=state.queue.task_count + sum(map(len, state.deferred_tasks.values())),
             memory_size=self._runner.get_memory_size(),
             is_draining=state.is_draining,

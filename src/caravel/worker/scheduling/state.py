@@ -16,6 +16,7 @@ from caravel.worker.scheduling.tasks import (
     FETCHING,
     QUEUE_STATES,
     QUEUED,
+    REPORTING,
     RESERVING,
     SLOT_STATES,
     TRANSITIONS,
@@ -49,6 +50,7 @@ class WorkerState:
         self.task_counts: Counter[int] = Counter()  # By shard index.
         self.queue = TaskQueue()
         self.outputs = OutputBudget(slot_count, memory_limit)
+        self.reporting_slot_count = 0  # Those that the tasks in state `REPORTING` have held.
         self.slot_holders: dict[LocalTask, None] = {}
         # Each has left a slot that is still free, and has a successor. Oldest first.
         self.finished_tasks: list[LocalTask] = []
@@ -162,6 +164,8 @@ class WorkerState:
             remove_sorted(self.deferred_tasks[run], task, _get_task_index)
             if not self.deferred_tasks[run]:
                 del self.deferred_tasks[run]
+        if previous_state is REPORTING or state is REPORTING:
+            self.reporting_slot_count += task.cpu_count if state is REPORTING else -task.cpu_count
         if state is ABSENT:
             del run.tasks[task.spec.task_index]
             self.task_counts[run.shard_index] -= 1
@@ -191,6 +195,7 @@ class WorkerState:
         assert self.slot_holders.keys() == select_tasks(*SLOT_STATES)
         assert self.expiry_times.keys() == select_tasks(FETCHING, RESERVING)
         assert set(itertools.chain(*self.deferred_tasks.values())) == select_tasks(DEFERRED)
+        assert self.reporting_slot_count == sum(task.cpu_count for task in select_tasks(REPORTING))
         used_count = sum(task.cpu_count for task in self.slot_holders)
         # A batch outlives the released run of its first task, so this can be negative.
         assert self.free_slot_count == self.slot_count - used_count
