@@ -203,6 +203,9 @@ async def open_blob_shard(directory, object_storage=None):
     try:
         for replica in shard.replicas:
             await replica.service.wait_until_intact()
+            if object_storage is not None:  # The probe's object must not be among a test's keys.
+                with contextlib.suppress(OSError):
+                    await replica.service._storage.verify_access()
         for replica in shard.replicas:  # Sweeps the epochs of the other replicas' revocations.
             await replica.service.wait_until_complete()
         yield shard

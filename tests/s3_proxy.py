@@ -26,6 +26,7 @@ class DamagingProxy(ThreadingHTTPServer):
         self.response_headers = response_headers or {}
         self.pending_damage_count = 0
         self.damaged_statuses = []
+        self.select_error_status = lambda method, path: None  # Refuses a request.
         self.lock = threading.Lock()
 
     def send_upstream(self, method, path, headers, body):
@@ -60,8 +61,14 @@ def open_proxy(config, **options):
 class _RequestHandler(BaseHTTPRequestHandler):
     def forward_request(self):
         body = bytearray(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        if error_status := self.server.select_error_status(self.command, self.path):
+            self.send_response_only(error_status)
+            self.send_header("content-length", 0)
+            self.end_headers()
+            return
         with self.server.lock:
             is_damaged = self.command == "PUT" and self.server.pending_damage_count > 0
+            is_damaged &= "/probe-" not in self.path and "/owners/" not in self.path
             self.server.pending_damage_count -= is_damaged
         if is_damaged:
             body[len(body) // 2] ^= 1

@@ -1,6 +1,7 @@
 """A Raft replica process for tests. It answers one JSON command per line of standard input."""
 
 import asyncio
+import contextlib
 import errno
 import hashlib
 import json
@@ -16,6 +17,7 @@ import uvloop
 from caravel.protocol.errors import CorruptStateError, NotLeaderError
 from caravel.protocol.membership import MemberChange
 from caravel.raft.node import RaftNode
+from caravel.raft.state_machine import ExportedFile
 from caravel.transport.listener import Listener
 
 
@@ -48,8 +50,17 @@ class DigestStateMachine:
         state = json.dumps([self.payload_count, self.digest])
         return asyncio.to_thread((directory / "state.json").write_text, state)
 
-    async def export_files(self, directory):
-        (directory / "exported").write_bytes(os.urandom(3 << 20))
+    @contextlib.asynccontextmanager
+    async def export_files(self):
+        yield [
+            ExportedFile("exported", 3 << 20, lambda _, size: asyncio.to_thread(os.urandom, size))
+        ]
+
+    async def verify_received_snapshot(self, directory):
+        pass
+
+    async def verify_exported_state(self):
+        pass
 
     def load_snapshot(self, directory):
         if not (directory / "state.json").exists():

@@ -1,8 +1,10 @@
 import asyncio
+import math
 import os
 import shutil
 import signal
 import time
+import urllib.request
 
 import msgspec
 import psutil
@@ -266,3 +268,109 @@ async def test_repeated_multipart_upload_is_stored_once_and_not_read_back(s3_ser
     await asyncio.gather(*map(upload_object, ["blob/1.b", "blob/2.c", "blob/2.a"]))
     verify_object.assert_not_called()
     assert s3_server.list_keys("etag") == ["blob/1.b", "blob/2.c"]
+
+
+@pytest.mark.parametrize("size", [100, 300_000])
+@run_in_event_loop
+async def test_late_damaged_upload_replaces_no_object_whatever_the_etags(tmp_path, s3_server, size):
+    blob_id, data = generate_blob(size)
+    with open_proxy(s3_server.config, **SERVICE_OPTIONS["has_opaque_etags"]) as proxy:
+        async with open_blob_shard(tmp_path, proxy.config) as shard:
+            urls = [await item.service._storage.sign_upload(blob_id) for item in shard.replicas]
+            await shard.save_blobs({blob_id: data})
+            for url in urls:
+                request = urllib.request.Request(url, bytes(size), method="PUT")
+                request.add_header("Content-Type", "application/octet-stream")
+                (await asyncio.to_thread(urllib.request.urlopen, request)).close()
+            assert await shard.read_blob(blob_id, timeout_s=20) == data
+
+
+@pytest.mark.parametrize("size", [100, 300_000])
+@run_in_event_loop
+async def test_upload_of_a_referenced_blob_adds_no_object(tmp_path, s3_server, size):
+    blob_id, data = generate_blob(size)
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        for _ in range(3):
+            await shard.save_blobs({blob_id: data})
+        assert (
+            sum(blob_id.hex() in key for key in s3_server.list_keys(shard.config.cluster_id)) == 1
+        )
+
+
+@run_in_event_loop
+async def test_duplicates_are_verified_in_ranges(tmp_path, s3_server, mocker):
+    blob_id, data = generate_blob(3 * MIB)
+    with open_proxy(s3_server.config) as proxy:
+        async with open_blob_shard(tmp_path, proxy.config) as shard:
+            await shard.upload_blobs({blob_id: data})
+            shard.client._next_bucket_time = math.inf  # The repeat is a multipart upload.
+            await shard.save_blobs({blob_id: data})
+            send_upstream = mocker.spy(proxy, "send_upstream")
+            assert await shard.read_blob(blob_id) == data
+            assert max(len(content) for _, _, content in send_upstream.spy_return_list) == MIB
+
+
+@run_in_event_loop
+async def test_sporadic_errors_repeat_only_their_own_requests(tmp_path, s3_server):
+    blobs, put_paths = dict(map(generate_blob, [100] * 100 + [70_000] * 30)), []
+
+    def refuse_some_uploads(method, path):
+        if method == "PUT" and "/probe-" not in path and "/owners/" not in path:
+            put_paths.append(path)
+            return 503 if len(put_paths) % 10 == 0 else None
+
+    with open_proxy(s3_server.config) as proxy:
+        proxy.select_error_status = refuse_some_uploads
+        async with open_blob_shard(tmp_path, proxy.config) as shard:
+            await shard.save_blobs(blobs)
+            assert await asyncio.gather(*map(shard.read_blob, blobs)) == list(blobs.values())
+    assert len(put_paths) < 2 * len(blobs)
+
+
+@pytest.mark.parametrize("is_listing_denied", [True, False])
+@pytest.mark.parametrize("size", [100, 300_000, 2 * MIB])
+@run_in_event_loop
+async def test_no_receipt_is_issued_until_the_bucket_can_be_read(
+    tmp_path, s3_server, is_listing_denied, size
+):
+    def deny_reads(method, path):
+        return 403 if method == "GET" and ("list-type" in path) == is_listing_denied else None
+
+    blob_id, data = generate_blob(size)
+    with open_proxy(s3_server.config) as proxy:
+        async with open_blob_shard(tmp_path, proxy.config) as shard:
+            for replica in shard.replicas:  # As at a start with the wrong permissions.
+                await replica.service._storage.verify_access()
+                replica.service._storage._probe = None
+            proxy.select_error_status = deny_reads
+            upload = asyncio.create_task(shard.save_blobs({blob_id: data}))
+            await wait_until_async(
+                lambda: all(item.service.describe_problem() for item in shard.replicas)
+            )
+            assert not upload.done()
+            assert "may list and read" in shard.replicas[0].service.describe_problem()
+            proxy.select_error_status = lambda method, path: None
+            await upload
+            assert await shard.read_blob(blob_id) == data
+
+
+@run_in_event_loop
+async def test_foreign_keys_and_an_undeletable_object_stop_no_deletion(tmp_path, s3_server):
+    (locked_id, locked_data), (blob_id, data) = generate_blob(100), generate_blob(100)
+    with open_proxy(s3_server.config) as proxy:
+        async with open_blob_shard(tmp_path, proxy.config) as shard:
+            await shard.save_blobs({locked_id: locked_data, blob_id: data})
+            bucket = open_bucket(s3_server.config, f"{shard.config.cluster_id}/0")
+            for key in ("00/stray", "00/00/0", "00/6f00/0/nested"):
+                await bucket.put_async(key, b"foreign")
+            listed_ids = await shard.replicas[0].service._storage.list_partition(0)
+            assert set(listed_ids) <= {locked_id, blob_id}
+            proxy.select_error_status = lambda method, path: (
+                403 if method == "DELETE" and locked_id.hex() in path else None
+            )
+            shard.release_blobs([locked_id])
+            await wait_until_async(lambda: shard.replicas[0].service._sweeper.swept_epoch)
+            shard.release_blobs([blob_id])
+            await wait_until_async(
+                lambda: blob_id.hex() not in str(s3_server.list_keys(shard.config.cluster_id))
+            )

@@ -189,3 +189,16 @@ def test_snapshot_of_another_release_is_not_discarded_as_corrupt(tmp_path):
     (tmp_path / "raft-manifest.v2.json").write_text("{}")
     with pytest.raises(IncompatibleVersionError, match="v2"):
         verify_manifest(tmp_path)
+
+
+def test_record_of_a_failed_sync_is_durable_after_recovery():
+    """Linux marks the pages clean, so they stay readable, but no later sync writes them."""
+    files, wal, _ = write_records([])
+    file = files[0]
+    durable_data = bytes(file.synced)
+    wal.append(b"only in the page cache", is_base=False)
+    cached_data = file.read()
+    file.synced[:], file.read = durable_data, lambda: cached_data
+    assert read_bodies(files) == ([b"first", b"only in the page cache"], False)
+    del file.read
+    assert read_bodies(files) == ([b"first", b"only in the page cache"], False)

@@ -1,5 +1,6 @@
 import contextlib
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
@@ -55,3 +56,10 @@ def test_returned_graphs_count_until_their_run_finishes(tmp_path):
     assert count_admitted_runs(admission, "ada") == 0
     admission.release_run("first")
     assert count_admitted_runs(admission, "ada") == 5
+
+
+def test_unwritten_history_counts_as_used_disk_space(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda path: Mock(total=10**9, free=150 * 10**6))
+    AdmissionControl(tmp_path, lambda: 0).admit_run("run", "ada", build_plan())
+    with pytest.raises(ClusterOverloadedError, match="caravel delete"):
+        AdmissionControl(tmp_path, lambda: 10**8).admit_run("run", "ada", build_plan())

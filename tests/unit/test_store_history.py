@@ -3,6 +3,7 @@ import asyncio
 import contextlib
 import ctypes
 import itertools
+import os
 import random
 import sqlite3
 
@@ -10,8 +11,9 @@ import pytest
 
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, RunStatus
 from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
-from caravel.store.history import database, schema
+from caravel.store.history import database, run_history, schema
 from caravel.store.history.run_history import RunHistory, matches_query
+from tests.support import wait_until_async
 
 NAMES = [None, "flood", "flood-map", "Flood", "100%", "100_", "crop'--", "ü", "üb"]
 STATUSES = [RunStatus.COMPLETED, RunStatus.FAILED]
@@ -35,6 +37,19 @@ def add_run(history, index, archive=b"archive-bytes", blob_ids=()):
     info = RunInfo(str(index), name, user, 0, status, 1, 1, float(index), float(index), None, [])
     history.add_run(index, RunResult(info, [], b""), archive, set(blob_ids))
     return info
+
+
+async def copy_export(history, target_path):
+    async with history.export_file() as file:
+        target_path.write_bytes(await file.read_range(0, file.size))
+
+
+@pytest.fixture
+def raise_on_abort(monkeypatch):
+    def raise_error(error):
+        raise error
+
+    monkeypatch.setattr(run_history, "abort_process", raise_error)
 
 
 @pytest.mark.parametrize("sorted_match_count", [1, 1000])
@@ -62,7 +77,7 @@ def test_exported_file_replaces_another_history(history, tmp_path):
     async def transfer_history():
         add_run(history, 1, archive)
         await history.sync()
-        await history.export_file(tmp_path / "exported")
+        await copy_export(history, tmp_path / "exported")
         with contextlib.closing(RunHistory(tmp_path / "other")) as other:
             other.open(min_index=0)
             add_run(other, 2)
@@ -73,13 +88,20 @@ def test_exported_file_replaces_another_history(history, tmp_path):
     assert asyncio.run(transfer_history()) == [archive, None]
 
 
+async def wait_for_size(history, path, max_size):
+    writer = asyncio.create_task(history.write_periodically())
+    await wait_until_async(
+        lambda: sum(item.stat().st_size for item in path.parent.glob(f"{path.name}*")) < max_size
+    )
+    writer.cancel()
+
+
 def test_deletion_frees_disk_space(history, path):
     add_run(history, 1, random.randbytes(4_000_000))
     asyncio.run(history.sync())
     history.delete_run(2, "1")
     asyncio.run(history.sync())
-    history.close()
-    assert path.stat().st_size < 1_000_000
+    asyncio.run(wait_for_size(history, path, 1_000_000))
 
 
 def test_file_older_than_the_snapshot_is_refused(history):
@@ -172,6 +194,84 @@ def test_batches_of_many_sizes_retain_little_sqlite_memory(history):
     assert get_used_size() - initial_size < 4_000_000
 
 
-def test_failed_export_raises_an_error_that_the_snapshot_sender_retries(history, tmp_path):
-    with pytest.raises(OSError, match="cannot copy"):
-        asyncio.run(history.export_file(tmp_path / "absent" / "history.sqlite"))
+def test_export_is_constant_during_later_writes_and_needs_no_copy(history, path, tmp_path):
+    async def export_during_writes():
+        add_run(history, 1)
+        await history.sync()
+        async with history.export_file() as file:
+            first_page = await file.read_range(0, 4096)
+            for index in range(2, 6):  # Each exceeds the size of an automatic checkpoint.
+                add_run(history, index, random.randbytes(5_000_000))
+                await history.sync()
+            assert all(item.name.startswith(path.name) for item in tmp_path.iterdir())
+            return first_page + await file.read_range(4096, file.size - 4096)
+
+    (exported_path := tmp_path / "exported").write_bytes(asyncio.run(export_during_writes()))
+    database.verify_received_file(exported_path, change_index=1)
+    with pytest.raises(CorruptStateError, match="requires change_index=2"):
+        database.verify_received_file(exported_path, change_index=2)
+
+
+def test_removed_file_is_exported_with_its_runs(history, path, tmp_path):
+    add_run(history, 1)
+    asyncio.run(history.sync())
+    path.unlink()
+    asyncio.run(copy_export(history, tmp_path / "exported"))
+    database.verify_received_file(tmp_path / "exported", change_index=1)
+
+
+@pytest.mark.parametrize("text", [b"archive-bytes", b"completed", b"failed"])
+def test_damage_is_found_by_the_recipient_and_by_the_sender_at_any_size(
+    history, path, tmp_path, monkeypatch, raise_on_abort, text
+):
+    monkeypatch.setattr(database, "MAX_FULLY_CHECKED_SIZE", 0)
+    for index in range(1, 20):
+        add_run(history, index)
+    asyncio.run(history.sync())
+    asyncio.run(history.verify_file())
+    asyncio.run(copy_export(history, tmp_path / "exported"))
+    with path.open("r+b") as file:
+        file.seek(path.read_bytes().rindex(text))
+        file.write(b"#")
+    asyncio.run(copy_export(history, tmp_path / "exported"))
+    with pytest.raises(CorruptStateError):
+        database.verify_received_file(tmp_path / "exported", change_index=19)
+    with pytest.raises(CorruptStateError):
+        asyncio.run(history.verify_file())
+
+
+def test_read_error_ends_the_replica(history, path, raise_on_abort):
+    add_run(history, 1, random.randbytes(100_000))
+    asyncio.run(history.sync())
+    os.truncate(f"{path}-wal", 0)
+    with pytest.raises(OSError, match="disk I/O error"):
+        asyncio.run(history.read_detail("1", "archive"))
+
+
+def test_deletion_overtakes_a_run_that_does_not_fit(history):
+    async def write_on_full_disk():
+        add_run(history, 1, random.randbytes(4_000_000))
+        await history.sync()
+        history._write_connection.execute("PRAGMA max_page_count = 1")  # The current size.
+        add_run(history, 2, archive := random.randbytes(3_000_000))
+        writer = asyncio.create_task(history.sync())
+        await wait_until_async(lambda: history.write_problem)
+        history.delete_run(3, "1")
+        await writer
+        await history.sync()
+        assert history.write_problem is None and history.unwritten_size == 0
+        assert [await history.read_detail(run_id, "archive") for run_id in "12"] == [None, archive]
+
+    asyncio.run(write_on_full_disk())
+
+
+def test_deletion_of_the_oldest_runs_is_a_small_transaction(history, path):
+    for index in range(1, 11):
+        add_run(history, index, random.randbytes(2_000_000))
+    asyncio.run(history.sync())
+    history.open(min_index=10)
+    for index in range(1, 6):
+        history.delete_run(10 + index, str(index))
+    asyncio.run(history.sync())
+    assert os.path.getsize(f"{path}-wal") < 500_000
+    asyncio.run(wait_for_size(history, path, 11_000_000))

@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import shutil
-from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+import time
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 
 from caravel.protocol.errors import CorruptStateError
@@ -15,9 +16,16 @@ from caravel.protocol.limits import (
 )
 from caravel.raft.background import BackgroundTasks
 from caravel.raft.core import RaftCore
+from caravel.raft.log import get_entry_size
 from caravel.raft.messages import SnapshotMetadata, SnapshotRequest
 from caravel.raft.peers import PeerNetwork
-from caravel.raft.snapshot_transfer import Inbox, receive_directory, send_directory
+from caravel.raft.snapshot_transfer import (
+    TRANSFER_TIMEOUT_S,
+    Inbox,
+    SnapshotRejectedError,
+    receive_snapshot,
+    send_snapshot,
+)
 from caravel.raft.snapshots import (
     SnapshotStore,
     get_directory_size,
@@ -48,6 +56,14 @@ def restore_state_machine(
     return snapshot.index == 0
 
 
+@contextmanager
+def _log_failure(operation: str) -> Iterator[None]:
+    try:
+        yield
+    except (*CONNECT_ERRORS, CorruptStateError) as error:
+        logger.warning("cannot %s: %r", operation, error)
+
+
 class SnapshotManager:
     """File operations run on threads. One that fails leaves the log intact and is retried."""
 
@@ -61,6 +77,7 @@ class SnapshotManager:
         deliver_request: Callable[[SnapshotRequest], None],
     ) -> None:
         self.durable_index = 0  # No restart loads an older snapshot.
+        self.receive_problem: str | None = None  # Why the last incoming snapshot has failed.
         self._store = store
         self._core = core
         self._state_machine = state_machine
@@ -70,6 +87,8 @@ class SnapshotManager:
         # Held while the set of published snapshots changes.
         self._lock = asyncio.Lock()
         self._recipients: set[int] = set()
+        # By member ID: the last entry of a snapshot's recipient, and when that last advanced.
+        self._catch_ups: dict[int, tuple[int, float]] = {}
         self._is_saving = False
         self._applied_bytes = self._snapshot_size = 0
 
@@ -78,9 +97,7 @@ class SnapshotManager:
         self._applied_bytes += byte_count
         # Scaling with the state bounds the snapshot cost per log byte.
         interval = max(RAFT_SNAPSHOT_INTERVAL_BYTES, self._snapshot_size)
-        if self._recipients or interval > MAX_RAFT_LOG_BYTES:
-            interval = MAX_RAFT_LOG_BYTES
-        if self._applied_bytes >= interval and not self._is_saving:
+        if self._applied_bytes >= min(interval, MAX_RAFT_LOG_BYTES) and not self._is_saving:
             self._is_saving = True
             self._tasks.start(self._save_snapshot())
 
@@ -105,56 +122,86 @@ class SnapshotManager:
         self._tasks.start(self._receive_snapshot(connection, inbox))
 
     @asynccontextmanager
-    async def _open_staging_directory(self, operation: str) -> AsyncIterator[Path]:
+    async def _open_staging_directory(self) -> AsyncIterator[Path]:
         staging = self._store.create_staging_directory()
         try:
             yield staging
-        except (*CONNECT_ERRORS, CorruptStateError) as error:
-            logger.warning("cannot %s: %r", operation, error)
         finally:
             await asyncio.to_thread(shutil.rmtree, staging, ignore_errors=True)
 
     async def _save_snapshot(self) -> None:
         log = self._core.log
         is_saved = False
-        async with self._lock, self._open_staging_directory("save a snapshot") as staging:
-            snapshot, covered_bytes = log.describe_applied_state(), self._applied_bytes
-            if snapshot.index > log.snapshot.index:
-                await self._state_machine.save_snapshot(staging)
-                self._snapshot_size = get_directory_size(staging)
-                await asyncio.to_thread(write_manifest, staging)
-                await asyncio.to_thread(self._store.publish, staging, snapshot.index)
-                log.compact(snapshot, RAFT_RETAINED_LOG_BYTES)
-            self._applied_bytes -= covered_bytes
-            is_saved = True
+        with _log_failure("save a snapshot"):
+            async with self._lock, self._open_staging_directory() as staging:
+                snapshot, covered_bytes = log.describe_applied_state(), self._applied_bytes
+                if snapshot.index > log.snapshot.index:
+                    await self._state_machine.save_snapshot(staging)
+                    self._snapshot_size = get_directory_size(staging)
+                    await asyncio.to_thread(write_manifest, staging)
+                    await asyncio.to_thread(self._store.publish, staging, snapshot.index)
+                    log.compact(snapshot, self._compute_retained_bytes(snapshot.index))
+                self._applied_bytes -= covered_bytes
+                is_saved = True
         if not is_saved:
             await asyncio.sleep(RETRY_INTERVAL_S)
         self._is_saving = False
 
+    def _compute_retained_bytes(self, snapshot_index: int) -> int:
+        """Keep the entries that a snapshot's recipient needs next, for as long as it advances."""
+        log, now = self._core.log, time.monotonic()
+        followers = self._core.replication.followers if self._core.replication else {}
+        retained_bytes = RAFT_RETAINED_LOG_BYTES
+        for member_id, (index, advanced_at) in list(self._catch_ups.items()):
+            del self._catch_ups[member_id]
+            if (progress := followers.get(member_id)) is None:
+                continue
+            if progress.match_index > index or member_id in self._recipients:
+                index, advanced_at = max(index, progress.match_index), now
+            if log.base_index <= index < snapshot_index and now < advanced_at + TRANSFER_TIMEOUT_S:
+                entries = map(log.get_entry, range(index + 1, snapshot_index + 1))
+                if (needed_bytes := sum(map(get_entry_size, entries))) <= MAX_RAFT_LOG_BYTES:
+                    retained_bytes = max(retained_bytes, needed_bytes)
+                    self._catch_ups[member_id] = index, advanced_at
+        return retained_bytes
+
     async def _remove_snapshots(self, durable_index: int) -> None:
-        async with self._lock:
-            await asyncio.to_thread(self._store.remove_older_than, durable_index)
+        with _log_failure("remove an old snapshot"):
+            async with self._lock:
+                await asyncio.to_thread(self._store.remove_older_than, durable_index)
 
     async def _send_snapshot(self, member_id: int, request: SnapshotRequest) -> None:
-        async with self._open_staging_directory(f"send a snapshot to {member_id=}") as staging:
-            self._store.link_files(request.snapshot.index, staging)
-            try:
-                await asyncio.to_thread(verify_manifest, staging)
-            except CorruptStateError:
-                # The state in memory is intact: make the next entry trigger a new snapshot.
-                self._applied_bytes = MAX_RAFT_LOG_BYTES
-                self._core.propose(None)
-                raise
-            await self._state_machine.export_files(staging)
-            await send_directory(self._network, member_id, staging, request)
+        self._catch_ups[member_id] = request.snapshot.index, time.monotonic()
+        with _log_failure(f"send a snapshot to {member_id=}"):
+            async with self._open_staging_directory() as staging:
+                await self._link_snapshot(request.snapshot.index, staging)
+                try:
+                    await send_snapshot(
+                        self._network, member_id, staging, self._state_machine, request
+                    )
+                except SnapshotRejectedError:
+                    await self._state_machine.verify_exported_state()
+                    raise
         # Rejections that predate the installation must not start a second transfer.
         await asyncio.sleep(RETRY_INTERVAL_S)
         self._recipients.remove(member_id)
+        if member_id in self._catch_ups:
+            self._catch_ups[member_id] = self._catch_ups[member_id][0], time.monotonic()
+
+    async def _link_snapshot(self, index: int, staging: Path) -> None:
+        try:
+            self._store.link_files(index, staging)
+            await asyncio.to_thread(verify_manifest, staging)
+        except (CorruptStateError, FileNotFoundError):
+            # The state in memory is intact: make the next entry trigger a new snapshot.
+            self._applied_bytes = MAX_RAFT_LOG_BYTES
+            self._core.propose(None)
+            raise
 
     async def _receive_snapshot(self, connection: Connection, inbox: Inbox) -> None:
         try:
-            async with self._open_staging_directory("receive a snapshot") as staging:
-                request = await receive_directory(connection, inbox, staging)
+            async with self._open_staging_directory() as staging:
+                request = await receive_snapshot(connection, inbox, staging, self._state_machine)
                 async with self._lock:
                     if request.snapshot.index > self._core.log.commit_index:
                         await asyncio.to_thread(
@@ -162,5 +209,9 @@ class SnapshotManager:
                         )
                     self._deliver_request(request)
                 connection.send(SnapshotAcknowledgement())
+            self.receive_problem = None
+        except (*CONNECT_ERRORS, CorruptStateError) as error:
+            self.receive_problem = f"cannot receive a snapshot: {error!r}"
+            logger.warning("%s", self.receive_problem)
         finally:
             connection.close()

@@ -187,6 +187,11 @@ class RaftNode:
         return self._snapshot_store.get_path(index) if index else None
 
     @property
+    def snapshot_problem(self) -> str | None:
+        """Why this replica could not take the last snapshot that it was sent."""
+        return self._snapshots.receive_problem
+
+    @property
     def open_files(self) -> dict[Path, os.stat_result]:
         return self._directory.open_files
 

@@ -1,8 +1,17 @@
 """The interface between Raft and the state that it replicates."""
 
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
+
+
+class ExportedFile(NamedTuple):
+    """A file that a snapshot transfer reads in place, so that the sender needs no disk space."""
+
+    name: str
+    size: int
+    read_range: Callable[[int, int], Awaitable[bytes]]  # Takes an offset and a size.
 
 
 class StateMachine(Protocol):
@@ -26,8 +35,14 @@ class StateMachine(Protocol):
     def save_snapshot(self, directory: Path) -> Awaitable[None]:
         """Capture the state during this call, and write it to `directory` in the background."""
 
-    async def export_files(self, directory: Path) -> None:
-        """Add the state kept outside local snapshots to a snapshot that is about to be sent."""
+    def export_files(self) -> AbstractAsyncContextManager[list[ExportedFile]]:
+        """Return the state kept outside local snapshots. It is constant within the context."""
+
+    async def verify_received_snapshot(self, directory: Path) -> None:
+        """Raise CorruptStateError unless `directory` is intact. This changes no state."""
+
+    async def verify_exported_state(self) -> None:
+        """End the process if the state that `export_files` returns is corrupt."""
 
     def load_snapshot(self, directory: Path) -> None:
         """Replace the state, or raise CorruptStateError. Exported files may be moved away."""

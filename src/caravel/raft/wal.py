@@ -119,6 +119,11 @@ class WriteAheadLog:
         self._active_index = sequences.index(max(sequences))
         records = _decode_chain(contents[self._active_index])
         last = records[-1]
+        # After a failed sync, Linux keeps the record in the page cache but never writes it again.
+        start_offset = records[-2].end_offset if len(records) > 1 else 0
+        file = self._files[self._active_index]
+        file.write(start_offset, contents[self._active_index][start_offset : last.end_offset])
+        file.sync()
         self.salt, self.last_checksum = last.salt, last.checksum
         self._offset, self._sequence = last.end_offset, last.sequence
         return records, any(_has_record_after(data, last) for data in contents)

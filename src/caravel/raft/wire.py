@@ -42,6 +42,12 @@ class BusyNotice(Struct, array_like=True, tag=True):
     term: int
 
 
+class SnapshotOffer(Struct, array_like=True, tag=True):
+    """Starts a transfer of files that have `size` bytes in all."""
+
+    size: int
+
+
 class SnapshotChunk(Struct, array_like=True, tag=True):
     """Bytes to append to the file `name`."""
 
@@ -55,7 +61,17 @@ class SnapshotEnd(Struct, array_like=True, tag=True):
 
 
 class SnapshotAcknowledgement(Struct, array_like=True, tag=True):
-    """The recipient has processed one more SnapshotChunk or SnapshotEnd."""
+    """The recipient has processed one more SnapshotOffer, SnapshotChunk or SnapshotEnd."""
+
+
+class SnapshotKeepAlive(Struct, array_like=True, tag=True):
+    """The recipient is still verifying the files."""
+
+
+class SnapshotRejection(Struct, array_like=True, tag=True):
+    """The received files are corrupt, and the recipient has kept its own state."""
+
+    reason: str
 
 
 WireMessage = (
@@ -64,7 +80,10 @@ WireMessage = (
     | Retired
     | RetirementNotice
     | BusyNotice
+    | SnapshotOffer
     | SnapshotChunk
     | SnapshotEnd
     | SnapshotAcknowledgement
+    | SnapshotKeepAlive
+    | SnapshotRejection
 )

@@ -34,7 +34,8 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
         if leader_applied_index is None:
             return "the replica has no contact with a leader that has a quorum"
         if raft.applied_index < leader_applied_index:
-            return f"applied_index={raft.applied_index} is behind {leader_applied_index=}"
+            problem = f"applied_index={raft.applied_index} is behind {leader_applied_index=}"
+            return f"{problem}; {raft.snapshot_problem}" if raft.snapshot_problem else problem
         return replica.blobs.status.problem or "the replica is checking its blobs"
     # While it caught up, the replica may have found that it was replaced or superseded.
     return _describe_raft_problem(replica)
@@ -46,8 +47,9 @@ def _describe_raft_problem(replica: Replica) -> str | None:
         return f"file={path} was deleted or replaced; restart this replica before any other"
     problem = raft.describe_stall() or raft.describe_pending_change()
     if problem is None and not raft.is_verified:
-        return replica.blobs.status.problem or "the replica has not caught up yet"
-    return problem
+        problem = raft.snapshot_problem or replica.blobs.status.problem
+        return problem or "the replica has not caught up yet"
+    return problem or replica.state.history.write_problem
 
 
 def _find_lost_file(replica: Replica) -> Path | None:

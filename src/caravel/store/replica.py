@@ -1,7 +1,9 @@
 """One replica: joins the shard state to Raft and to the blob service."""
 
+import asyncio
+import contextlib
 import itertools
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 
 from caravel.configuration.cluster_file import ClusterConfig
@@ -11,6 +13,7 @@ from caravel.protocol.membership import Role
 from caravel.protocol.shard_map import ShardMap
 from caravel.raft.background import BackgroundTasks
 from caravel.raft.node import RaftNode
+from caravel.raft.state_machine import ExportedFile
 from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.blobs.process.messages import BlobsReferenced, BlobsReleased, SnapshotLoaded
 from caravel.store.blobs.process.parent import BlobProcess
@@ -18,7 +21,12 @@ from caravel.store.commands import ClientCommand, decode_batch
 from caravel.store.history.run_history import RunHistory
 from caravel.store.identity import build_shard_identity
 from caravel.store.leader.service import LeaderService
-from caravel.store.snapshot_files import HISTORY_FILE_NAME, read_snapshot, write_snapshot
+from caravel.store.snapshot_files import (
+    HISTORY_FILE_NAME,
+    read_snapshot,
+    verify_snapshot,
+    write_snapshot,
+)
 from caravel.store.state import ShardSnapshot, ShardState
 from caravel.transport.listener import Listener
 from caravel.transport.shared_reader import SharedReader
@@ -148,8 +156,16 @@ class Replica:
         self._last_snapshot_indices = (self.raft.applied_index, self.state.change_index)
         return write_snapshot(directory, self.state.capture_snapshot(), self.state.history)
 
-    async def export_files(self, directory: Path) -> None:
-        await self.state.history.export_file(directory / HISTORY_FILE_NAME)
+    @contextlib.asynccontextmanager
+    async def export_files(self) -> AsyncIterator[list[ExportedFile]]:
+        async with self.state.history.export_file() as file:
+            yield [file]
+
+    async def verify_received_snapshot(self, directory: Path) -> None:
+        await asyncio.to_thread(verify_snapshot, directory)
+
+    async def verify_exported_state(self) -> None:
+        await self.state.history.verify_file()
 
     def load_snapshot(self, directory: Path) -> None:
         self.state.restore_snapshot(read_snapshot(directory, self.state.history))

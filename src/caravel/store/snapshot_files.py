@@ -7,12 +7,13 @@ from pathlib import Path
 import msgspec
 
 from caravel.protocol.versions import remove_format_version
+from caravel.store.history.database import verify_received_file
 from caravel.store.history.run_history import RunHistory
 from caravel.store.state import ShardSnapshot
 
 SNAPSHOT_FORMAT_VERSION = 1
 STATE_FILE_NAME = "state.msgpack"
-# In the replica's directory, and in a snapshot only while it is sent to another replica.
+# In the replica's directory, and in a snapshot only from its receipt until it is loaded.
 HISTORY_FILE_NAME = "history.sqlite"
 
 
@@ -26,11 +27,20 @@ async def write_snapshot(
     await history.sync()
 
 
-def read_snapshot(directory: Path, history: RunHistory) -> ShardSnapshot:
-    """Return the snapshot in `directory`, and open the history that belongs to it."""
+def _read_state(directory: Path) -> ShardSnapshot:
     path = directory / STATE_FILE_NAME
     data = remove_format_version(path.read_bytes(), SNAPSHOT_FORMAT_VERSION, str(path))
-    snapshot = msgspec.msgpack.decode(data, type=ShardSnapshot)
+    return msgspec.msgpack.decode(data, type=ShardSnapshot)
+
+
+def verify_snapshot(directory: Path) -> None:
+    """Raise CorruptStateError unless a received snapshot can replace the replica's own history."""
+    verify_received_file(directory / HISTORY_FILE_NAME, _read_state(directory).change_index)
+
+
+def read_snapshot(directory: Path, history: RunHistory) -> ShardSnapshot:
+    """Return the snapshot in `directory`, and open the history that belongs to it."""
+    snapshot = _read_state(directory)
     if (exported_path := directory / HISTORY_FILE_NAME).exists():
         history.replace_file(exported_path)
     history.open(snapshot.change_index)

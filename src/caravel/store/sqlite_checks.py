@@ -59,6 +59,10 @@ def is_corruption_error(error: Exception) -> bool:
     )
 
 
+def is_io_error(error: Exception) -> bool:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_IOERR
+
+
 def verify_schema(connection: sqlite3.Connection, creation_script: str) -> None:
     """Raise `CorruptStateError` unless the schema is the one that `creation_script` creates."""
     with contextlib.closing(sqlite3.connect(":memory:")) as reference:

@@ -1,4 +1,3 @@
-# known-issue: K7
 # requires: weed
 """K7: a delayed, damaged upload makes the output of a completed run unreadable.
 
@@ -8,22 +7,18 @@ then arrives with one bit flipped.
 With --control, the proxy keeps `Content-MD5`. Needs `weed` on PATH.
 """
 
+import os
+import signal
+import sys
 import tempfile
 import threading
 
 from _object_storage import FaultProxy, S3Server
-from _support import (
-    IS_CONTROL,
-    TIMEOUT_S,
-    exit_with_verdict,
-    get_outcome,
-    list_nodes,
-    start_cluster,
-    stop_node,
-)  # fmt: skip
 
 import caravel
 
+IS_CONTROL = "--control" in sys.argv
+TIMEOUT_S = 60
 OUTPUT_SIZE = 1_000_000
 upload_started, run_completed, upload_finished = (threading.Event() for _ in range(3))
 
@@ -47,17 +42,23 @@ with (
     tempfile.TemporaryDirectory() as directory,
     S3Server(f"{directory}/s3") as server,
     FaultProxy(server.port, intercept_request) as proxy,
-    start_cluster(object_storage=server.build_config(proxy.port)) as (cluster, _),
+    caravel.LocalCluster(
+        1, 1, memory_limit=5e8, object_storage=server.build_config(proxy.port)
+    ) as cluster,
     cluster.connect() as client,
 ):
     run = client.submit(caravel.task(bytes).bind(OUTPUT_SIZE))
     assert upload_started.wait(TIMEOUT_S)
-    stop_node(cluster, list_nodes(cluster, "worker")[0])
+    os.kill(next(x.pid for x in cluster.list_nodes() if x.role == "worker"), signal.SIGKILL)
     cluster.add_worker(slots=1)
     assert run.result(TIMEOUT_S) == bytes(OUTPUT_SIZE)
     run_completed.set()
     assert upload_finished.wait(TIMEOUT_S)
     with cluster.connect() as reader:
         run = reader.get_run(run.id)
-        got = run.get_status().value, get_outcome(lambda: len(run.result(30)))
-exit_with_verdict(("completed", OUTPUT_SIZE), got)
+        try:
+            got = run.get_status().value, len(run.result(30))
+        except caravel.CaravelError as error:
+            got = type(error).__name__
+print(f"expected {('completed', OUTPUT_SIZE)}, got {got}")
+sys.exit(got != ("completed", OUTPUT_SIZE))

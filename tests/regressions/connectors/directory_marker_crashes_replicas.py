@@ -1,4 +1,4 @@
-# known-issue: N5
+# marks: slow
 # requires: weed
 """A zero-byte directory marker under the bucket's prefix makes every replica exit at each start.
 

@@ -1,4 +1,4 @@
-# known-issue: N12
+# marks: slow
 # requires: weed
 """After one lost PUT response, a completed run's output is unreadable if one GET of it takes 30 s.
 

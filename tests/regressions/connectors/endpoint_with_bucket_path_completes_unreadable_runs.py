@@ -1,4 +1,4 @@
-# known-issue: N13
+# marks: slow
 # requires: weed
 """With an endpoint that ends in the bucket's name, runs complete but no output can be read or freed.
 

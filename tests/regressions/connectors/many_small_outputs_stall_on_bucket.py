@@ -1,4 +1,4 @@
-# known-issue: N16
+# marks: slow
 # requires: weed
 """One run with many small outputs stalls on a healthy bucket, while its uploads are repeated.
 

@@ -1,4 +1,4 @@
-# known-issue: N17
+# marks: slow
 # requires: weed
 """A bucket that answers 1% of its PUT requests with 503 SlowDown accepts no run with many literals.
 

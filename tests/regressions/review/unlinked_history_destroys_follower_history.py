@@ -1,4 +1,4 @@
-# known-issue: N3
+# marks: slow
 """A leader whose history.sqlite was removed sends an empty history, which replaces an intact one.
 
 A follower is stopped until it needs a snapshot. The leader's file is then removed; its open

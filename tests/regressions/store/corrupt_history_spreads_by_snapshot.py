@@ -1,4 +1,4 @@
-# known-issue: N2
+# marks: slow
 """One corrupt byte in the leader's history file destroys the intact history of a follower.
 
 A follower is stopped for maintenance and falls behind the retained log. One byte of the leader's

@@ -1,4 +1,4 @@
-# known-issue: N1
+# marks: slow
 """One corrupt byte on one disk reaches all replicas if the history exceeds 128 MiB.
 
 One byte of the leader's history.sqlite is inverted. Each follower in turn is then stopped for

@@ -1,4 +1,4 @@
-# known-issue: N11
+# marks: slow
 # requires: root
 """Deleting all runs does not shrink history.sqlite, so a full disk stays full.
 

@@ -1,4 +1,4 @@
-# known-issue: N10
+# marks: slow
 # requires: root
 """On a full store disk, deleting a run with many outputs below 256 KiB frees no space.
 

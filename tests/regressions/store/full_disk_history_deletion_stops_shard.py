@@ -1,4 +1,4 @@
-# known-issue: N9
+# marks: slow
 # requires: root
 """`caravel delete --older-than` on a disk that the history has filled stops the shard.
 

@@ -1,4 +1,3 @@
-# known-issue: N18
 """A leader whose history file cannot be read keeps leading, and no finished run is readable.
 
 The leader's history.sqlite-wal is truncated while it runs. The other two replicas are intact, so

@@ -1,4 +1,4 @@
-# known-issue: N24
+# marks: slow
 """Deleting a run with 80,000 stored outputs leaves a part of them on the disks.
 
 The run's space must be freed within seconds. `--control` uses 25,000 outputs, fewer than the

@@ -1,4 +1,4 @@
-# known-issue: N15
+# marks: slow
 """While the blobs of a large deleted run are removed, no other run can save an output.
 
 A run with 80,000 stored outputs is deleted. Another user meanwhile submits one-task runs with an

@@ -1,4 +1,4 @@
-# known-issue: N8
+# marks: slow
 # requires: root
 """A replica never catches up, and leaders exit, if the history exceeds the leader's free space.
 

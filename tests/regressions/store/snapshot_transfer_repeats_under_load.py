@@ -1,4 +1,4 @@
-# known-issue: N14
+# marks: slow
 # requires: root
 """Under a steady load, a replica that needs a snapshot receives one after another, forever.
 

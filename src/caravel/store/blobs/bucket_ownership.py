@@ -76,11 +76,11 @@ class OwnedObjectStorage(ObjectStorage):
         self._is_renewed = False
         self._check_lock = asyncio.Lock()
 
-    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
+    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
         await self._check_ownership()
         while self.conflict is not None:
             await asyncio.sleep(_RETRY_DELAY_S)  # The periodic check ends this.
-        await super().delete_blobs(tombstones)
+        return await super().delete_blobs(tombstones)
 
     async def check_periodically(self) -> None:
         """Notice a copy that starts later, such as one on a cloned disk, which has this inode."""

@@ -11,7 +11,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
-from caravel.protocol.blob_messages import SignedUpload, SignUpload
+from caravel.protocol.blob_messages import BlobsSaved, SignedUpload, SignUpload
 from caravel.protocol.errors import (
     BlobTransferError,
     ClusterUnavailableError,
@@ -20,6 +20,7 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import BlobId, RunId, get_shard_index, is_output_blob
 from caravel.protocol.limits import MAX_DIRECT_BUCKET_UPLOAD_SIZE
 from caravel.protocol.tasks import BlobReceipt
+from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
 from caravel.store.blobs.majority_upload import MAX_UNRELAYED_SIZE, MajorityUpload
@@ -29,6 +30,7 @@ from caravel.store.blobs.sending import (
     BufferSource,
     ReplicaUpload,
     UploadPart,
+    merge_receipts,
     split_into_parts,
 )
 from caravel.transport.credentials import Credentials
@@ -46,6 +48,7 @@ _INITIAL_SILENCE_TIMEOUT_S = 0.5
 _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _MAX_BUCKET_RETRY_DELAY_S = 3600.0
+_BUCKET_WINDOW_PART_COUNT = 8
 
 
 @dataclasses.dataclass(slots=True)
@@ -69,6 +72,8 @@ class BlobClient:
         self._streaming_size = 0  # Of all unfinished uploads, which share this machine's link.
         self._next_bucket_time = 0.0 if credentials.principal.role == "node" else math.inf
         self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
+        # A batch that waits here costs nothing if its caller times out, unlike one that was sent.
+        self._bucket_batch_slots = asyncio.Semaphore(_BUCKET_WINDOW_PART_COUNT)
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
         self._replica_offset = _random.getrandbits(16)
@@ -152,25 +157,42 @@ class BlobClient:
                 with contextlib.suppress(SharedBlobStorageError):
                     return await self._upload_to_majority(shard_index, parts, failures)
                 self._uses_object_storage = True
-            # A replica that lags behind the log issues stale receipts, so a repeat must try others.
-            indices = self._order_replicas(shard_index, _random.getrandbits(16))
-            upload = functools.partial(self._upload_to_bucket, parts)
-            return [await self._retry_transfer(shard_index, indices, upload, failures)]
+            return [await self._upload_to_bucket(shard_index, parts, failures)]
 
     async def _upload_to_bucket(
-        self, parts: list[UploadPart], link: BlobLink, silence_timeout_s: float
+        self, shard_index: int, parts: list[UploadPart], failures: _Failures
     ) -> BlobReceipt:
-        match parts:
-            case [BufferSource() as source] if (
-                is_output_blob(source.blob_id)
-                and source.blob_size <= MAX_DIRECT_BUCKET_UPLOAD_SIZE
-                and time.monotonic() >= self._next_bucket_time
+        """Repeat each part on its own, so that no error discards the parts that are saved."""
+        # A replica that lags behind the log issues stale receipts, so a repeat must try others.
+        rotation = _random.getrandbits(16)
+        receipts: set[BlobReceipt] = set()
+
+        async def upload_part(part: UploadPart) -> None:
+            is_batch = isinstance(part, dict)
+            async with self._bucket_batch_slots if is_batch else contextlib.nullcontext():
+                indices = self._order_replicas(shard_index, rotation)
+                send_part = functools.partial(self._send_part_to_bucket, part)
+                receipts.add(await self._retry_transfer(shard_index, indices, send_part, failures))
+
+        await run_pipelined(upload_part, parts, _BUCKET_WINDOW_PART_COUNT)
+        return merge_receipts(receipts)
+
+    async def _send_part_to_bucket(
+        self, part: UploadPart, link: BlobLink, silence_timeout_s: float
+    ) -> BlobReceipt:
+        if (
+            isinstance(part, BufferSource)
+            and is_output_blob(part.blob_id)
+            and part.blob_size <= MAX_DIRECT_BUCKET_UPLOAD_SIZE
+            and time.monotonic() >= self._next_bucket_time
+        ):
+            result = await link.send_request(SignUpload(part.blob_id), silence_timeout_s)
+            if isinstance(result, BlobsSaved) or (
+                isinstance(result, SignedUpload) and await self._put_object(result.url, part)
             ):
-                result = await link.send_request(SignUpload(source.blob_id), silence_timeout_s)
-                if isinstance(result, SignedUpload) and await self._put_object(result.url, source):
-                    return result.receipt
+                return result.receipt
         upload = ReplicaUpload(link, silence_timeout_s, is_sole_recipient=True)
-        return await upload.send_parts(parts)
+        return await upload.send_parts([part])
 
     async def _put_object(self, url: str, source: BufferSource) -> bool:
         # Imported here because most clusters need no HTTP client.

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 
 from caravel.protocol.blob_messages import RequestCollection
 from caravel.protocol.errors import CaravelError
@@ -13,6 +13,7 @@ from caravel.store.blobs.host import BlobHost
 from caravel.store.blobs.ledger import CollectBlobs
 from caravel.store.blobs.link import BlobLink
 from caravel.store.blobs.queues import DelayQueue
+from caravel.store.blobs.storage import is_valid_blob_id
 
 ORPHAN_DELAY_S = 600.0
 """How long an unreferenced upload is kept for the entry that will reference it."""
@@ -30,13 +31,17 @@ class BlobCollector:
         self,
         host: BlobHost,
         get_peer_links: Callable[[], list[BlobLink]],
-        on_overflow: Callable[[], None],
+        on_overflow: Callable[[bool], None],
+        wait_for_sweep: Callable[[], Awaitable[None]],
     ) -> None:
+        """The argument of `on_overflow` says whether the dropped blobs were already due."""
+        self._wait_for_sweep = wait_for_sweep
         self._host = host
         self._get_peer_links = get_peer_links
-        self._released = DelayQueue(0.0, on_overflow)
-        self._unclaimed = DelayQueue(ORPHAN_DELAY_S, on_overflow)
-        self._unconfirmed = DelayQueue(RETRY_DELAY_S, on_overflow)
+        self._released = DelayQueue(0.0, lambda: on_overflow(True))
+        self._unclaimed = DelayQueue(ORPHAN_DELAY_S, lambda: on_overflow(False))
+        self._unconfirmed = DelayQueue(RETRY_DELAY_S, lambda: on_overflow(True))
+        self._requested = DelayQueue(0.0, lambda: None)  # Their senders repeat them.
         self._revocation_id = 0
         self._recent_revocation_ids: deque[int] = deque(maxlen=_MAX_RECENT_REVOCATION_COUNT)
         self._is_revoked = asyncio.Event()
@@ -48,16 +53,24 @@ class BlobCollector:
         """Add stored blobs that an entry may be about to reference."""
         self._unclaimed.add_ids(blob_ids)
 
+    def add_overdue(self, blob_ids: Collection[BlobId]) -> None:
+        """Add unreferenced blobs whose deletion this replica may have missed.
+
+        An upload among them gets a stale receipt, and is repeated.
+        """
+        self._unconfirmed.add_ids([item for item in blob_ids if item not in self._unclaimed])
+
     def discard_candidates(self, blob_ids: Collection[BlobId]) -> None:
-        for queue in (self._released, self._unclaimed, self._unconfirmed):
+        for queue in (self._released, self._unclaimed, self._unconfirmed, self._requested):
             queue.discard_ids(blob_ids)
 
     def handle_request(self, request: RequestCollection) -> None:
         # A follower that lags repeats its request long after the leader has applied it.
         if request.revocation_id in self._recent_revocation_ids:
             return
-        if (orphan_ids := self.select_unreferenced(request.blob_ids)) or request.revocation_id:
-            self._host.propose_collection(CollectBlobs(orphan_ids, request.revocation_id))
+        if request.revocation_id:
+            self._host.propose_collection(CollectBlobs([], request.revocation_id))
+        self._requested.add_ids(request.blob_ids)
 
     def handle_collection(self, command: CollectBlobs) -> None:
         self.discard_candidates(command.blob_ids)
@@ -82,6 +95,7 @@ class BlobCollector:
                     await self._is_revoked.wait()
 
     def select_unreferenced(self, blob_ids: list[BlobId]) -> list[BlobId]:
+        blob_ids = list(filter(is_valid_blob_id, blob_ids))
         referenced_ids = self._host.find_referenced_blobs(blob_ids)
         return [blob_id for blob_id in blob_ids if blob_id not in referenced_ids]
 
@@ -91,17 +105,26 @@ class BlobCollector:
             self._propose_batches(self._released, is_known_to_leader=True),
             self._propose_batches(self._unclaimed, is_known_to_leader=False),
             self._propose_batches(self._unconfirmed, is_known_to_leader=False),
+            self._propose_requests(),
         ]
 
     async def _propose_batches(self, queue: DelayQueue, is_known_to_leader: bool) -> None:
         while True:
-            blob_ids = self.select_unreferenced(await queue.take_batch())
-            if not blob_ids:
-                continue
+            blob_ids = await self._take_batch(queue)
             self._unconfirmed.add_ids(blob_ids)
             if self._host.propose_collection(CollectBlobs(blob_ids)) or is_known_to_leader:
                 continue
             await self._send_to_peers(RequestCollection(blob_ids))
+
+    async def _propose_requests(self) -> None:
+        while True:
+            self._host.propose_collection(CollectBlobs(await self._take_batch(self._requested)))
+
+    async def _take_batch(self, queue: DelayQueue) -> list[BlobId]:
+        while True:
+            await self._wait_for_sweep()
+            if blob_ids := self.select_unreferenced(await queue.take_batch()):
+                return blob_ids
 
     async def _send_to_peers(self, request: RequestCollection) -> None:
         for link in sorted(self._get_peer_links(), key=lambda link: link.is_suspected):

@@ -147,10 +147,11 @@ class DiskStorage:
                 return Chunk(len(row), memoryview(row)[offset : offset + size])
         return await _run_in_pool(self._read_pool, self._files.read_chunk, blob_id, offset, size)
 
-    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
+    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
         # Files go first: on a full disk they make room for the table's transaction.
-        await _run_in_pool(self._file_pool, self._files.delete_blobs, tombstones)
+        errors = await _run_in_pool(self._file_pool, self._files.delete_blobs, tombstones)
         await self._run_operation(self._file_pool, self._table.delete_blobs, tombstones)
+        return errors
 
     async def list_partition(self, partition_index: int) -> list[BlobId]:
         def list_blobs() -> list[BlobId]:

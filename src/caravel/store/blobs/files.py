@@ -16,7 +16,12 @@ from caravel.protocol.blob_messages import Chunk
 from caravel.protocol.errors import ConfigurationError, IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE, MIB, MIN_FREE_BLOB_DISK_SIZE
-from caravel.store.blobs.storage import FORMAT_VERSION, PARTITION_COUNT, get_partition_name
+from caravel.store.blobs.storage import (
+    FORMAT_VERSION,
+    PARTITION_COUNT,
+    get_partition_name,
+    parse_blob_names,
+)
 from caravel.store.blobs.verification import BlobVerifier
 from caravel.store.blobs.watcher import IN_DELETE, IN_MOVED_TO, ChangeWatcher
 
@@ -139,11 +144,19 @@ class BlobFiles:
             file.write_chunks([data])
             file.commit_blob()
 
-    def delete_blobs(self, blob_ids: Iterable[BlobId]) -> None:
+    def delete_blobs(self, blob_ids: Iterable[BlobId]) -> dict[BlobId, str]:
+        """Return the error of each blob that remains."""
+        errors = {}
         for blob_id in blob_ids:
             path = self.get_path(blob_id)
-            with contextlib.suppress(FileNotFoundError), self.watcher.expect_event(IN_DELETE, path):
-                path.unlink()
+            try:
+                with self.watcher.expect_event(IN_DELETE, path):
+                    path.unlink()
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                errors[blob_id] = str(error)
+        return errors
 
     def has_changed(self, blob_id: BlobId, time_ns: int) -> bool:
         """Return whether the file changed after `time_ns`. No program can set a change time."""
@@ -153,11 +166,9 @@ class BlobFiles:
             return True
 
     def list_partition(self, partition_index: int) -> list[BlobId]:
-        blob_ids = []
-        for name in os.listdir(self._partitions[partition_index]):
-            with contextlib.suppress(ValueError):
-                blob_ids.append(bytes.fromhex(name))
-        return blob_ids
+        with os.scandir(self._partitions[partition_index]) as entries:
+            names = [entry.name for entry in entries if not entry.is_dir(follow_symlinks=False)]
+        return parse_blob_names(partition_index, names)
 
 
 class PartialFile:

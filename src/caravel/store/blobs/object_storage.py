@@ -4,16 +4,20 @@ An object's name starts with the GC epoch at which it was written, and epoch `e`
 below `e`. A delayed deletion therefore never removes an upload whose receipt is current.
 
 An upload counts once its ETag matches the bytes that were sent, or else once it has been read back.
+Each attempt has a key of its own, so a damaged one replaces no saved object.
 """
 
 import asyncio
 import contextlib
 import errno
 import hashlib
+import itertools
+import logging
 import os
+import random
 import secrets
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path, PurePosixPath
 from typing import Any, NamedTuple
@@ -33,8 +37,8 @@ from caravel.protocol.limits import (
 from caravel.store.blobs.bucket_upload import put_object
 from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.host import BlobHost, LedgerView
-from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name
-from caravel.store.blobs.verification import BlobVerifier
+from caravel.store.blobs.storage import FORMAT_VERSION, get_partition_name, parse_blob_names
+from caravel.store.blobs.verification import BlobVerifier, check_blob
 
 try:
     from obstore import sign_async
@@ -45,11 +49,21 @@ except ImportError as error:
         "[object_storage] needs obstore; run `pip install 'caravel-engine[s3]'`"
     ) from error
 
+logger = logging.getLogger(__name__)
+
 _CONCURRENT_REQUEST_COUNT = 16
 _MIN_PART_SIZE = 5 * MIB  # S3's limits on a multipart upload.
 _MAX_PART_COUNT = 10_000
 _CONCURRENT_PART_COUNT = 4
 _URL_LIFETIME = timedelta(minutes=10)
+# obstore's timeout covers a whole request. This one allows concurrent parts at 0.1 MB/s in all.
+_REQUEST_TIMEOUT = timedelta(minutes=5)
+_RANGE_TIMEOUT_S = 60.0
+_PUT_RETRY_DELAYS_S = (0.05, 0.2, 0.8)  # S3 answers some requests of a healthy bucket with 503.
+# A longer queue would be served after its senders have timed out and sent the same blobs again.
+_MAX_QUEUED_BLOB_COUNT = 256
+_PROBE_INTERVAL_S = 5.0
+_PROBE_DATA = b"caravel"
 
 
 class _AccessKey(msgspec.Struct, forbid_unknown_fields=True):
@@ -61,7 +75,6 @@ class _StoredObject(NamedTuple):
     gc_epoch: int
     key: str
     size: int
-    etag: str
 
 
 @contextlib.contextmanager
@@ -93,9 +106,9 @@ def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> S3Store:
         access_key_id=key.access_key_id,
         secret_access_key=key.secret_access_key,
         disable_bulk_delete=True,  # Some services lack DeleteObjects.
-        client_options={"allow_http": endpoint.startswith("http://")},
+        client_options={"allow_http": endpoint.startswith("http://"), "timeout": _REQUEST_TIMEOUT},
         # Clients retry until their own timeout, and can report only errors that reach them.
-        retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)},
+        retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=10)},
     )
 
 
@@ -108,12 +121,33 @@ def _translate_errors() -> Iterator[None]:
         raise OSError(errno.EIO, f"object storage failed: {summary:.1000}") from error
 
 
-async def _verify_object(bucket: S3Store, key: str, blob_id: BlobId) -> None:
+async def _verify_object(bucket: S3Store, key: str, blob_id: BlobId, size: int) -> None:
+    """Read in ranges, so that no request's duration grows with `size`."""
     verifier = BlobVerifier(blob_id)
-    async for chunk in (await bucket.get_async(key)).stream(BLOB_CHUNK_SIZE):
-        verifier.add_chunk(memoryview(chunk))
+
+    async def read_range(start: int) -> memoryview:
+        end = min(start + BLOB_CHUNK_SIZE, size)
+        async with asyncio.timeout(_RANGE_TIMEOUT_S):
+            return memoryview(await bucket.get_range_async(key, start=start, end=end))
+
+    async def add_chunk(data: memoryview) -> None:
+        verifier.add_chunk(data)
+
+    offsets = range(0, size, BLOB_CHUNK_SIZE)
+    await run_pipelined(read_range, offsets, _CONCURRENT_PART_COUNT, add_chunk)
     if not verifier.is_intact():
         raise BlobTransferError(f"the upload of {key=} was damaged on its way to the bucket")
+
+
+async def _verify_upload(bucket: S3Store, key: str, blob_id: BlobId, size: int) -> None:
+    """Read a new object back, and delete it unless it is intact."""
+    try:
+        if (stored_size := (await bucket.head_async(key))["size"]) != size:
+            raise BlobTransferError(f"the upload of {key=} has {stored_size=}, not {size=}")
+        await _verify_object(bucket, key, blob_id, size)
+    except BaseException:
+        await bucket.delete_async(key)
+        raise
 
 
 async def _find_intact_object(
@@ -121,7 +155,7 @@ async def _find_intact_object(
 ) -> _StoredObject:
     for stored_object in stored_objects:
         with contextlib.suppress(BlobTransferError, FileNotFoundError):
-            await _verify_object(bucket, stored_object.key, blob_id)
+            await _verify_object(bucket, stored_object.key, blob_id, stored_object.size)
             return stored_object
     raise BlobTransferError(f"every object of blob_id={blob_id.hex()} is damaged")
 
@@ -171,8 +205,17 @@ class ObjectWriter:
     that such an object replaces no other and can be deleted.
     """
 
-    def __init__(self, bucket: S3Store, key: str, blob_id: BlobId, blob_size: int) -> None:
+    def __init__(
+        self,
+        bucket: S3Store,
+        key: str,
+        blob_id: BlobId,
+        blob_size: int,
+        verify_access: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
         self._blob_id = blob_id
+        self._blob_size = blob_size
+        self._verify_access = verify_access
         self._part_size = max(_MIN_PART_SIZE, blob_size // _MAX_PART_COUNT + 1)
         self._checksum = _MultipartChecksum(self._part_size)
         self._verifier = BlobVerifier(blob_id)
@@ -210,6 +253,8 @@ class ObjectWriter:
 
     async def _upload_object(self, bucket: S3Store, key: str) -> Exception | None:
         try:
+            if self._verify_access is not None:
+                await self._verify_access()
             with _translate_errors():
                 result = await bucket.put_async(
                     key,
@@ -221,11 +266,7 @@ class ObjectWriter:
                 if _get_etag(result) == (etag := self._checksum.compute_etag()):
                     await _delete_duplicates(bucket, key, etag)
                 else:
-                    try:
-                        await _verify_object(bucket, key, self._blob_id)
-                    except BaseException:
-                        await bucket.delete_async(key)
-                        raise
+                    await _verify_upload(bucket, key, self._blob_id, self._blob_size)
         except OSError as error:
             return error
         return None
@@ -243,7 +284,10 @@ class ObjectStorage:
     """A `BlobStorage`. It needs listings that include every completed write, as S3's do."""
 
     def __init__(self, bucket: S3Store, ledger: LedgerView, host: BlobHost) -> None:
+        self.access_problem: str | None = None  # The bucket accepts objects, but hides them.
         self._bucket = bucket
+        self._probe: asyncio.Task[OSError | None] | None = None
+        self._queued_blob_count = 0
         self._ledger = ledger
         self._host = host
         self._recent_objects: OrderedDict[BlobId, _StoredObject] = OrderedDict()
@@ -256,16 +300,79 @@ class ObjectStorage:
         # An unreferenced blob's object may be awaiting the deletion of an applied epoch.
         return list(self._host.find_referenced_blobs(blob_ids))
 
+    async def verify_access(self) -> None:
+        """Raise `OSError` until an object has been written, listed and read back once."""
+        if self._probe is None or (self._probe.done() and self._probe.result() is not None):
+            self._probe = asyncio.create_task(self._probe_bucket())
+        if (error := await asyncio.shield(self._probe)) is not None:
+            raise OSError(error.errno, error.strerror)
+
+    async def probe_until_verified(self) -> None:
+        """Report a wrong setting before the first upload."""
+        for attempt_index in itertools.count():
+            try:
+                return await self.verify_access()
+            except OSError as error:
+                if attempt_index == 0:
+                    logger.error("no blob can be saved yet: %s", error.strerror)
+            await asyncio.sleep(_PROBE_INTERVAL_S)
+
+    async def _probe_bucket(self) -> OSError | None:
+        prefix = f"probe-{secrets.token_hex(8)}"
+        key = f"{prefix}/object"
+        try:
+            with _translate_errors():
+                await self._bucket.put_async(key, _PROBE_DATA)
+        except OSError as error:
+            return error
+        try:
+            with _translate_errors():
+                keys = [item["path"] for item in await self._bucket.list(prefix).collect_async()]
+                data = bytes(await (await self._bucket.get_async(key)).bytes_async())
+                if (keys, data) != ([key], _PROBE_DATA):
+                    raise BlobTransferError(f"a new object is listed as {keys=} with {data=}")
+        except OSError as error:
+            self.access_problem = (
+                "the bucket accepts an object, but does not list and return it; check that "
+                "`endpoint` omits the bucket's name, that `bucket` has no path, and that the "
+                f"access key may list and read: {error.strerror}"
+            )
+            return OSError(errno.EIO, self.access_problem)
+        finally:
+            with contextlib.suppress(BaseError, OSError):
+                await self._bucket.delete_async(key)
+        self.access_problem = None
+        return None
+
     async def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
         async def write_blob(blob_id: BlobId) -> None:
-            # obstore cannot send `Content-MD5`, the one checksum that every service verifies.
-            key = self._build_key(blob_id)
-            url = await sign_async(self._bucket, "PUT", key, _URL_LIFETIME)
-            if not await put_object(url, blob_id, blobs[blob_id]):
-                await _verify_object(self._bucket, key, blob_id)
+            for delay_s in _PUT_RETRY_DELAYS_S:
+                with contextlib.suppress(BlobTransferError):
+                    return await self._put_blob(blob_id, blobs[blob_id])
+                await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+            await self._put_blob(blob_id, blobs[blob_id])
 
-        with _translate_errors():
-            await run_pipelined(write_blob, list(blobs), _CONCURRENT_REQUEST_COUNT)
+        for blob_id, data in blobs.items():
+            check_blob(blob_id, data)
+        await self.verify_access()
+        blob_ids = list(blobs.keys() - await self.find_durable_blobs(list(blobs)))
+        if blob_ids and self._queued_blob_count >= _MAX_QUEUED_BLOB_COUNT:
+            raise BlobTransferError(
+                f"object storage is busy with blob_count={self._queued_blob_count}; try again"
+            )
+        self._queued_blob_count += len(blob_ids)
+        try:
+            with _translate_errors():
+                await run_pipelined(write_blob, blob_ids, _CONCURRENT_REQUEST_COUNT)
+        finally:
+            self._queued_blob_count -= len(blob_ids)
+
+    async def _put_blob(self, blob_id: BlobId, data: memoryview) -> None:
+        # obstore cannot send `Content-MD5`, the one checksum that every service verifies.
+        key = self._build_key(blob_id)
+        url = await sign_async(self._bucket, "PUT", key, _URL_LIFETIME)
+        if not await put_object(url, blob_id, data):
+            await _verify_upload(self._bucket, key, blob_id, len(data))
 
     def open_writer(self, blob_id: BlobId, blob_size: int) -> ObjectWriter:
         if len(self._uploads) >= MAX_MULTIPART_UPLOAD_COUNT:
@@ -273,13 +380,14 @@ class ObjectStorage:
                 f"object storage is busy with max_upload_count={MAX_MULTIPART_UPLOAD_COUNT} "
                 "uploads; try again"
             )
-        key = f"{self._build_key(blob_id)}.{secrets.token_hex(8)}"
-        writer = ObjectWriter(self._bucket, key, blob_id, blob_size)
+        key = self._build_key(blob_id)
+        writer = ObjectWriter(self._bucket, key, blob_id, blob_size, self.verify_access)
         self._uploads.add(writer.task)
         writer.task.add_done_callback(self._uploads.discard)
         return writer
 
     async def sign_upload(self, blob_id: BlobId) -> str:
+        await self.verify_access()
         with _translate_errors():
             return await sign_async(self._bucket, "PUT", self._build_key(blob_id), _URL_LIFETIME)
 
@@ -297,26 +405,31 @@ class ObjectStorage:
             data = await self._bucket.get_range_async(key, start=offset, end=end)
             return Chunk(blob_size, memoryview(data))
 
-    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
+    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
+        errors: dict[BlobId, str] = {}
+
         async def delete_blob(blob_id: BlobId) -> None:
             for stored_object in await self._list_objects(blob_id):
                 if stored_object.gc_epoch < tombstones[blob_id]:
-                    await self._bucket.delete_async(stored_object.key)
+                    try:
+                        await self._bucket.delete_async(stored_object.key)
+                    except (BaseError, OSError) as error:
+                        errors[blob_id] = f"{error!s:.300}"
 
         with _translate_errors():
             await run_pipelined(delete_blob, list(tombstones), _CONCURRENT_REQUEST_COUNT)
+        return errors
 
     async def list_partition(self, partition_index: int) -> list[BlobId]:
-        blob_ids = set()
+        names: set[str] = set()
         with _translate_errors():
             async for page in self._bucket.list(f"{partition_index:02x}"):
-                for metadata in page:
-                    with contextlib.suppress(ValueError):
-                        blob_ids.add(bytes.fromhex(metadata["path"].split("/")[1]))
-        return list(blob_ids)
+                key_parts = (metadata["path"].split("/") for metadata in page)
+                names.update(parts[1] for parts in key_parts if len(parts) == 3)
+        return parse_blob_names(partition_index, names)
 
     def _build_key(self, blob_id: BlobId) -> str:
-        return f"{_build_key_prefix(blob_id)}/{self._ledger.gc_epoch}"
+        return f"{_build_key_prefix(blob_id)}/{self._ledger.gc_epoch}.{secrets.token_hex(8)}"
 
     async def _find_readable_object(self, blob_id: BlobId) -> _StoredObject | None:
         stored_objects = tuple(sorted(await self._list_objects(blob_id), reverse=True))
@@ -332,8 +445,8 @@ class ObjectStorage:
     async def _select_object(
         self, blob_id: BlobId, stored_objects: tuple[_StoredObject, ...]
     ) -> _StoredObject:
-        """Skip the damaged uploads that a killed replica left beside the intact one."""
-        if len({stored_object.etag for stored_object in stored_objects}) == 1:
+        """Skip the damaged uploads beside the intact one. Not every service's ETags differ."""
+        if len(stored_objects) == 1:
             return stored_objects[0]
         task = self._selections.get(stored_objects)
         if task is None or (task.done() and task.exception()):
@@ -345,9 +458,10 @@ class ObjectStorage:
 
     async def _list_objects(self, blob_id: BlobId) -> list[_StoredObject]:
         return [
-            _StoredObject(int(epoch_text), metadata["path"], metadata["size"], _get_etag(metadata))
+            _StoredObject(int(epoch_text), metadata["path"], metadata["size"])
             for metadata in await self._bucket.list(_build_key_prefix(blob_id)).collect_async()
             if (epoch_text := PurePosixPath(metadata["path"]).stem).isdecimal()
+            and PurePosixPath(metadata["path"]).parent.name == blob_id.hex()
         ]
 
 

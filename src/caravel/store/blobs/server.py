@@ -202,6 +202,8 @@ class BlobServer:
             # A replica cannot verify these bytes, and runs share a user's code and literals.
             if principal.role != "node":
                 raise BlobTransferError(f"role={principal.role!r} may not upload to the bucket")
+            if durable_ids := await self._storage.find_durable_blobs([body.blob_id]):
+                return messages.BlobsSaved(durable_ids, receipt)
             return messages.SignedUpload(await self._storage.sign_upload(body.blob_id), receipt)
         _check_write_permission(principal, [body.blob_id])
         await self._receive_blob(session, body)

@@ -20,6 +20,7 @@ from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX, CollectBlobs
 from caravel.store.blobs.link import BlobLink, LinkPool
 from caravel.store.blobs.link_scheduler import LinkScheduler
+from caravel.store.blobs.pacing import SweepPacer
 from caravel.store.blobs.queues import split_ids
 from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.repair import BlobRepairer
@@ -34,6 +35,8 @@ SCAN_DELAY_S = 2.0
 _MIN_SCAN_INTERVAL_S = 10.0
 _MAX_SCAN_INTERVAL_S = 24 * 3600.0
 _SCAN_BATCH_INTERVAL_S = 0.01
+_ACCESS_POLL_INTERVAL_S = 0.1
+_MAX_FAILED_PARTITION_COUNT = 8  # In a row. More mean that the whole storage is down.
 
 
 class BlobService:
@@ -57,7 +60,15 @@ class BlobService:
         self._cleanup = contextlib.ExitStack()
         self._failures = FailureLog()
         self._scheduler = LinkScheduler()
-        self._collector = BlobCollector(host, self._get_peer_links, self._is_scan_requested.set)
+        self._has_missed_deletions = False
+        pacer = SweepPacer(
+            ledger,
+            lambda: self._sweeper.swept_epoch,
+            self._get_peer_links if config.object_storage is None else list,
+        )
+        self._collector = BlobCollector(
+            host, self._get_peer_links, self._request_scan, pacer.wait_for_sweep
+        )
         files = BlobFiles(directory, "disk" if config.object_storage is None else "object_storage")
         self._cleanup.callback(files.watcher.close)
         self._storage: BlobStorage
@@ -88,8 +99,14 @@ class BlobService:
                 config.object_storage, prefix, replica_index, directory, ledger, host
             )
         self._reader = BlobReader(self._storage, host, self._handle_corruption)
-        self._sweeper = BlobSweeper(
-            files.swept_epoch_path, self._storage, ledger, host, self._handle_deleted
+        self._sweeper: BlobSweeper = BlobSweeper(
+            files.swept_epoch_path,
+            self._storage,
+            ledger,
+            host,
+            self._handle_deleted,
+            self._collector.add_unclaimed,
+            lambda: self._request_scan(has_missed_deletions=True),
         )
 
     def start(self, listener: Listener) -> None:
@@ -116,6 +133,7 @@ class BlobService:
             coroutines += self._repairer.create_coroutines() + self._auditor.create_coroutines()
         if self._bucket_storage is not None:
             coroutines.append(self._bucket_storage.check_periodically())
+            coroutines.append(self._bucket_storage.probe_until_verified())
         background_tasks = BackgroundTasks()
         for coroutine in coroutines:
             self._cleanup.callback(background_tasks.start(coroutine).cancel)
@@ -145,7 +163,7 @@ class BlobService:
     def describe_problem(self) -> str | None:
         """Return what `wait_until_intact` is waiting for."""
         if self._repairer is None or self._auditor is None:
-            return None
+            return self._bucket_storage.access_problem if self._bucket_storage else None
         return self._auditor.describe_problem() or self._repairer.describe_problem()
 
     def describe_bucket_conflict(self) -> str | None:
@@ -159,6 +177,8 @@ class BlobService:
 
     async def wait_until_intact(self) -> None:
         """Like `wait_until_complete`, after any audit that is due. An audit needs a leader."""
+        while self._bucket_storage is not None and self._bucket_storage.access_problem:
+            await asyncio.sleep(_ACCESS_POLL_INTERVAL_S)
         while self._auditor is not None:
             await self._auditor.wait_until_audited()
             await self.wait_until_complete()
@@ -200,16 +220,16 @@ class BlobService:
             if replica_index != self._replica_index
         ]
 
+    def _request_scan(self, has_missed_deletions: bool) -> None:
+        self._has_missed_deletions |= has_missed_deletions
+        self._is_scan_requested.set()
+
     async def _scan_periodically(self) -> None:
         """Find the orphans that the queues miss after a restart, a snapshot or an overflow."""
         await asyncio.sleep(SCAN_DELAY_S)
         while True:
             self._is_scan_requested.clear()
-            try:
-                await self._scan_for_orphans()
-            except (OSError, BlobTransferError) as error:
-                logger.warning("the blob scan failed and will be repeated: %s", error)
-                self._is_scan_requested.set()
+            await self._scan_for_orphans()
             if self._is_scan_requested.is_set():
                 await asyncio.sleep(_MIN_SCAN_INTERVAL_S)
             with contextlib.suppress(TimeoutError):
@@ -217,7 +237,21 @@ class BlobService:
                     await self._is_scan_requested.wait()
 
     async def _scan_for_orphans(self) -> None:
+        """A listing is foreign input, so no error in one ends the replica or hides the others."""
+        is_overdue, self._has_missed_deletions = self._has_missed_deletions, False
+        add_ids = self._collector.add_overdue if is_overdue else self._collector.add_unclaimed
+        failed_count = 0
         for partition_index in range(PARTITION_COUNT):
-            for blob_ids in split_ids(await self._storage.list_partition(partition_index)):
-                self._collector.add_unclaimed(self._collector.select_unreferenced(blob_ids))
+            try:
+                partition_ids = await self._storage.list_partition(partition_index)
+            except Exception as error:
+                if not failed_count:
+                    logger.warning("the blob scan failed and will be repeated: %s", error)
+                self._request_scan(is_overdue)
+                if (failed_count := failed_count + 1) == _MAX_FAILED_PARTITION_COUNT:
+                    return
+                continue
+            failed_count = 0
+            for blob_ids in split_ids(partition_ids):
+                add_ids(self._collector.select_unreferenced(blob_ids))
                 await asyncio.sleep(_SCAN_BATCH_INTERVAL_S)

@@ -1,18 +1,36 @@
 """The interface that a replica's disk and object storage both implement."""
 
-from collections.abc import Mapping, Sequence
+import contextlib
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Protocol
 
 from caravel.protocol.blob_messages import Chunk
-from caravel.protocol.identifiers import BlobId
+from caravel.protocol.identifiers import BlobId, is_content_blob, is_output_blob
 
 FORMAT_VERSION = "v1"
 PARTITION_COUNT = 256
+_OUTPUT_BLOB_ID_SIZE = 23
 
 
 def get_partition_name(blob_id: BlobId) -> str:
     """Return the first digest byte of `blob_id` in hexadecimal."""
     return blob_id[1:2].hex()
+
+
+def is_valid_blob_id(blob_id: BlobId) -> bool:
+    is_output = is_output_blob(blob_id) and len(blob_id) == _OUTPUT_BLOB_ID_SIZE
+    return is_output or is_content_blob(blob_id)
+
+
+def parse_blob_names(partition_index: int, names: Iterable[str]) -> list[BlobId]:
+    """Return the blobs among a partition's `names`. Other programs may have added any name."""
+    blob_ids = set()
+    for name in names:
+        with contextlib.suppress(ValueError):
+            blob_id = bytes.fromhex(name)
+            if blob_id.hex() == name and is_valid_blob_id(blob_id):
+                blob_ids.add(blob_id)
+    return [blob_id for blob_id in blob_ids if blob_id[1] == partition_index]
 
 
 class BlobWriter(Protocol):
@@ -46,7 +64,10 @@ class BlobStorage(Protocol):
 
     async def read_chunk(self, blob_id: BlobId, offset: int, size: int) -> Chunk | None: ...
 
-    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> None:
-        """Delete each blob for the GC epoch that it maps to."""
+    async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
+        """Delete each blob for the GC epoch that it maps to, and return the errors of single blobs.
+
+        An error of the whole storage is raised instead.
+        """
 
     async def list_partition(self, partition_index: int) -> list[BlobId]: ...

@@ -7,10 +7,11 @@ from pathlib import Path
 
 from caravel.protocol.errors import BlobTransferError
 from caravel.protocol.identifiers import BlobId
+from caravel.protocol.limits import MAX_BLOB_TOMBSTONE_COUNT
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.integer_files import load_integer, save_integer
 from caravel.store.blobs.queues import split_ids
-from caravel.store.blobs.storage import BlobStorage
+from caravel.store.blobs.storage import BlobStorage, is_valid_blob_id
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +32,8 @@ class BlobSweeper:
         ledger: LedgerView,
         host: BlobHost,
         on_deleted: Callable[[list[BlobId]], None],
+        on_skipped: Callable[[list[BlobId]], None],
+        on_tombstones_missed: Callable[[], None],
     ) -> None:
         # After a loss of the file, a repeated sweep costs only copies that repair restores.
         self.swept_epoch = load_integer(epoch_path)
@@ -39,6 +42,8 @@ class BlobSweeper:
         self._ledger = ledger
         self._host = host
         self._on_deleted = on_deleted
+        self._on_skipped = on_skipped
+        self._on_tombstones_missed = on_tombstones_missed
         self._is_requested = asyncio.Event()
         self._lock = asyncio.Lock()
 
@@ -56,21 +61,38 @@ class BlobSweeper:
             gc_epoch = self._ledger.gc_epoch
             while self.swept_epoch < gc_epoch:
                 try:
-                    await self._delete_blobs(self._ledger.list_tombstones(self.swept_epoch))
-                    await asyncio.to_thread(save_integer, self._epoch_path, gc_epoch)
-                    self.swept_epoch = gc_epoch
+                    await self._sweep_epochs(gc_epoch)
                 except (OSError, BlobTransferError) as error:
                     logger.warning("cannot sweep gc_epoch=%d yet: %s", gc_epoch, error)
                     await asyncio.sleep(_RETRY_DELAY_S)
 
+    async def _sweep_epochs(self, last_epoch: int) -> None:
+        """Advance in steps, since receipts are stale while `swept_epoch` lags too far."""
+        tombstones = self._ledger.list_tombstones(self.swept_epoch)
+        if len(tombstones) >= MAX_BLOB_TOMBSTONE_COUNT:
+            self._on_tombstones_missed()
+        # Earlier releases have logged the names of stray files as blob IDs.
+        blob_ids = sorted(filter(is_valid_blob_id, tombstones), key=tombstones.__getitem__)
+        for index, batch in enumerate(split_ids(blob_ids)):
+            if index:
+                await self._record_epoch(tombstones[batch[0]] - 1)
+            await self._delete_blobs({blob_id: tombstones[blob_id] for blob_id in batch})
+        await self._record_epoch(last_epoch)
+
+    async def _record_epoch(self, gc_epoch: int) -> None:
+        if gc_epoch > self.swept_epoch:
+            await asyncio.to_thread(save_integer, self._epoch_path, gc_epoch)
+            self.swept_epoch = gc_epoch
+
     async def _delete_blobs(self, tombstones: dict[BlobId, int]) -> None:
-        for blob_ids in split_ids(list(tombstones)):
-            # These were uploaded and referenced again after their epoch.
-            referenced_ids = self._host.find_referenced_blobs(blob_ids)
-            deleted_ids = [blob_id for blob_id in blob_ids if blob_id not in referenced_ids]
-            try:
-                await self._storage.delete_blobs(
-                    {blob_id: tombstones[blob_id] for blob_id in deleted_ids}
-                )
-            finally:
-                self._on_deleted(deleted_ids)
+        # These were uploaded and referenced again after their epoch.
+        for blob_id in self._host.find_referenced_blobs(list(tombstones)):
+            del tombstones[blob_id]
+        try:
+            errors = await self._storage.delete_blobs(tombstones)
+        finally:
+            self._on_deleted(list(tombstones))
+        if errors:
+            error_text = next(iter(errors.values()))
+            logger.warning("cannot delete blob_count=%d for now: %s", len(errors), error_text)
+            self._on_skipped(list(errors))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from caravel.file_system import sync_path
 from caravel.protocol.identifiers import BlobId
-from caravel.store.blobs.storage import get_partition_name
+from caravel.store.blobs.storage import get_partition_name, is_valid_blob_id
 from caravel.store.sqlite_checks import (
     SQLITE_ERRORS,
     is_corruption_error,
@@ -19,13 +19,19 @@ from caravel.store.sqlite_checks import (
     split_parameters,
     verify_schema,
 )
+from caravel.store.sqlite_space import (
+    is_full_disk_error,
+    shrink_file,
+    suppress_full_disk_error,
+    truncate_wal,
+)
 
 logger = logging.getLogger(__name__)
 
 # Any change to the text of the CREATE statement needs a new blob format version.
 _SETUP_SCRIPT = """
 PRAGMA page_size = 8192;
-PRAGMA auto_vacuum = FULL;
+PRAGMA auto_vacuum = INCREMENTAL;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA secure_delete = FAST;
@@ -64,10 +70,23 @@ class BlobTable:
     def delete_blobs(self, blob_ids: Iterable[BlobId]) -> None:
         rows = [(_build_key(blob_id),) for blob_id in blob_ids]
         with self._use_connection(is_write=True) as connection:
+            self._delete_rows(connection, rows)
+
+    def _delete_rows(self, connection: sqlite3.Connection, rows: list[tuple[bytes]]) -> None:
+        try:
             with connection:
                 cursor = connection.executemany("DELETE FROM blobs WHERE key = ?", rows)
-            if cursor.rowcount:
-                connection.executescript("PRAGMA wal_checkpoint(TRUNCATE)")  # Shrinks the files.
+        except sqlite3.OperationalError as error:
+            if not is_full_disk_error(error) or len(rows) <= 1:
+                raise
+            with suppress_full_disk_error():
+                truncate_wal(connection)
+            self._delete_rows(connection, rows[: len(rows) // 2])
+            self._delete_rows(connection, rows[len(rows) // 2 :])
+            return
+        # An interrupted deletion leaves free pages, which its repetition must still remove.
+        if cursor.rowcount > 0 or connection.execute("PRAGMA freelist_count").fetchone() != (0,):
+            shrink_file(connection, self._path)
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
         return self.read_blobs([blob_id]).get(blob_id)
@@ -90,7 +109,8 @@ class BlobTable:
     def list_partition(self, partition_index: int) -> list[BlobId]:
         query = "SELECT substr(key, 2) FROM blobs WHERE key BETWEEN ? AND ?"
         prefix = bytes([partition_index])
-        return self._select_column(query, [prefix, prefix + b"\xff" * 255])
+        blob_ids = self._select_column(query, [prefix, prefix + b"\xff" * 255])
+        return list(filter(is_valid_blob_id, blob_ids))
 
     def _select_column(self, query: str, parameters: list[bytes]) -> list[bytes]:
         with self._use_connection(is_write=False) as connection:

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import errno
 import json
 import math
 import sqlite3
@@ -21,7 +22,18 @@ from caravel.store.history.search import plan_search
 from caravel.store.runs.record import decode_record
 from caravel.store.runs.reports import build_run_info
 from caravel.store.runs.usage import compute_run_usage
-from caravel.store.sqlite_checks import execute_with_rows, open_connection, split_parameters
+from caravel.store.sqlite_checks import (
+    SQLITE_ERRORS,
+    execute_with_rows,
+    is_corruption_error,
+    open_connection,
+    split_parameters,
+)
+from caravel.store.sqlite_space import (
+    enable_incremental_vacuum,
+    suppress_full_disk_error,
+    truncate_wal,
+)
 
 # A larger file is checked as it is read, so that the restart time does not grow with the history.
 MAX_FULLY_CHECKED_SIZE = 128 * MIB
@@ -31,6 +43,9 @@ MIN_COMPRESSED_SIZE = 16 * KIB
 # One transaction of `count_earlier_runs` holds the GIL and the write lock for a few milliseconds.
 MAX_COUNTED_RUN_COUNT = 200
 MAX_COUNTED_ARCHIVE_SIZE = 512 * KIB
+# A transaction needs its size in free disk space, for SQLite's write-ahead log.
+MAX_TRANSACTION_SIZE = 4 * MIB
+MAX_TRANSACTION_CHANGE_COUNT = 256
 
 _UNCOUNTED_RUNS = "FROM runs INDEXED BY runs_uncounted WHERE stored_size IS NULL"
 
@@ -61,11 +76,25 @@ class ChangeSet:
     min_replay_index: int = 0
     size: int = 0
 
+    @property
+    def is_full(self) -> bool:
+        change_count = len(self.runs) + len(self.tombstones) + len(self.keys)
+        return self.size >= MAX_TRANSACTION_SIZE or change_count >= MAX_TRANSACTION_CHANGE_COUNT
+
 
 def _pack_value(run_id: RunId, data: bytes) -> bytes:
     """Return a digest, a compression flag and `data`. SQLite has no checksums of its own."""
-    body = b"\1" + zlib.compress(data, 1) if len(data) >= MIN_COMPRESSED_SIZE else b"\0" + data
+    body = b"\1" + zlib.compress(data, 1) if _is_compressible(data) else b"\0" + data
     return _compute_row_digest(run_id, body) + body
+
+
+def _is_compressible(data: bytes) -> bool:
+    """zlib reads random bytes more slowly than runs can produce them, so changes would pile up."""
+    if len(data) < 8 * MIN_COMPRESSED_SIZE:
+        return len(data) >= MIN_COMPRESSED_SIZE
+    offsets = range(0, len(data), len(data) // 8)
+    sample = b"".join(data[offset : offset + 4 * KIB] for offset in offsets)
+    return len(zlib.compress(sample, 1)) < 0.8 * len(sample)
 
 
 def _compute_row_digest(run_id: RunId, body: bytes) -> bytes:
@@ -99,12 +128,47 @@ def prepare_database(path: Path) -> int:
     with contextlib.closing(connect_database(path)) as connection:
         migrate_schema(connection, path)
         if path.stat().st_size <= MAX_FULLY_CHECKED_SIZE:
-            _check_integrity(connection)
-        statement = "SELECT written_index FROM progress {progress}"
-        return int(_select_mirrored(connection, statement, ())[0][0])
+            check_integrity(connection)
+        written_index = _read_written_index(connection)
+        # This also syncs the commits that a failed sync has left only in the page cache.
+        with suppress_full_disk_error():
+            truncate_wal(connection)
+        with suppress_full_disk_error():
+            enable_incremental_vacuum(connection)
+        return written_index
 
 
-def read_min_replay_index(connection: sqlite3.Connection) -> int:
+def _read_written_index(connection: sqlite3.Connection) -> int:
+    match _select_mirrored(connection, "SELECT written_index FROM progress {progress}", ()):
+        case [(int(written_index),)]:
+            return written_index
+    raise CorruptStateError("the table progress does not hold one integer")
+
+
+def check_change_index(connection: sqlite3.Connection, change_index: int) -> None:
+    """Raise CorruptStateError unless a replay can start from a snapshot at `change_index`."""
+    min_index, max_index = _read_min_replay_index(connection), _read_written_index(connection)
+    if not min_index <= change_index <= max_index:
+        raise CorruptStateError(
+            f"the file has change indices {min_index} to {max_index}, "
+            f"and the snapshot requires {change_index=}"
+        )
+
+
+def verify_received_file(path: Path, change_index: int) -> None:
+    """Check every page, index and row of the file at `path`, at any size."""
+    try:
+        with contextlib.closing(connect_database(path)) as connection:
+            migrate_schema(connection, path)
+            check_integrity(connection)
+            check_change_index(connection, change_index)
+    except SQLITE_ERRORS as error:
+        if is_corruption_error(error):
+            raise CorruptStateError(f"the received history is corrupt: {error}") from error
+        raise OSError(errno.EIO, f"cannot verify {path}: {error}") from error
+
+
+def _read_min_replay_index(connection: sqlite3.Connection) -> int:
     match connection.execute("SELECT min_replay_index FROM replay_limit").fetchall():
         case [(int(min_replay_index),)]:
             return min_replay_index
@@ -130,7 +194,8 @@ def _select_mirrored(
     return primary_rows
 
 
-def _check_integrity(connection: sqlite3.Connection) -> None:
+def check_integrity(connection: sqlite3.Connection) -> None:
+    connection.execute("PRAGMA shrink_memory")  # Cached pages would hide damage to the file.
     (check_result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if check_result != "ok":
         raise CorruptStateError(f"the history file fails its integrity check: {check_result}")
@@ -143,14 +208,6 @@ def _check_integrity(connection: sqlite3.Connection) -> None:
 def remove_database(path: Path) -> None:
     for suffix in ("", "-wal", "-shm"):
         path.with_name(path.name + suffix).unlink(missing_ok=True)
-
-
-def copy_database(source_path: Path, target_path: Path) -> None:
-    with (
-        contextlib.closing(connect_database(source_path)) as source,
-        contextlib.closing(connect_database(target_path)) as target,
-    ):
-        source.backup(target)
 
 
 def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
@@ -192,6 +249,17 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
         connection.execute("UPDATE progress SET written_index = ?", (changes.last_index,))
 
 
+def erase_details(connection: sqlite3.Connection, run_id: RunId) -> None:
+    """Free most of the space of a run whose tombstone waits behind changes that do not fit."""
+    value = _pack_value(run_id, b"")
+    with connection:
+        _count_archives(connection, _select_uncounted_runs(connection, [run_id]), math.inf)
+        connection.execute(
+            "UPDATE run_details SET result = ?1, archive = ?1 WHERE run_id = ?2 AND archive != ?1",
+            (value, run_id),
+        )
+
+
 def _get_run_columns(row: RunRow) -> tuple[Any, ...]:
     info = row.info
     name = None if info.name is None else info.name.encode()
@@ -231,11 +299,9 @@ def _count_archives(connection: sqlite3.Connection, run_ids: list[RunId], max_si
         if (total_size := total_size + len(archive)) > max_size:
             break
     usage_tables.add_runs(connection, runs)
-    execute_with_rows(
-        connection,
-        "UPDATE runs SET (finished_us, stored_size, retry_of) = (column2, column3, column4) "
-        "FROM (VALUES %s) WHERE run_id = column1",
-        [(info.id, *_get_usage_columns(info, usage)) for info, usage in runs],
+    connection.executemany(
+        "UPDATE runs SET finished_us = ?, stored_size = ?, retry_of = ? WHERE run_id = ?",
+        [(*_get_usage_columns(info, usage), info.id) for info, usage in runs],
     )
 
 

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import itertools
 import logging
 import os
 import sqlite3
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -22,10 +23,13 @@ from caravel.protocol.errors import ClusterUnavailableError, CorruptStateError
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, UserUsage
 from caravel.raft.background import abort_process
+from caravel.raft.state_machine import ExportedFile
 from caravel.store.history import database, usage_tables
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
+from caravel.store.history.export import HistoryExport
 from caravel.store.history.search import matches_search
-from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error
+from caravel.store.sqlite_checks import SQLITE_ERRORS, is_corruption_error, is_io_error
+from caravel.store.sqlite_space import has_room, is_full_disk_error, shrink_file
 
 logger = logging.getLogger(__name__)
 
@@ -66,11 +70,14 @@ class RunHistory:
 
     def __init__(self, path: Path) -> None:
         self.open_files: dict[Path, os.stat_result] = {}
+        self.write_problem: str | None = None  # Set from a failed write until the next one.
         self._path = path
         self._changes: deque[ChangeSet] = deque([ChangeSet()])  # Only the last one is mutable.
         self._written_index = 0
         self._has_changes = asyncio.Event()
         self._write_lock = asyncio.Lock()
+        self._export_lock = asyncio.Lock()
+        self._needs_shrinking = False
         self._is_counted = asyncio.Event()  # Whether the usage includes every run of the file.
         self._resources = contextlib.ExitStack()
 
@@ -80,24 +87,25 @@ class RunHistory:
         try:
             self._written_index = database.prepare_database(self._path)
             with contextlib.closing(database.connect_database(self._path)) as connection:
-                min_replay_index = database.read_min_replay_index(connection)
+                database.check_change_index(connection, min_index)
                 has_uncounted_runs = database.has_uncounted_runs(connection)
         except SQLITE_ERRORS as error:
             if is_corruption_error(error):
                 raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
             raise
-        if not min_replay_index <= min_index <= self._written_index:
-            raise CorruptStateError(
-                f"{self._path} has change indices {min_replay_index} to {self._written_index}, "
-                f"and the snapshot requires change_index={min_index}"
-            )
         sync_path(self._path.parent)
         self._changes = deque([ChangeSet()])
+        self._needs_shrinking = True  # A crash may have followed a deletion.
+        self._has_changes.set()
         if has_uncounted_runs:
             self._is_counted.clear()
-            self._has_changes.set()
         else:
             self._is_counted.set()
+        # Everything is opened now, and so refers to this file even after its path is removed.
+        descriptor = os.open(self._path, os.O_RDONLY)
+        self._resources.callback(os.close, descriptor)
+        self._export = HistoryExport(self._path, descriptor, self._open_connection())
+        self._check_connection = self._open_connection()
         self._loop_connection = self._open_connection()
         self._read_connection = self._open_connection()
         self._search_connection = self._open_connection()
@@ -109,6 +117,8 @@ class RunHistory:
         self._reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-reader"))
         self._usage_reader = self._resources.enter_context(ThreadPoolExecutor(1, "history-usage"))
         self._writer = self._resources.enter_context(ThreadPoolExecutor(1, "history-writer"))
+        self._checker = self._resources.enter_context(ThreadPoolExecutor(1, "history-check"))
+        self._resources.callback(self._check_connection.interrupt)
 
     def _open_connection(self) -> sqlite3.Connection:
         connection = database.connect_database(self._path)
@@ -126,13 +136,39 @@ class RunHistory:
         if source_path is not None:
             source_path.rename(self._path)
 
-    async def export_file(self, target_path: Path) -> None:
+    @contextlib.asynccontextmanager
+    async def export_file(self) -> AsyncIterator[ExportedFile]:
+        """Yield the file with all changes that are written. One export runs at a time."""
+        async with self._export_lock:
+            export, queue = self._export, self._changes
+
+            async def call_method(method: Callable[..., T], *arguments: Any) -> T:
+                # The writer's thread runs it, so no commit comes between a checkpoint and a read.
+                if queue is not self._changes:
+                    raise OSError(errno.ESTALE, f"{self._path} was replaced during its export")
+                try:
+                    with self._abort_on_corruption():
+                        return await asyncio.wrap_future(self._writer.submit(method, *arguments))
+                except sqlite3.OperationalError as error:
+                    raise OSError(errno.EIO, f"cannot export {self._path}: {error}") from error
+
+            try:
+                size = await call_method(export.start_export)
+                yield ExportedFile(
+                    self._path.name, size, functools.partial(call_method, export.read_range)
+                )
+            finally:
+                await call_method(export.finish_export)
+
+    async def verify_file(self) -> None:
+        """Check every page, index and row, and end the process if one is corrupt."""
         try:
             with self._abort_on_corruption():
-                await asyncio.to_thread(database.copy_database, self._path, target_path)
+                await asyncio.get_running_loop().run_in_executor(
+                    self._checker, database.check_integrity, self._check_connection
+                )
         except sqlite3.OperationalError as error:
-            # No room for the copy must delay the snapshot, not stop each leader in turn.
-            raise OSError(errno.EIO, f"cannot copy {self._path}: {error}") from error
+            raise OSError(errno.EIO, f"cannot verify {self._path}: {error}") from error
 
     @property
     def unwritten_size(self) -> int:
@@ -168,6 +204,8 @@ class RunHistory:
         if change_index <= self._written_index:
             return ChangeSet()  # Discarded: the file has this entry's changes.
         self._has_changes.set()
+        if self._changes[-1].is_full:
+            self._changes.append(ChangeSet())
         self._changes[-1].last_index = change_index
         return self._changes[-1]
 
@@ -290,6 +328,15 @@ class RunHistory:
                 await self._count_earlier_runs()
             await asyncio.sleep(write_time - time.monotonic())
             await self.sync()
+            if self._needs_shrinking:
+                await self._shrink_file()
+
+    async def _shrink_file(self) -> None:
+        self._needs_shrinking = False
+        # An export blocks every checkpoint, and each attempt would delay the writes.
+        if self._export_lock.locked() or not await self._try_write(shrink_file, self._path):
+            self._needs_shrinking = True
+            self._has_changes.set()
 
     async def _count_earlier_runs(self) -> None:
         """Decoding a large history at startup would keep the shard down for many minutes."""
@@ -310,36 +357,74 @@ class RunHistory:
         async with self._write_lock:
             queue = self._changes  # `open` may replace it meanwhile.
             self._has_changes.clear()
-            if not queue[0].last_index:
+            if not (last_index := max(changes.last_index for changes in queue)):
                 return
             queue.append(ChangeSet())
-            while queue is self._changes and not await self._try_write(
-                database.write_changes, queue[0]
-            ):
-                await asyncio.sleep(WRITE_INTERVAL_S)
-            if queue is self._changes:
-                self._written_index = queue.popleft().last_index
+            while queue is self._changes and self._written_index < last_index:
+                if not await self._try_write(self._write_change_set, queue[0]):
+                    self._record_write_problem()
+                    await self._free_deleted_space()
+                    await asyncio.sleep(WRITE_INTERVAL_S)
+                elif queue is self._changes:
+                    if queue[0].tombstones:
+                        self._needs_shrinking = True
+                        self._has_changes.set()
+                    self._written_index, self.write_problem = queue.popleft().last_index, None
 
-    async def _try_write(self, write: Callable[..., None], *arguments: Any) -> bool:
+    def _write_change_set(self, connection: sqlite3.Connection, changes: ChangeSet) -> bool:
+        if is_writable := has_room(self._path, changes.size):
+            database.write_changes(connection, changes)
+        return is_writable
+
+    def _record_write_problem(self) -> None:
+        if self.write_problem is None:
+            self.write_problem = (
+                f"cannot write {self._path}: its disk is full or refuses writes; free space, "
+                "for example with `caravel delete`"
+            )
+            logger.warning("%s", self.write_problem)
+
+    async def _free_deleted_space(self) -> None:
+        """Changes are written in order, but a deletion must not wait for one that does not fit."""
+        self._check_connection.interrupt()  # Its read would block the checkpoints.
+        await self._shrink_file()
+        _, deleted_ids = self._get_unwritten_runs()
+        for changes in self._changes:
+            for run_id in deleted_ids & changes.runs.keys():
+                row = changes.runs[run_id]
+                changes.size -= len(row.result) + len(row.archive)
+                row.result = row.archive = b""
+        queue = self._changes
+        for run_id in deleted_ids:
+            if queue is not self._changes or not await self._try_write(
+                database.erase_details, run_id
+            ):
+                break
+        await self._shrink_file()
+
+    async def _try_write(self, write: Callable[..., bool | None], *arguments: Any) -> bool:
+        """Return False if the disk is full, or if `write` returns False."""
         try:
             with self._abort_on_corruption():
-                await asyncio.get_running_loop().run_in_executor(
+                result = await asyncio.get_running_loop().run_in_executor(
                     self._writer, write, self._write_connection, *arguments
                 )
         except sqlite3.OperationalError as error:
-            if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+            if not is_full_disk_error(error):
                 abort_process(OSError(errno.EIO, f"cannot write {self._path}: {error}"))
-            logger.warning("the disk of %s is full; the write will be retried", self._path)
             return False
-        return True
+        return result is not False
 
     @contextlib.contextmanager
     def _abort_on_corruption(self) -> Iterator[None]:
         try:
             yield
         except SQLITE_ERRORS as error:
-            if not is_corruption_error(error):
-                raise
-            # Without the file, the next start catches up from the other replicas.
-            self._path.replace(self._path.with_suffix(".corrupt"))
-            abort_process(CorruptStateError(f"{self._path} is corrupt: {error}"))
+            if is_corruption_error(error):
+                # Without the file, the next start catches up from the other replicas.
+                with contextlib.suppress(OSError):
+                    self._path.replace(self._path.with_suffix(".corrupt"))
+                abort_process(CorruptStateError(f"{self._path} is corrupt: {error}"))
+            if is_io_error(error) and not is_full_disk_error(error):
+                abort_process(OSError(errno.EIO, f"cannot use {self._path}: {error}"))
+            raise

@@ -28,14 +28,14 @@ def _measure_plan(plan: Plan) -> dict[str, int]:
     return {"run_count": 1, "task_count": plan.task_count, "plan_size": plan_size}
 
 
-def describe_full_disk(directory: Path) -> str | None:
-    """Return None if the file system of `directory` has room for new runs."""
+def describe_full_disk(directory: Path, unwritten_size: int = 0) -> str | None:
+    """Return None if the disk of `directory` has room for `unwritten_size` and for new runs."""
     disk = shutil.disk_usage(directory)
     min_free_size = min(limits.MIN_FREE_DISK_SIZE, disk.total // 10)
-    if disk.free >= min_free_size:
+    if (free_size := max(disk.free - unwritten_size, 0)) >= min_free_size:
         return None
     return (
-        f"the store's disk has free_size={disk.free}, below {min_free_size=}; "
+        f"the store's disk has {free_size=}, below {min_free_size=}; "
         "free space with `caravel delete`"
     )
 
@@ -101,7 +101,7 @@ class AdmissionControl:
         self._usage_by_user.setdefault(user, Counter()).update(usage)
 
     def _check_disk(self) -> None:
-        if reason := describe_full_disk(self._directory):
+        if reason := describe_full_disk(self._directory, self._get_unwritten_size()):
             self.on_disk_full()
             raise self._record_refusal(reason, DISK_RETRY_AFTER_S)
         if (unwritten_size := self._get_unwritten_size()) > limits.MAX_UNWRITTEN_HISTORY_SIZE:
