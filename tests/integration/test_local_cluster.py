@@ -212,3 +212,14 @@ def test_start_failure_names_the_node_and_the_cause(tmp_path):
 def test_invalid_option_is_named(options):
     with pytest.raises(ConfigurationError, match=next(iter(options))):
         caravel.LocalCluster(**options)
+
+
+def test_no_other_server_takes_the_port_of_a_replica_that_is_not_listening():
+    with caravel.LocalCluster(1, 1, replicas=1) as cluster, cluster.connect() as client:
+        [replica] = [node for node in cluster.list_nodes() if node.role == "store"]
+        os.kill(replica.pid, signal.SIGTERM)
+        wait_until(lambda: not cluster.launcher.get_node(replica.name).is_alive)
+        with pytest.raises(OSError, match="already in use"):
+            socket.create_server(split_address(replica.address)).close()
+        cluster.restart_node(replica.name)
+        assert submit_sum(client).result(60) == sum(range(20))

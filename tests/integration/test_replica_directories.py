@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import socket
 import tarfile
 
 import pytest
@@ -10,7 +11,6 @@ from msgspec.structs import replace
 
 import caravel
 from caravel.cluster.inspection import probe_replicas
-from caravel.cluster.local_directory import _lock_address
 from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
 from caravel.raft.directory import MARKER_DIRECTORY, RaftDirectory
 from caravel.raft.messages import Entry, HardState, Trust, WriteBatch
@@ -31,11 +31,11 @@ def list_stall_reasons(config):
 @pytest.fixture
 def lock_fixture_addresses():
     """Another test session on this machine may be using the addresses in the archive."""
-    with contextlib.ExitStack() as resources:
+    with socket.socket(socket.AF_UNIX) as lock_socket:
 
         def try_lock():
             with contextlib.suppress(OSError):
-                resources.enter_context(_lock_address(fixture.RETIRED_ADDRESSES[0]))
+                lock_socket.bind(f"\0caravel-store-{fixture.RETIRED_ADDRESSES[0]}")
                 return True
 
         wait_until(try_lock)

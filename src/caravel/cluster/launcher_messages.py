@@ -19,6 +19,7 @@ class StoreSpec(_Message):
     directory: str
     shard_index: int
     replica_index: int
+    is_port_reserved: bool = False  # By a `LocalCluster`, with SO_REUSEPORT.
 
 
 class WorkerSpec(_Message):

@@ -189,7 +189,8 @@ class LocalCluster:
         for shard_index, addresses in enumerate(config.shards):
             for replica_index in range(len(addresses)):
                 name = get_replica_name(shard_index, replica_index)
-                spec = StoreSpec(name, str(self.directory / name), shard_index, replica_index)
+                path = str(self.directory / name)
+                spec = StoreSpec(name, path, shard_index, replica_index, is_port_reserved=True)
                 specs.append(spec)
         self._wait_until_ready(self.launcher.start_nodes(specs, config))
         if not poll_until(lambda: self._is_store_ready(config), _START_TIMEOUT_S):

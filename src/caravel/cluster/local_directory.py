@@ -200,11 +200,14 @@ def _reserve_address(preferred_address: str, reservations: contextlib.ExitStack)
 
 @contextlib.contextmanager
 def _lock_address(address: str) -> Iterator[None]:
-    """Bind `address` without listening. SO_REUSEADDR lets a replica listen on it too.
+    """Bind `address` without listening. Only a socket with SO_REUSEPORT can then listen on it.
 
-    It would also let another cluster bind it, which the abstract Unix socket prevents.
+    The bind needs SO_REUSEADDR after a recent stop. Another cluster could then bind it too, which
+    the abstract Unix socket prevents.
     """
     with socket.socket(socket.AF_UNIX) as lock_socket:
         lock_socket.bind(f"\0caravel-store-{address}")
-        with bind_socket(address):
+        with bind_socket(address) as reservation:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
             yield

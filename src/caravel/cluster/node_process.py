@@ -76,6 +76,7 @@ def run_node(
                 report_ready,
                 prepare_blob_process,
                 command.lifetime,
+                spec.is_port_reserved,
             )
         else:
             lower_cpu_priority(WORKER_NICENESS)

@@ -29,6 +29,7 @@ def run_store_node(
     on_ready: Callable[[str], None],
     prepare_blob_process: Callable[[], None],
     lifetime: NodeLifetime,
+    is_port_reserved: bool,
 ) -> None:
     """Serve until SIGTERM."""
 
@@ -37,7 +38,7 @@ def run_store_node(
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_request.set)
         await blobs.connect_sockets()
         with contextlib.closing(Listener(config.credentials)) as listener:
-            await listener.start(config.shards[shard_index][replica_index])
+            await listener.start(config.shards[shard_index][replica_index], is_port_reserved)
             replica = Replica(config, shard_index, replica_index, directory, listener, blobs)
             await replica.start()
             ReplicaEndpoints(replica, lifetime).add_channels(listener)

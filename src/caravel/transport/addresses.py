@@ -43,13 +43,15 @@ def select_listen_address(address: str) -> str:
     return address
 
 
-def bind_socket(address: str) -> socket.socket:
+def bind_socket(address: str, reuses_port: bool = False) -> socket.socket:
     """Return a TCP socket that is bound to `address` and is not listening yet."""
     host, port = split_address(address)
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     bound_socket = socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP)
     try:
         bound_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if reuses_port:
+            bound_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         bound_socket.bind((host, port))
     except OSError as error:
         bound_socket.close()

@@ -60,10 +60,11 @@ class Listener:
             raise ValueError(f"{channel=} exceeds {handshake.MAX_CHANNEL_SIZE} bytes")
         self._channels[channel] = _Channel(roles, message_type, on_connection)
 
-    async def start(self, address: str) -> None:
+    async def start(self, address: str, reuses_port: bool = False) -> None:
         """Listen on `address`. Port 0 selects a free port, which `self.address` then names."""
         uses_tls = self.credentials.uses_tls
-        server_socket = bind_socket(select_listen_address(address) if uses_tls else address)
+        listen_address = select_listen_address(address) if uses_tls else address
+        server_socket = bind_socket(listen_address, reuses_port)
         # Accepted sockets inherit this, which releases those of peers that lost power.
         server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
