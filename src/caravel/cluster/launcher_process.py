@@ -40,6 +40,7 @@ logger = logging.getLogger("caravel.cluster.launcher")
 
 _HANDLED_SIGNALS = (signal.SIGCHLD, signal.SIGTERM, signal.SIGINT)
 _REPLICA_STOP_TIMEOUT_S = 3.0
+_REPAIR_INTERVAL_MS = 2000
 
 
 @functools.cache
@@ -87,8 +88,9 @@ class _NodeForker:
         while os.getppid() == self._settings.parent_pid:
             if self._settings.expected_request and not poller.poll(0):
                 _cache_package_digests()  # While a local cluster's replicas elect their leaders.
+            self._fork_server.repair()
             has_low_priority = self._fork_server.lower_priority()
-            timeout_ms = None if has_low_priority else SESSION_NICENESS_INTERVAL_MS
+            timeout_ms = _REPAIR_INTERVAL_MS if has_low_priority else SESSION_NICENESS_INTERVAL_MS
             for descriptor, _ in poller.poll(timeout_ms):
                 if descriptor == self._signal_reader:
                     if set(os.read(descriptor, 4096)) != {signal.SIGCHLD}:

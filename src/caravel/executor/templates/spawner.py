@@ -299,8 +299,10 @@ class Spawner:
             os.killpg(pid, signal.SIGKILL)
         self._child_pids.discard(pid)
         self._clone_pids.discard(pid)
-        scratch_directories.remove_directories(pid)
         exit_code = self._exit_codes[pid] = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        # The executors of a killed spawner continue, and read its copies of package data.
+        if exit_code >= 0 or pid not in self._client_spawners.client_digests:
+            scratch_directories.remove_directories(pid)
         self._client_spawners.handle_exit(pid, exit_code)
         if len(self._exit_codes) > _MAX_EXIT_CODE_COUNT:
             del self._exit_codes[next(iter(self._exit_codes))]
