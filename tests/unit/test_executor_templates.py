@@ -3,18 +3,21 @@
 import asyncio
 import contextlib
 import os
+import shutil
+import signal
 import socket
 import sys
 import time
 import types
 from unittest import mock
+from unittest.mock import Mock
 
 import msgspec
 import psutil
 import pytest
 import uvloop
 
-from caravel.executor.fork_server import ForkServer
+from caravel.executor.fork_server import ForkServer, read_fork_server_pid
 from caravel.executor.templates.handles import TemplateHandle
 from caravel.executor.templates.registry import TemplateRegistry
 from caravel.protocol import limits
@@ -63,6 +66,30 @@ def fork_server(tmp_path_factory):
         server = ForkServer()
     yield server
     server.stop()
+
+
+@pytest.mark.parametrize("fault", ["pid file", "directory", "failed start"])
+def test_repair_restarts_the_fork_server_at_its_path(monkeypatch, fault):
+    server = ForkServer()
+    try:
+        first_pid, directory = server.pid, os.path.dirname(server.path)
+        server.repair()
+        assert server.pid == first_pid
+        if fault == "failed start":
+            with monkeypatch.context() as patch:
+                patch.setattr("subprocess.Popen", Mock(side_effect=OSError("no space")))
+                server.restart()
+        elif fault == "pid file":
+            os.unlink(f"{directory}/pid")
+        else:
+            os.kill(first_pid, signal.SIGSTOP)
+            shutil.rmtree(directory)
+        server.repair()
+        assert read_fork_server_pid(server.path) == server.pid != first_pid
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(server.path)
+    finally:
+        server.stop()
 
 
 @pytest.fixture

@@ -50,6 +50,7 @@ from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.classes import release_defined_classes
 from caravel.serialization.generators import call_task_function
+from caravel.serialization.output_stability import output_stability
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.purity import PurityProof
@@ -246,13 +247,14 @@ class Executor:
             if is_graph := not segments:
                 error_prefix = "cannot add the returned graph: "
                 segments = [self._serialize_graph(result)]
-            size = sum(map(len, segments))
+            size, is_stable = sum(map(len, segments)), output_stability.is_verified
             if size <= MAX_HEAP_OBJECT_SIZE:
                 data = b"".join(segments)
                 if is_pure:
                     self._pure_function = function
+                digest = compute_digest(data)
                 return TaskSucceeded(
-                    compute_digest(data), size, data, started_at, duration_s, False, is_graph
+                    digest, size, data, started_at, duration_s, False, is_graph, is_stable
                 )
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
@@ -262,7 +264,9 @@ class Executor:
             destination.size = size
             self._flush_streams()  # A kill during the write would lose an unterminated log line.
             digest = self._writer.write_output(segments, destination)
-            return TaskSucceeded(digest, size, None, started_at, duration_s, False, is_graph)
+            return TaskSucceeded(
+                digest, size, None, started_at, duration_s, False, is_graph, is_stable
+            )
         except BaseException as error:
             if getpid() != self.pid:
                 exit_forked_child(error)

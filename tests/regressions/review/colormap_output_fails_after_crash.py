@@ -1,4 +1,3 @@
-# known-issue: N136
 """A deterministic output that holds `matplotlib.cm.viridis` has other bytes after a worker crash.
 
 The colormap is one object per process, and pickles the lookup table that its first call builds.
