@@ -72,7 +72,7 @@ class ForkServer:
 
     def repair(self) -> None:
         """Restart after a failed start, or after a cleanup of the temporary directory."""
-        paths = self.path, self._directory / _PID_FILE_NAME
+        paths = self.path, str(self._directory / _PID_FILE_NAME)
         if self.pid is None or not all(map(os.path.exists, paths)):
             logger.warning("restarting the fork server of directory=%s", self._directory)
             self.restart()
