@@ -1,4 +1,5 @@
 # known-issue: N56
+# marks: intermittent
 """A global that changes while another thread binds keeps its old value in all later binds (VAL2).
 
 Each checked `bind` starts after the assignment, and after the other thread has ended.

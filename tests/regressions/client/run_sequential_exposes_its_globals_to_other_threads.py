@@ -1,4 +1,5 @@
 # known-issue: N91
+# marks: intermittent
 """While `run_sequential` runs in a thread, another thread binds its old globals (VAL2, API2).
 
 That thread's assignment is also undone. With --control it waits for `run_sequential` to end.

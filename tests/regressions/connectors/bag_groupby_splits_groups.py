@@ -1,4 +1,5 @@
 # known-issue: N111
+# marks: slow intermittent
 """`Bag.groupby` returns one key several times, each with a part of its group.
 
 It affects keys whose Dask token differs between executors: a class of the script (`groupby(type)`),

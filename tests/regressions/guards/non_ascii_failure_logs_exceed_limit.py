@@ -1,4 +1,5 @@
 # known-issue: N23
+# marks: slow intermittent
 """The limit on the logs of failed attempts counts characters, so the logs become unreadable.
 
 Each of 16,500 failed attempts prints 1,100 characters of four bytes. With --control they are ASCII.

@@ -1,4 +1,5 @@
 # known-issue: K48 K49 K50
+# marks: slow intermittent
 """K48, K49 and K50: runs that neither complete nor fail. Each case has its own cluster.
 
 With --control, each case omits its trigger.

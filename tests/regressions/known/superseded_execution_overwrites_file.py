@@ -1,4 +1,5 @@
 # known-issue: K8
+# marks: slow intermittent
 """K8: an execution on a paused worker resumes after its run has completed, and changes its file.
 
 With --control, the worker is killed instead of paused.

@@ -1,4 +1,5 @@
 # known-issue: N153
+# marks: slow intermittent
 """A fold over outputs of 60 kB writes nearly all of them to disk (WRK21: a fold spills nothing).
 
 Consumed outputs of at most 64 KiB are never evicted before the run ends, so the spill directory

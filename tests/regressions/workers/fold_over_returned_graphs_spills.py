@@ -1,4 +1,5 @@
 # known-issue: N152
+# marks: slow intermittent
 """WRK21, DYN1: a fold such as `total = add.bind(total, load.bind(i))` must spill nothing.
 
 Here `load` chooses a reader and returns its node. The tasks of returned graphs have higher indices

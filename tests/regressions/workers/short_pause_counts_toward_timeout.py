@@ -1,4 +1,5 @@
 # known-issue: N155
+# marks: intermittent
 """WRK3: a worker's pause must not count toward `timeout`, or spend a retry.
 
 A task needs 0.5 s of CPU time, and has timeout=1 and retries=0. Its worker and its executor are
