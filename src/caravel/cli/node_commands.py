@@ -15,6 +15,7 @@ from caravel.cluster.inspection import (
     find_leaders,
     probe_cluster,
     probe_metrics,
+    run_coroutine,
 )
 from caravel.cluster.polling import poll_until
 from caravel.cluster.shard_requests import call_shard
@@ -25,6 +26,11 @@ from caravel.protocol.identifiers import get_worker_address
 from caravel.protocol.lifetimes import NodeLifetime
 from caravel.protocol.limits import MIB
 from caravel.protocol.resources import DEFAULT_POOL
+from caravel.transport.connection import CONNECT_ERRORS
+from caravel.transport.metrics import fetch_metrics
+
+_PROBE_TIMEOUT_S = 2.0
+_RECONNECTION_TIMEOUT_S = 15.0  # A worker leaves a silent leader after 10 s.
 
 
 class _NodeRow(msgspec.Struct):
@@ -81,11 +87,24 @@ def drain_worker(
     config = load_cluster_config(cluster_file)
     worker_id = call_shard(config, 0, DrainWorker(worker), str)
 
+    absent_since: float | None = None
+
     def has_left() -> bool:
+        nonlocal absent_since
         if any(info.id == worker_id for info in _list_workers(config, 0)):
+            absent_since = None
             return False
         # A new leader's list also lacks the live workers that have not reconnected yet.
-        return not probe_metrics([get_worker_address(worker_id)], config.credentials)
+        absent_since = absent_since or time.monotonic()
+        address = get_worker_address(worker_id)
+        try:
+            run_coroutine(fetch_metrics(address, config.credentials, _PROBE_TIMEOUT_S))
+        except ConnectionRefusedError:
+            return True
+        except CONNECT_ERRORS:
+            # A live worker refuses an admin's role, and a firewall can hide it from this machine.
+            return time.monotonic() - absent_since > _RECONNECTION_TIMEOUT_S
+        return False
 
     if wait and not poll_until(has_left, timeout, interval_s=0.2):
         raise CaravelError(

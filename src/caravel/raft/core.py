@@ -535,7 +535,11 @@ class RaftCore:
             return
         if self.is_fenced or self._is_vote_delayed():
             return
-        votes = [(voter, 1) for voter in (self.voter, *campaign.grants.values())]
+        voters = [self.voter, *campaign.grants.values()]
+        # With `force-verify`, the operator has accepted what the damaged voters have lost.
+        is_forced = any(voter.trust is Trust.FORCED for voter in voters)
+        accepted_nonces = {voter.nonce for voter in voters if is_forced}
+        votes = [(voter.accept_damage(accepted_nonces), 1) for voter in voters]
         if not Quorum(self.declarations.build_membership()).compute_value(
             votes, self.log.latest_nonces
         ):
@@ -543,7 +547,7 @@ class RaftCore:
         if campaign.is_pre_vote:
             self._request_votes(campaign)
         else:
-            self._become_leader(any(voter.trust is Trust.FORCED for voter, _ in votes))
+            self._become_leader(accepted_nonces)
 
     def _request_votes(self, pre_vote: Campaign) -> None:
         self._enter_term(self.state.term + 1, voted_for=self.member_id)
@@ -554,13 +558,15 @@ class RaftCore:
             request = VoteRequest(*self._get_header(), voter.nonce, *self.log.get_last_position())
             self._outbox.append((member_id, request))
 
-    def _become_leader(self, is_forced: bool) -> None:
+    def _become_leader(self, accepted_nonces: set[int]) -> None:
+        """`accepted_nonces` has those of the voters if one was forced, and is otherwise empty."""
         self._campaign = None
         self._timer.failed_election_count = 0
         self.leader_id = self.member_id
         # A forced replica may lack committed versions. It logs its members under a current one.
         version = max(self.log.membership.version, self.state.min_membership_version)
-        if is_forced:  # Only clients and workers may know those versions. See `force_verification`.
+        if accepted_nonces:
+            # Clients may know a higher one. `force_verification` has raised the term above it.
             version = max(version, self.state.term)
         self.replication = Replication(
             self.state.term,
@@ -568,6 +574,7 @@ class RaftCore:
             replace(self.declarations.build_membership(), version=version),
             self.log,
             self._limits,
+            accepted_nonces,
         )
         self.declarations.clear()
         self._quorum_sequence = 1

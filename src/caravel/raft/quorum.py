@@ -15,6 +15,12 @@ class Voter:
     nonce: int
     trust: Trust
 
+    def accept_damage(self, accepted_nonces: Collection[int]) -> "Voter":
+        """Return this voter as merely unverified if it is damaged and has an accepted nonce."""
+        if self.trust is Trust.DAMAGED and self.nonce in accepted_nonces:
+            return Voter(self.member_id, self.nonce, Trust.UNVERIFIED)
+        return self
+
     def counts_as_verified(self, latest_nonces: Mapping[int, int]) -> bool:
         if self.trust is Trust.VERIFIED:
             return latest_nonces.get(self.member_id) == self.nonce
@@ -47,11 +53,10 @@ class Quorum:
         self._retained_ids = {voter.member_id for voter in voters if voter.role is Role.VOTER}
         self._voter_ids = {voter.member_id for voter in voters if voter.role is not Role.LOST}
         self._lost_ids = [voter.member_id for voter in voters if voter.role is Role.LOST]
-        # A successor that votes holds every commit and blob, so it makes up for the loss.
+        # A successor that became a voter held every commit and blob, which makes up for the loss.
+        newest_voters = {voter.replica_index: voter for voter in voters}.values()
         self._uncovered_lost_ids = [
-            member_id
-            for member_id in self._lost_ids
-            if get_replica_index(member_id) not in map(get_replica_index, self._retained_ids)
+            voter.member_id for voter in newest_voters if voter.role is Role.LOST
         ]
         self._leaving_members = [voter for voter in voters if voter.role is Role.LEAVING]
         successor_ids = {

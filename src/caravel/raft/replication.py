@@ -1,6 +1,7 @@
 """A leader's state for one term: follower progress, pipelining, commits and read confirmation."""
 
 from collections import deque
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -79,7 +80,13 @@ class Replication:
     """Replicates `log` on behalf of `leader`, whose trust the core keeps current."""
 
     def __init__(
-        self, term: int, leader: Voter, membership: Membership, log: RaftLog, limits: FlowLimits
+        self,
+        term: int,
+        leader: Voter,
+        membership: Membership,
+        log: RaftLog,
+        limits: FlowLimits,
+        accepted_nonces: Collection[int] = (),
     ) -> None:
         """`membership` elected `leader`. It has the same voters as the one in `log`."""
         self._term = term
@@ -87,6 +94,7 @@ class Replication:
         self._first_nonce = leader.nonce  # With the term, it identifies the entries of this leader.
         self._log = log
         self._limits = limits
+        self._accepted_nonces = accepted_nonces
         self._quorum = Quorum(membership)
         self._nonce_change_sequence = 0
         self.sequence = 0
@@ -222,6 +230,10 @@ class Replication:
             for progress in self.followers.values()
             if progress.acknowledged_sequence <= self._nonce_change_sequence
         )
+        if nonces := self._accepted_nonces:
+            acknowledgements = [
+                (voter.accept_damage(nonces), value) for voter, value in acknowledgements
+            ]
         return self._quorum.compute_value(acknowledgements, self._log.latest_nonces, stale_ids)
 
     def advance_commit_index(self) -> None:

@@ -31,6 +31,7 @@ from caravel.protocol.worker_messages import (
     StoreToWorker,
 )
 from caravel.store.blobs.client import BlobClient
+from caravel.transport.addresses import join_address
 from caravel.transport.listener import Listener
 from caravel.transport.metrics import NodeMetrics, serve_metrics
 from caravel.worker.cpu_type import compute_cpu_type
@@ -189,7 +190,7 @@ def run_worker_node(
         asyncio.get_running_loop().set_exception_handler(_handle_loop_error)
         trim_heap_periodically()
         listener = Listener(config.credentials)
-        await listener.start(f"{settings.host}:0")
+        await listener.start(join_address(settings.host, 0))
         try:
             node = WorkerNode(config, settings, listener)
             await node.run_until_drained(lambda: on_ready(listener.address))
