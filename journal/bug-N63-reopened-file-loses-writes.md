@@ -12,7 +12,7 @@ the garbage collection, which can finalize a raw file before its buffer. A faile
 
 **Tests.** `tests/regressions/workers/reopened_file_loses_writes.py` and `tests/integration/test_open_writers.py`.
 
-**Cost.** One scan of the executor's objects per such task, which includes tasks with a writable SQLite connection: about 0.1 µs
-for each object that the executor did not inherit from its template.
+**Cost.** One scan of the executor's objects per such task, which includes tasks with a writable SQLite connection: 21 ms for 60,000
+objects on a busy machine. Objects that the executor inherited from its template, such as those of imported packages, are skipped.
 
 **What remains.** A remote fsspec file has no descriptor, so one that a task leaves open is not found.

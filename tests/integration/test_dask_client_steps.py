@@ -116,7 +116,7 @@ def test_locked_store_may_share_zarr_chunks(tmp_path):
     np.testing.assert_array_equal(stored.compute(), PIXELS)
 
 
-def test_unlocked_store_to_shared_storage_runs_on_workers(tmp_path):
+def test_target_of_unknown_class_is_written_by_workers_only_without_a_client(client, tmp_path):
     @dataclasses.dataclass
     class DirectoryTarget:
         directory: Path
@@ -131,7 +131,11 @@ def test_unlocked_store_to_shared_storage_runs_on_workers(tmp_path):
     for lock in (True, False):
         da.store(da.arange(4, chunks=2), DirectoryTarget(tmp_path), lock=lock)
         *values, pid = np.load(tmp_path / "2.npy").tolist()
-        assert (values, pid == os.getpid()) == ([2, 3], lock)
+        assert (values, pid == os.getpid()) == ([2, 3], True)
+    write = da.store(da.arange(4, chunks=2), DirectoryTarget(tmp_path), lock=False, compute=False)
+    client.submit(write).result(timeout=60)
+    *values, pid = np.load(tmp_path / "2.npy").tolist()
+    assert (values, pid == os.getpid()) == ([2, 3], False)
 
 
 def test_chunks_are_written_while_the_run_is_active(tmp_path):

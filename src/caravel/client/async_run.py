@@ -40,6 +40,7 @@ from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
+from caravel.serialization.listing_caches import invalidate_listings
 
 if TYPE_CHECKING:
     from caravel.client.output_nodes import OutputNodes
@@ -254,6 +255,7 @@ class AsyncRun:
             if on_progress is not None:
                 on_progress(info)
             if info.status.is_final or result.outputs:
+                invalidate_listings()  # The tasks may have written files.
                 return result
             if deadline.is_expired:
                 detail = info.stall_reason or f"{info.committed_count}/{info.task_count} tasks"

@@ -20,11 +20,11 @@ from caravel.graph.dask_adapter import compile_dask_graph
 from caravel.graph.dask_client_steps import ClientSteps
 from caravel.graph.dask_directories import remove_markers
 from caravel.graph.dask_partitions import PartitionTask, PersistedPartition
-from caravel.graph.dask_runtime import ProcessLocalTargetError
 from caravel.graph.metadata import load_result_shape
 from caravel.protocol import limits
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
+from caravel.serialization.listing_caches import invalidate_listings
 from caravel.serialization.values import deserialize_value
 
 _PERSISTED_RUN_NAME = "dask-persist"
@@ -53,36 +53,29 @@ class DaskComputation:
         self._on_progress: ProgressCallback | None = None
         self._stream_task: asyncio.Task[DownloadedResult] | None = None
         self._marker_paths: list[str] = []
+        self._file_systems: list[Any] = []
 
     def compute_keys(self, dsk: Any, keys: Any, progress: bool) -> Any:
         try:
             with open_progress_display(progress) as self._on_progress:
-                try:
-                    return self._compute_once(dsk, keys, stores_in_client=False)
-                except RunFailedError as error:
-                    # Only a write shows that a target of an unknown class is in memory.
-                    if not isinstance(error.__cause__, ProcessLocalTargetError):
-                        raise
-                self._run_coroutine(self._discard_run())
-                if self._options.idempotency_key is not None:
-                    self._options.idempotency_key = f"{self._run.id}-stores"
-                return self._compute_once(dsk, keys, stores_in_client=True)
+                return self._compute_once(dsk, keys)
         except RunFailedError as error:
             raise combine_errors(error, error.__cause__) from error.__cause__
         finally:
+            invalidate_listings(self._file_systems)
             if self._is_temporary:  # Any other run can continue, or be retried.
                 remove_markers(self._marker_paths)
 
-    def _compute_once(self, dsk: Any, keys: Any, stores_in_client: bool) -> Any:
+    def _compute_once(self, dsk: Any, keys: Any) -> Any:
         self._graph = compile_dask_graph(
             dsk,
             keys,
-            stores_in_client=stores_in_client,
             # Others may read the result of a run that is kept.
             concatenates_in_client=self._is_temporary and self._persisted_runs is None,
             **self._compile_options,
         )
         self._marker_paths += self._graph.marker_paths
+        self._file_systems += self._graph.file_systems
         self._options.bind_key(lambda: self._graph.outputs)
         size = len(self._graph.plan.arguments) + sum(map(len, self._graph.stored_blobs.values()))
         if any(item.reference.is_stored for item in self._graph.referenced_outputs.values()):

@@ -24,11 +24,12 @@ from caravel.graph.dask_editing import (
     map_keys,
     select_ancestors,
 )
-from caravel.graph.dask_operands import OperandClassifier
+from caravel.graph.dask_operands import OperandClassifier, is_writer_operand
 from caravel.graph.dask_partitions import PersistedPartition
 from caravel.graph.dask_runtime import run_steps
 from caravel.graph.dask_shuffles import replace_disk_shuffles
 from caravel.graph.dask_steps import LocalStepError, Register, SideEffects, StepBuilder
+from caravel.graph.dask_updates import separate_updated_reads
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
 from caravel.graph.options import DEFAULT_OPTIONS, OPTION_NAMES, TaskOptions
@@ -42,6 +43,7 @@ class CompiledDaskGraph(CompiledGraph):
     # If set, the outputs of the run are the inputs of these steps.
     client_steps: ClientSteps | None = None
     marker_paths: Sequence[str] = ()  # Files that stay unless the run completes.
+    file_systems: Sequence[Any] = ()  # Those through which workers write.
 
 
 @pause_garbage_collection()
@@ -50,7 +52,6 @@ def compile_dask_graph(
     keys: Any,
     environment_variables: Mapping[str, str] | None = None,
     arrange_nodes: Callable[[Any], Any] | None = None,
-    stores_in_client: bool = False,
     concatenates_in_client: bool = False,
     **options: Any,
 ) -> CompiledDaskGraph:
@@ -67,42 +68,60 @@ def compile_dask_graph(
     graph, options_by_key = convert_legacy_graph(annotated_graph), annotated_graph.options_by_key
     output_keys = flatten_keys(keys)
 
-    marker_paths: list[str] = []
+    side_effects = SideEffects()
 
-    def convert_graph(source: Graph, steps: ClientSteps | None) -> tuple[Any, ClientSteps | None]:
+    def convert_graph(
+        source: Graph, steps: ClientSteps | None, checkpoint_keys: Iterable[Hashable] = ()
+    ) -> tuple[Any, ClientSteps | None]:
+        nonlocal side_effects
+        side_effects = SideEffects()
         run_keys = steps.input_keys if steps else keys
-        converter = _GraphConverter(source, flatten_keys(run_keys), task_options, options_by_key)
-        marker_paths[:] = converter.add_marker_removal(flatten_keys(run_keys))
+        overrides_by_key = options_by_key | {
+            key: options_by_key.get(key, {}) | {"checkpoint": True} for key in checkpoint_keys
+        }
+        converter = _GraphConverter(
+            source, flatten_keys(run_keys), task_options, overrides_by_key, side_effects
+        )
+        converter.add_marker_removal(flatten_keys(run_keys))
+        side_effects.zarr_writes.finish_regions()
         return map_keys(converter.build_output, run_keys), steps
 
     def split_graph(tests_pickling: bool) -> tuple[Any, ClientSteps | None]:
-        if not (stores_in_client or tests_pickling):
+        if not tests_pickling:
             steps = None
             if concatenates_in_client:
                 steps = extract_concatenations(dsk, graph, output_keys)
             with contextlib.suppress(LocalStepError):
-                return convert_graph(graph, steps)
+                conversion = convert_graph(graph, steps)
+                if not side_effects.has_writes:
+                    return conversion
         editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
-        editor.inline_calls(lambda operand: classifier.get_kind(operand) is not None)
+        editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
-        steps = extract_client_steps(editor, output_keys, classifier, stores_in_client)
-        return convert_graph(editor.build_graph(steps.input_keys if steps else output_keys), steps)
+        read_keys = separate_updated_reads(editor, classifier)
+        steps = extract_client_steps(editor, output_keys, classifier, arrange_nodes is None)
+        source = editor.build_graph(steps.input_keys if steps else output_keys)
+        return convert_graph(source, steps, read_keys)
 
     def compile_graph(tests_pickling: bool) -> CompiledDaskGraph:
         outputs, steps = split_graph(tests_pickling)
         if arrange_nodes is not None:
             if steps is not None:
                 raise GraphError(
-                    "the Dask collection appends, or uses a file, a lock or an array of this "
-                    "process, so its run cannot outlive the client; call "
+                    "the Dask collection appends, or uses a file, a lock, an array or a file "
+                    "system of this process, so its run cannot outlive the client; call "
                     "compute(scheduler=client.get) on it, or submit to_zarr(compute=False)"
                 )
             outputs = arrange_nodes(outputs)
         compiled = compile_outputs(outputs, environment_variables)
         fields = {item.name: getattr(compiled, item.name) for item in dataclasses.fields(compiled)}
-        create_markers(marker_paths)
+        create_markers(marker_paths := side_effects.markers.list_paths())
         return CompiledDaskGraph(
-            **fields, outputs=outputs, client_steps=steps, marker_paths=marker_paths
+            **fields,
+            outputs=outputs,
+            client_steps=steps,
+            marker_paths=marker_paths,
+            file_systems=list(side_effects.file_systems.values()),
         )
 
     # Most graphs pickle, so only a failure is worth pickling each operand separately.
@@ -132,8 +151,9 @@ class _GraphConverter:
         output_keys: list[Hashable],
         options: TaskOptions,
         options_by_key: Mapping[Hashable, dict[str, Any]],
+        side_effects: SideEffects,
     ) -> None:
-        self._side_effects = SideEffects()
+        self._side_effects = side_effects
         self._graph = graph
         self._options = options
         self._options_by_key = options_by_key
@@ -165,8 +185,8 @@ class _GraphConverter:
             return Node(Task(return_value, self._options), (entry.value,), (), key)
         return self._finish_chain(key)
 
-    def add_marker_removal(self, output_keys: list[Hashable]) -> list[str]:
-        """Pass one output through a task that follows all writes. Return the markers' paths."""
+    def add_marker_removal(self, output_keys: list[Hashable]) -> None:
+        """Pass one output through a task that follows all writes."""
         marker_paths = self._side_effects.markers.list_paths()
         if keys := [key for key in self._list_task_keys(output_keys) if key in self._writing_keys]:
             nodes = list(map(self._finish_chain, keys))
@@ -176,7 +196,6 @@ class _GraphConverter:
             steps = [(remove_markers, [marker_paths], (), {}), (return_value, [None], (), {0: ~0})]
             task = Task(run_steps, self._options.apply_overrides({"name": "finish-writes"}))
             self._nodes[keys[0]] = Node(task, (steps, nodes), (), keys[0])
-        return marker_paths
 
     def _list_task_keys(self, keys: Iterable[Hashable]) -> list[Hashable]:
         source_keys = dict.fromkeys(map(self._source_keys.__getitem__, keys))

@@ -3,8 +3,11 @@
 These use an object of the client's process, or append, which a worker could do twice.
 """
 
+import contextlib
+import functools
 import logging
-from collections.abc import Hashable, Iterator
+import threading
+from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
@@ -12,11 +15,27 @@ from dask.order import order
 from dask.sizeof import sizeof
 
 from caravel.graph.dask_editing import Graph, GraphEditor, map_keys, select_ancestors
-from caravel.graph.dask_operands import OperandClassifier, OperandKind, is_fsspec_file
+from caravel.graph.dask_locations import is_zarr_array, locate_array
+from caravel.graph.dask_operands import (
+    FileWrite,
+    OperandClassifier,
+    OperandKind,
+    find_file_write,
+    is_fsspec_file,
+)
 from caravel.graph.dask_runtime import is_process_local_store
+from caravel.graph.dask_zarr import (
+    ZarrWrites,
+    check_zarr_write,
+    is_partial_write,
+    is_unlocked_zarr_write,
+)
 from caravel.protocol import dask_limits
 
 logger = logging.getLogger(__name__)
+
+# Several threads may each compute a part of one Zarr chunk.
+_zarr_lock = threading.RLock()
 
 
 class ClientSteps:
@@ -75,14 +94,21 @@ def extract_client_steps(
     editor: GraphEditor,
     output_keys: list[Hashable],
     classifier: OperandClassifier,
-    stores_in_client: bool,
+    has_client: bool,
 ) -> ClientSteps | None:
-    """Replace process-local reads with their values. Return the writes and their descendants."""
+    """Replace process-local reads with their values. Return the writes and their descendants.
+
+    With `has_client`, that includes each write that is not verified to be safe on a worker.
+    """
     graph = editor.entries = select_ancestors(editor.entries, output_keys)
     operands = {key: list(editor.iterate_operands(entry)) for key, entry in graph.items()}
     kinds = {key: set(map(classifier.get_kind, items)) for key, items in operands.items()}
     append_keys = _find_appends(operands, kinds)
-    write_keys = append_keys | _find_local_stores(editor, kinds, stores_in_client)
+    write_keys = append_keys | _find_local_stores(editor, kinds, has_client)
+    for key, entry in graph.items():
+        write = find_file_write(*editor.resolve_call(entry)) if isinstance(entry, Task) else None
+        if write is not None and not write.is_shared():
+            write_keys.add(key)
     tasks: Graph = {}
     free_size = max_size = dask_limits.MAX_CLIENT_READ_SIZE
     for key, entry in graph.items():
@@ -110,6 +136,7 @@ def extract_client_steps(
             "process, so this process computes the rest; open the data by a shared path",
             max_size,
         )
+    _lock_stores(editor, tasks, classifier)
     return ClientSteps(editor, tasks, output_keys, bool(append_keys)) if tasks else None
 
 
@@ -128,19 +155,71 @@ def _find_appends(
 
 
 def _find_local_stores(
-    editor: GraphEditor, kinds: dict[Hashable, set[OperandKind | None]], selects_all: bool
+    editor: GraphEditor, kinds: dict[Hashable, set[OperandKind | None]], has_client: bool
 ) -> set[Hashable]:
-    """Return all writes to each target that has a process-local one, and the tasks that open it."""
+    """Return all writes to each target that has a process-local one, and the tasks that open it.
+
+    With `has_client`, also return each write of a part of a Zarr chunk.
+    """
     target_ids: dict[Hashable, int] = {}
     local_targets: dict[int, Hashable] = {}  # By `id`: the target's key, if it has one.
+    zarr_writes: dict[Hashable, tuple[Any, ...]] = {}
     for key, entry in editor.entries.items():
         if OperandKind.STORE in kinds[key] and isinstance(entry, Task) and "lock" in entry.kwargs:
             arguments = *entry.args[1:3], entry.kwargs["lock"], entry.kwargs.get("region")
-            target, *options = map(editor.resolve_argument, arguments)
+            target, index, lock, region = map(editor.resolve_argument, arguments)
+            index, region = map(_evaluate_constant, (index, region))
             target_ids[key] = id(target)
-            is_selected = selects_all or OperandKind.PROCESS_LOCAL in kinds[key]
-            if is_selected or is_process_local_store(target, *options):
+            is_known = is_zarr_array(target) and not any(
+                isinstance(item, GraphNode) for item in (index, region)
+            )
+            if (
+                (not FileWrite(locate_array(target), True).is_shared() if is_known else has_client)
+                or OperandKind.PROCESS_LOCAL in kinds[key]
+                or is_process_local_store(target, index, lock, region)
+            ):
                 local_targets[id(target)] = editor.find_argument_key(entry.args[1])
+            elif is_known:
+                zarr_writes[key] = target, index, region, lock
     target_keys = [key for key in local_targets.values() if key is not None]
     store_keys = {key for key, target_id in target_ids.items() if target_id in local_targets}
+    unlocked_writes = ZarrWrites()
+    for key, (target, index, region, lock) in zarr_writes.items():
+        if key not in store_keys and is_unlocked_zarr_write(target, lock):
+            unlocked_writes.add_write(target, index, region)
+        if has_client and is_partial_write(target, index, region):
+            store_keys.add(key)
     return store_keys.union(select_ancestors(editor.entries, target_keys))
+
+
+def _evaluate_constant(argument: Any) -> Any:
+    """Dask may express a tuple of slices as a task."""
+    return argument() if isinstance(argument, Task) and not argument.dependencies else argument
+
+
+def _lock_stores(editor: GraphEditor, tasks: Graph, classifier: OperandClassifier) -> None:
+    writes = ZarrWrites()
+    for key, task in tasks.items():
+        if isinstance(task, Task) and classifier.get_kind(task.func) is OperandKind.STORE:
+            regions = []
+            if isinstance(target := editor.resolve_argument(task.args[1]), GraphNode):
+                region = _evaluate_constant(editor.resolve_argument(task.kwargs.get("region")))
+                regions = writes.add_region(id(target), region)
+            store = functools.partial(_store_in_client, task.func, regions)
+            tasks[key] = Task(task.key, store, *task.args, **task.kwargs)
+
+
+def _store_in_client(
+    store: Callable[..., Any],
+    regions: list[Any],
+    chunk: Any,
+    target: Any,
+    /,
+    *args: Any,
+    **kwargs: Any,
+) -> Any:
+    """Refuse the same regions of a computed target as a run without a client does."""
+    if regions and is_unlocked_zarr_write(target, lock := kwargs.get("lock")) and not lock:
+        check_zarr_write(target, args[0], kwargs.get("region"), regions)
+    with _zarr_lock if is_zarr_array(target) else contextlib.nullcontext():
+        return store(chunk, target, *args, **kwargs)

@@ -6,8 +6,9 @@ from typing import Any
 
 from dask._expr import ProhibitReuse
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef, _execute_subgraph
-from dask.utils import key_split
+from dask.utils import apply, key_split
 
+from caravel.graph.dask_operands import is_orc_writer
 from caravel.protocol.errors import GraphError, UnknownKeyError
 
 Graph = dict[Any, GraphNode]
@@ -41,6 +42,15 @@ class GraphEditor:
             argument = self.entries[key]
         return argument.value if isinstance(argument, DataNode) else argument
 
+    def resolve_call(self, task: Task) -> tuple[Any, list[Any]]:
+        """Return the function of `task`, and its arguments as `resolve_argument` gives them."""
+        function, arguments = unpack_call(task)
+        return function, list(map(self.resolve_argument, arguments))
+
+    def keep_keys(self, keys: set[Hashable]) -> None:
+        """Exclude inlined calls from the fusion of `build_graph`."""
+        self._inlined_keys -= keys
+
     def iterate_operands(self, entry: GraphNode) -> Iterator[Any]:
         """Yield the functions and literals of a task, also those that have their own keys."""
         if isinstance(entry, Task):
@@ -49,9 +59,11 @@ class GraphEditor:
                 if isinstance(source := self.entries[self.resolve_key(key)], DataNode):
                     yield source.value
 
-    def inline_calls(self, is_selected: Callable[[Any], bool]) -> None:
+    def inline_calls(
+        self, is_selected: Callable[[Any], bool], skipped_keys: Container[Hashable] = ()
+    ) -> None:
         """Give each call with a selected operand its own key, apart from the calls around it."""
-        pending_keys = list(self.entries)
+        pending_keys = [key for key in self.entries if key not in skipped_keys]
         while pending_keys:
             entry = self.entries[key := pending_keys.pop()]
             if isinstance(entry, Task) and any(map(is_selected, self.iterate_operands(entry))):
@@ -75,6 +87,9 @@ class GraphEditor:
     def _inline_arguments(
         self, key: Any, entry: Task, is_selected: Callable[[Any], bool]
     ) -> list[Hashable]:
+        function, arguments = unpack_call(entry)
+        if function is not entry.func:
+            entry = self.entries[key] = Task(entry.key, function, *arguments)
         new_keys = []
 
         def inline_argument(item: Any) -> Any:
@@ -111,6 +126,14 @@ class GraphEditor:
                 node = Alias(node.key) if isinstance(node, TaskRef) else DataNode(None, node)
             self.entries[new_keys[inner_key]] = node
         return list(new_keys.values())
+
+
+def unpack_call(task: Task) -> tuple[Any, list[Any]]:
+    """Return the function and the arguments, keyword values last."""
+    arguments = [*task.args, *task.kwargs.values()]
+    if task.func is apply and is_orc_writer(arguments[0]):
+        return arguments[0], list(arguments[1].args)  # They have the directory.
+    return task.func, arguments
 
 
 def flatten_keys(keys: Any) -> list[Any]:

@@ -4,11 +4,12 @@ import enum
 import functools
 import os
 import types
-from typing import Any
+from typing import Any, NamedTuple
 
+from caravel.graph.dask_locations import Location, is_instance, locate_local_path, locate_path
 from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
-from caravel.graph.dask_zarr import get_array_location
 from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.storage_objects import is_file_replaced
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import serialize_value
 
@@ -54,40 +55,60 @@ class OperandClassifier:
             return kind
         if type(operand).__name__ in _NETCDF_STORE_NAMES:
             return OperandKind.OPEN_FILE
-        if _is_memory_file_array(operand) or (self._tests_pickling and not _can_pickle(operand)):
+        if _is_client_file_array(operand) or (self._tests_pickling and not _can_pickle(operand)):
             return OperandKind.PROCESS_LOCAL
         return None
 
 
-def is_fsspec_file(value: object) -> bool:
-    return type(value).__name__ == "OpenFile" and type(value).__module__.startswith("fsspec.")
+def is_fsspec_file(value: Any) -> bool:
+    return is_instance(value, "fsspec.core", "OpenFile")
 
 
 def is_orc_writer(function: object) -> bool:
     return get_qualified_name(function).endswith("ORCEngine.write_partition")
 
 
-def find_output_directory(function: Any, values: list[Any]) -> str | None:
-    """Return the directory of the client's machine into which a call writes a partition."""
-    function_name = get_qualified_name(function)
-    directory = file_system = None
-    if function_name == "numpy.save" and values and type(values[0]) is str:
-        directory = os.path.dirname(os.path.abspath(values[0]))
-    elif _FUNCTION_KINDS.get(function_name) is OperandKind.STORE:
-        if type(values[1]).__module__.startswith("zarr"):
-            directory = get_array_location(values[1])
-    elif is_orc_writer(function):
-        directory, file_system = values[1:3]
-    else:
-        for operand in function, *values:
-            if type(operand).__name__ == "ToParquetFunctionWrapper":
-                directory, file_system = operand.path, operand.fs
-            elif is_fsspec_file(operand) and "w" in operand.mode:
-                directory, file_system = os.path.dirname(operand.path), operand.fs
-    is_local = file_system is None or type(file_system).__name__ == "LocalFileSystem"
-    if not isinstance(directory, str) or not is_local or not os.path.isdir(directory):
-        return None
-    return os.path.abspath(directory)
+class FileWrite(NamedTuple):
+    """A call that writes a partition to a file, or to files of its choice in a directory."""
+
+    location: Location | None  # None if only this process can write there.
+    is_directory: bool
+    file_system: Any = None
+
+    def get_local_directory(self) -> str | None:
+        if self.location is None or not self.location.is_local:
+            return None
+        return self.location.path if self.is_directory else os.path.dirname(self.location.path)
+
+    def is_shared(self) -> bool:
+        """Whether a worker can verify that it writes to the client's storage."""
+        directory = self.get_local_directory()
+        return self.location is not None and (directory is None or os.path.isdir(directory))
+
+
+def is_writer_operand(operand: Any) -> bool:
+    if is_fsspec_file(operand):
+        return "w" in operand.mode
+    return _is_parquet_writer(operand) or (
+        callable(operand)
+        and (get_qualified_name(operand) == "numpy.save" or is_orc_writer(operand))
+    )
+
+
+def _is_parquet_writer(operand: object) -> bool:
+    return is_instance(operand, "dask.dataframe.io.parquet.core", "ToParquetFunctionWrapper")
+
+
+def find_file_write(function: Any, values: list[Any]) -> FileWrite | None:
+    if get_qualified_name(function) == "numpy.save" and values and type(values[0]) is str:
+        return FileWrite(locate_local_path(values[0]), False)
+    if is_orc_writer(function):
+        return FileWrite(locate_path(values[2], values[1]), True, values[2])
+    for operand in function, *values:
+        is_directory = _is_parquet_writer(operand)
+        if is_directory or (is_fsspec_file(operand) and "w" in operand.mode):
+            return FileWrite(locate_path(operand.fs, operand.path), is_directory, operand.fs)
+    return None
 
 
 def get_qualified_name(function: Any) -> str:
@@ -96,15 +117,17 @@ def get_qualified_name(function: Any) -> str:
     return f"{getattr(function, '__module__', '')}.{getattr(function, '__qualname__', '')}"
 
 
-def _is_memory_file_array(array: Any) -> bool:
-    """These pickle, but as a path or a class that only their own process has."""
+def _is_client_file_array(array: Any) -> bool:
+    """These pickle, but as a path or a class that gives their file only in their own process."""
     while str(type(array).__module__).startswith(("xarray.core.indexing", "xarray.coding")):
         array = getattr(array, "array", None)
-    if type(array).__name__ == "ScipyArrayWrapper":
-        return type(array.datastore._manager).__name__ == "DummyFileManager"
-    if type(array).__name__ != "RasterioArrayWrapper" or not hasattr(array, "manager"):
+    if not is_instance(array, "xarray.backends", "BackendArray"):
         return False
-    return "/vsimem/" in str(array.manager._args)
+    manager = getattr(array, "manager", None)
+    manager = manager or getattr(getattr(array, "datastore", None), "_manager", None)
+    if type(array).__name__ == "ScipyArrayWrapper" and type(manager).__name__ == "DummyFileManager":
+        return True
+    return "/vsimem/" in str(getattr(manager, "_args", ())) or is_file_replaced(manager)
 
 
 def _can_pickle(value: object) -> bool:

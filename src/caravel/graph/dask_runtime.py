@@ -1,16 +1,19 @@
 """The part of the Dask adapter that runs in executors. It does not import Dask."""
 
+import contextlib
 import functools
+import inspect
 import itertools
 import os
 import sys
+import types
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from caravel.graph.dask_locations import is_zarr_array, locate_array
 from caravel.graph.dask_zarr import (
     check_zarr_write,
-    is_process_local_array,
     is_process_local_lock,
     is_unlocked_zarr_write,
     starts_inside_chunk,
@@ -19,6 +22,7 @@ from caravel.protocol.dask_limits import MAX_FORWARDED_WARNING_COUNT, MAX_WARNIN
 from caravel.protocol.errors import GraphError
 from caravel.protocol.task_warnings import TaskWarning, get_warning_class_name
 from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.context.user_code import is_user_file
 from caravel.serialization.values import deserialize_value, serialize_value
 
 Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
@@ -92,8 +96,8 @@ def require_output_directory(output_directory: str) -> None:
 def is_process_local_store(target: object, index: Any, lock: object, region: object) -> bool:
     """Return whether workers' writes of `dask.array.store` would be lost, or would collide."""
     module_name = type(target).__module__
-    if module_name.startswith("zarr"):
-        return is_process_local_array(target) or (
+    if is_zarr_array(target):
+        return locate_array(target) is None or (
             is_process_local_lock(lock)
             and (region is not None or starts_inside_chunk(target, index, region))
         )
@@ -115,8 +119,12 @@ def store_chunk(
         raise _build_in_memory_target_error(target)
     if regions and is_unlocked_zarr_write(target, kwargs.get("lock")):
         check_zarr_write(target, args[0], kwargs.get("region"), regions)
-    initial_state = _serialize_state(target)
+    if is_zarr_array(target):
+        return store(chunk, target, *args, **kwargs)
+    initial_state, initial_globals = _serialize_state(target), _serialize_method_globals(target)
     result = store(chunk, target, *args, **kwargs)
+    if _serialize_method_globals(target) != initial_globals:
+        raise _build_in_memory_target_error(target)
     if _serialize_state(target) == initial_state:
         return result
     # The change may be only a cache. If so, a copy from before the write reads the same chunk.
@@ -133,6 +141,20 @@ def store_chunk(
 
 def _serialize_state(value: object) -> bytes:
     return b"".join(serialize_value(value))
+
+
+def _serialize_method_globals(target: object) -> list[bytes]:
+    """Return the arrays and containers that the user's methods reach by name."""
+    states = []
+    for cls in type(target).__mro__:
+        for method in vars(cls).values():
+            if type(method) is types.FunctionType and is_user_file(method.__code__.co_filename):
+                variables = inspect.getclosurevars(method)
+                for value in *variables.globals.values(), *variables.nonlocals.values():
+                    if hasattr(type(value), "__setitem__"):
+                        with contextlib.suppress(Exception):  # It holds open files, for example.
+                            states.append(_serialize_state(value))
+    return states
 
 
 def _build_in_memory_target_error(target: object) -> GraphError:

@@ -5,18 +5,14 @@ from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
 from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
-from dask.utils import apply
 
 from caravel.graph.dask_directories import DirectoryMarkers, require_marker
-from caravel.graph.dask_editing import select_ancestors
-from caravel.graph.dask_operands import (
-    OperandClassifier,
-    OperandKind,
-    find_output_directory,
-    is_orc_writer,
-)
+from caravel.graph.dask_editing import select_ancestors, unpack_call
+from caravel.graph.dask_locations import is_zarr_array, locate_array
+from caravel.graph.dask_operands import FileWrite, OperandClassifier, OperandKind, find_file_write
 from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
 from caravel.graph.dask_runtime import Step, is_process_local_store, store_chunk
+from caravel.graph.dask_updates import iterate_parts
 from caravel.graph.dask_zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node
@@ -47,6 +43,8 @@ class SideEffects:
     zarr_writes: ZarrWrites = dataclasses.field(default_factory=ZarrWrites)
     classifier: OperandClassifier = dataclasses.field(default_factory=OperandClassifier)
     markers: DirectoryMarkers = dataclasses.field(default_factory=DirectoryMarkers)
+    has_writes: bool = False
+    file_systems: dict[int, Any] = dataclasses.field(default_factory=dict)  # Of writers, by `id`.
     # By the `id` of their operands, which each entry holds. The encoder pickles a list only once.
     steps: dict[Hashable, tuple[Step, object]] = dataclasses.field(default_factory=dict)
     step_lists: dict[Hashable, list[Step]] = dataclasses.field(default_factory=dict)
@@ -74,9 +72,7 @@ class StepBuilder:
             return self._add_subgraph(scope, *expression.args)
         if type(expression.func) is PersistedPartition:
             return expression.func.get_node()
-        function, arguments = expression.func, [*expression.args, *expression.kwargs.values()]
-        if function is apply and is_orc_writer(arguments[0]):
-            function, arguments = arguments[0], list(arguments[1].args)  # They have the directory.
+        function, arguments = unpack_call(expression)
         values = [self.add_expression(argument, scope) for argument in arguments]
         return self._add_call(function, values, tuple(expression.kwargs))
 
@@ -110,6 +106,8 @@ class StepBuilder:
             return writes.add_region(id(target), region)
         if is_unlocked_zarr_write(target, keywords.get("lock")):
             writes.add_write(target, index, region)
+        elif not is_zarr_array(target) and any(map(is_zarr_array, iterate_parts(target))):
+            raise _build_local_step_error(target)  # The chunks that it writes are unknown.
         return ()
 
     def _add_call(
@@ -122,13 +120,28 @@ class StepBuilder:
         self._steps.append(step)
         return Register(len(self._steps) - 1)
 
+    def _add_write(self, function: Any, write: FileWrite) -> None:
+        if not write.is_shared():
+            raise _build_local_step_error(function)
+        if write.file_system is not None:
+            self._side_effects.file_systems[id(write.file_system)] = write.file_system
+        if directory := write.get_local_directory():
+            self._add_call(require_marker, [self._side_effects.markers.add_check(directory)], ())
+
     def _build_step(
         self, function: Any, values: list[Any], keyword_names: tuple[str, ...], key: Hashable
     ) -> Step:
         operands = function, *values
-        if directory := find_output_directory(function, values):
-            self._add_call(require_marker, [self._side_effects.markers.add_check(directory)], ())
         get_kind = self._side_effects.classifier.get_kind
+        is_store = get_kind(function) is OperandKind.STORE
+        if is_store and is_zarr_array(values[1]):
+            write: FileWrite | None = FileWrite(locate_array(values[1]), True)
+        else:
+            write = find_file_write(function, values)
+        if write is not None:
+            self._add_write(function, write)
+        is_write = is_store or write is not None
+        self._side_effects.has_writes |= is_write
         if (kind := get_kind(function)) is OperandKind.STORE:
             keywords = dict(zip(reversed(keyword_names), reversed(values), strict=False))
             regions = self._record_store(values[1], values[2], keywords)
@@ -146,7 +159,7 @@ class StepBuilder:
                 values[index] = SharedValue(remove_xarray_graphs(value))
         function = SharedValue(remove_xarray_graphs(function))
         step = function, values, keyword_names, argument_registers
-        if not directory and kind is None:  # Each write is recorded by itself.
+        if not is_write:  # Each write is recorded by itself.
             self._side_effects.steps[key] = step, operands
         return step
 

@@ -2,27 +2,24 @@
 
 import collections
 import itertools
-import os
 from collections.abc import Hashable, Iterable
 from typing import Any
 
+from caravel.graph.dask_locations import Location, is_zarr_array, locate_array
 from caravel.protocol.errors import GraphError
 
 _PROCESS_LOCAL_LOCK_NAMES = frozenset({"SerializableLock", "CombinedLock", "lock", "RLock"})
+_ANY_REGION = "any"
 
 
 def is_process_local_lock(lock: object) -> bool:
     return type(lock).__name__ in _PROCESS_LOCAL_LOCK_NAMES
 
 
-def is_process_local_array(target: Any) -> bool:
-    return type(getattr(target, "store", None)).__name__ in ("KVStore", "MemoryStore", "ZipStore")
-
-
 def is_unlocked_zarr_write(target: object, lock: object) -> bool:
     return (
-        type(target).__module__.startswith("zarr")
-        and (is_process_local_lock(lock) or not lock)
+        is_zarr_array(target)
+        and (is_process_local_lock(lock) or not lock or type(lock).__name__ == "DummyLock")
         and not getattr(target, "synchronizer", None)  # Zarr 2 has its own locks.
     )
 
@@ -31,11 +28,11 @@ class ZarrWrites:
     """The writes of one graph, from any number of `store` and `to_zarr` calls."""
 
     def __init__(self) -> None:
-        self._chunk_indices = collections.defaultdict[str, set[tuple[int, ...]]](set)
+        self._chunk_indices = collections.defaultdict[Location | None, set[tuple[int, ...]]](set)
         self._regions = collections.defaultdict[Hashable, list[Any]](list)
 
     def add_write(self, target: Any, index: tuple[slice, ...], region: Any) -> None:
-        written_indices = self._chunk_indices[get_array_location(target)]
+        written_indices = self._chunk_indices[locate_array(target)]
         chunk_indices = list(itertools.product(*_list_chunk_indices(target, region, index)))
         if not written_indices.isdisjoint(chunk_indices):
             raise _build_shared_chunk_error(target)
@@ -48,6 +45,12 @@ class ZarrWrites:
             regions.append(region)
         return regions
 
+    def finish_regions(self) -> None:
+        """A target that a task opens may be the array of any other target."""
+        if len(self._regions) + len(self._chunk_indices) > 1:
+            for regions in self._regions.values():
+                regions.append(_ANY_REGION)
+
 
 def check_zarr_write(
     target: Any, index: tuple[slice, ...], region: Any, regions: list[Any]
@@ -56,7 +59,10 @@ def check_zarr_write(
     if starts_inside_chunk(target, index, region):
         raise _build_shared_chunk_error(target)
     for other_region in regions:
-        if other_region != region:
+        if other_region == _ANY_REGION:
+            if is_partial_write(target, index, region):
+                raise _build_shared_chunk_error(target)
+        elif other_region != region:
             own_axes = _list_chunk_indices(target, region, index)
             other_axes = _list_chunk_indices(target, other_region, ())
             if not any(map(set.isdisjoint, own_axes, other_axes)):
@@ -70,6 +76,21 @@ def starts_inside_chunk(target: Any, index: tuple[slice, ...], region: Any) -> b
         is_interior = 0 < item.start < len(positions)
         if is_interior and positions[item.start - 1] // size == positions[item.start] // size:
             return True
+    return False
+
+
+def is_partial_write(target: Any, index: Iterable[slice], region: Any) -> bool:
+    """Whether Zarr reads, modifies and rewrites a chunk, which loses a concurrent write to it."""
+    slices = iter(index)
+    for (positions, size, is_sliced), length in zip(
+        _select_axes(target, region), target.shape, strict=True
+    ):
+        if is_sliced:
+            positions = positions[next(slices, slice(None))]
+        if positions:
+            first, last = sorted((positions[0], positions[-1]))
+            if len(positions) != min(last - last % size + size, length) - (first - first % size):
+                return True
     return False
 
 
@@ -98,15 +119,6 @@ def _select_axes(target: Any, region: Any) -> list[tuple[range, int, bool]]:
 
 def _get_chunk_shape(target: Any) -> Any:
     return getattr(target, "shards", None) or target.chunks
-
-
-def get_array_location(target: Any) -> str:
-    """Each `to_zarr` call opens its own object for an array, possibly by another path."""
-    store = target.store
-    root = getattr(store, "root", None) or getattr(store, "path", None) or repr(store)
-    protocol = getattr(getattr(store, "fs", None), "protocol", "file")
-    path = os.path.join(root, target.path)
-    return os.path.realpath(path) if "file" in protocol else f"{protocol}:{os.path.normpath(path)}"
 
 
 def _build_shared_chunk_error(target: Any) -> GraphError:

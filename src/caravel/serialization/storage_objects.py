@@ -10,8 +10,16 @@ from typing import Any
 
 from caravel.protocol.errors import GraphError
 from caravel.serialization.classes import get_package_name
+from caravel.serialization.open_datasets import (
+    VerifyingOpener,
+    find_dataset_file,
+    is_dataset,
+    is_local_file_name,
+    make_absolute,
+)
 
 _is_accessible = os.access  # Before `WorkingDirectory` wraps it: an unused store is no error.
+_PATH_TYPES = str, os.PathLike
 _GLOBAL_LOCK_NAMES = (
     ("rioxarray._io", "RASTERIO_LOCK"),
     ("xarray.backends.locks", "HDF5_LOCK"),
@@ -40,6 +48,19 @@ def set_store_state(store: Any, state: dict[str, Any]) -> None:
         store._is_open, store._read_only = False, True  # Any use raises `FileNotFoundError`.
 
 
+def _reduce_zarr_node(node: Any) -> Any:
+    if not _is_from_package(node, "zarr"):
+        return NotImplemented
+    return *node.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[:3], None, None, set_zarr_node_state
+
+
+def set_zarr_node_state(node: Any, state: dict[str, Any]) -> None:
+    from caravel.serialization.zarr_paths import verify_node  # It imports Zarr.
+
+    vars(node).update(state)
+    verify_node(node)
+
+
 def _reduce_zip_store(store: Any) -> Any:
     if not _is_from_package(store, "zarr") or not hasattr(store, "read_only"):
         return NotImplemented
@@ -52,26 +73,55 @@ def _reduce_zip_store(store: Any) -> Any:
     return constructor, arguments, {**state, "path": store.path.absolute()}
 
 
+def _get_open_dataset(manager: Any) -> Any:
+    if hasattr(manager, "_cache"):
+        return manager._cache.get(manager._key)
+    return getattr(manager._local.thread_manager, "_file_handle", None)
+
+
+def _find_manager_source(manager: Any) -> tuple[Any, Any]:
+    """Return the opener and the arguments with which another process reads the same file."""
+    opener, arguments = manager._opener, manager._args
+    name = os.fspath(arguments[0]) if arguments and isinstance(arguments[0], _PATH_TYPES) else None
+    if type(name) is not str or type(opener) is VerifyingOpener:
+        return opener, arguments
+    has_mode = type(manager._mode) is str
+    is_reader = not has_mode or manager._mode in ("r", "rb")
+    dataset = _get_open_dataset(manager) if is_reader and "memory" not in manager._kwargs else None
+    path = make_absolute(name) if os.path.isabs(name) or os.path.exists(name) else name
+    # A closed manager opens its path again in this process too.
+    if is_dataset(dataset) and is_local_file_name(name):
+        options = manager._kwargs | ({"mode": manager._mode} if has_mode else {})
+        file = find_dataset_file(dataset, name, lambda x: opener(x, *arguments[1:], **options))
+        opener, path = VerifyingOpener(opener, file and file.identity), file.path if file else name
+    return opener, arguments if path == name else (path, *arguments[1:])
+
+
+def is_file_replaced(manager: Any) -> bool:
+    """Whether only this process can read the file that an xarray file manager has open."""
+    if type(manager).__name__ not in ("CachingFileManager", "URIManager"):
+        return False
+    opener, _ = _find_manager_source(manager)
+    return type(opener) is VerifyingOpener and opener.identity is None
+
+
 def _reduce_file_manager(manager: Any) -> Any:
     """The data must come from the same file as the metadata that this process has read."""
     if not _is_from_package(manager, "xarray", "rioxarray"):
         return NotImplemented
     constructor, arguments, state, *_ = manager.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-    opener, open_arguments, *options = state
-    match open_arguments:
-        case (str() | os.PathLike() as path, *remainder):
-            if not os.path.isabs(path) and os.path.exists(path):
-                open_arguments = (os.path.realpath(path), *remainder)
-    return constructor, arguments, (opener, open_arguments, *options)
+    return constructor, arguments, (*_find_manager_source(manager), *state[2:])
 
 
 def reduce_file_manager_without_id(manager: Any) -> Any:
-    """Even a loaded dataset holds its manager, whose random ID would change an output's digest."""
+    """Even a loaded dataset holds its manager. Its random ID and an inode would vary the digest."""
     if (reduction := _reduce_file_manager(manager)) is NotImplemented:
         return reduction
-    constructor, arguments, state = reduction
-    state = tuple(None if item is manager._manager_id else item for item in state)
-    return constructor, arguments, state
+    constructor, arguments, (opener, *state) = reduction
+    if type(opener) is VerifyingOpener and opener.identity and opener is not manager._opener:
+        opener = opener.opener
+    manager_id = getattr(manager, "_manager_id", None)
+    return constructor, arguments, (opener, *(None if x is manager_id else x for x in state))
 
 
 def _find_global_lock_name(lock: Any) -> str:
@@ -106,12 +156,24 @@ def _reduce_memory_file_system(file_system: Any) -> Any:
     return NotImplemented
 
 
+def _reduce_zip_file_system(file_system: Any) -> Any:
+    if _is_from_package(file_system, "fsspec") and file_system.mode != "r":
+        raise GraphError(
+            "each task would reopen the writable ZIP file system, which truncates or corrupts it; "
+            "open it with mode='r', or write to a directory and archive that"
+        )
+    return NotImplemented
+
+
 STORAGE_REDUCERS: dict[str, Callable[[Any], Any]] = {
+    "AsyncArray": _reduce_zarr_node,
+    "AsyncGroup": _reduce_zarr_node,
     "CachingFileManager": _reduce_file_manager,
     "CombinedLock": _reduce_combined_lock,
     "LocalStore": _reduce_local_store,
     "MemoryFileSystem": _reduce_memory_file_system,
     "SerializableLock": _reduce_lock,
     "URIManager": _reduce_file_manager,
+    "ZipFileSystem": _reduce_zip_file_system,
     "ZipStore": _reduce_zip_store,
 }

@@ -1,4 +1,3 @@
-# known-issue: N109
 """After `os.chdir`, a task reads another file in place of a raster that the client has open.
 
 The reference band is opened by a relative path in the first scene's directory. The program then

@@ -1,4 +1,4 @@
-# known-issue: N102
+# marks: slow
 # requires: root
 """A worker that lacks the mount of a Zarr store reads fill values, and the result is silently wrong.
 

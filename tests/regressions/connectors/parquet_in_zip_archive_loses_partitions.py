@@ -1,4 +1,3 @@
-# known-issue: N106
 """`to_parquet` into an fsspec ZIP file system returns normally, but the archive lacks partitions.
 
 Each task unpickles the file system, which opens the archive again with mode "w" and truncates it.

@@ -1,4 +1,3 @@
-# known-issue: N101
 """`rio.to_raster` over the GeoTIFF that the array was opened from writes only zeros, with no error.
 
 The client holds the old file open, and Dask's own schedulers read through that handle. Workers

@@ -1,10 +1,10 @@
-# known-issue: N107
-# requires: weed
+# requires: weed CARAVEL_HAS_S3FS
 """After workers have written CSV files to a bucket, the same client's `read_csv` omits them.
 
 Under Dask's own schedulers, each write invalidates fsspec's listing cache. Here only the executors'
 caches are invalidated, and the client keeps its earlier listing. No error is raised.
-With --control, the listing cache is off. Needs the package s3fs.
+With --control, the listing cache is off. Needs s3fs, which conflicts with the pinned botocore:
+install it and set CARAVEL_HAS_S3FS=1.
 """
 
 import sys

@@ -1,4 +1,3 @@
-# known-issue: N104
 # requires: root
 """Two writers put their partitions on the private disk of a worker that lacks the output directory.
 

@@ -1,4 +1,3 @@
-# known-issue: N105
 """Regions that share a Zarr chunk are not refused if each `store` call has its own delayed target.
 
 The writes of one `compute` then overwrite each other, with no error. With --control, all calls

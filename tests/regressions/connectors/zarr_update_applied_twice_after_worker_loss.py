@@ -1,4 +1,4 @@
-# known-issue: N103
+# marks: slow
 """An in-place Zarr update, written only with xarray, is applied twice to chunks after a worker dies.
 
 The graph reads a chunk, adds 1 and writes it back. Each repeated task reads its own earlier write.

@@ -5,8 +5,16 @@ import importlib
 import io
 import operator
 import os
+from collections.abc import Callable
 from typing import Any
 
+from caravel.serialization.open_datasets import (
+    DatasetFile,
+    FileIdentity,
+    describe_missing_file,
+    find_dataset_file,
+    is_local_file_name,
+)
 from caravel.serialization.resource_types.base import (
     ResourceStateError,
     ResourceType,
@@ -80,11 +88,41 @@ def _read_memory_map(array: Any) -> Settings:
     return {"order": order} | {name: getattr(array, name) for name in names}
 
 
+def _require_dataset_file(dataset: Any, name: str, open_copy: Callable[[str], Any]) -> DatasetFile:
+    if (file := find_dataset_file(dataset, name, open_copy)) is None:
+        raise ResourceStateError(describe_missing_file(name))
+    return file
+
+
 def _read_raster(dataset: Any) -> Settings:
     require_state(not dataset.closed, "it is closed")
     require_state("/vsimem/" not in dataset.name, "its file is in memory")
-    path = os.path.abspath(dataset.name) if os.path.exists(dataset.name) else dataset.name
-    return {"fp": path, "driver": dataset.driver, **dataset.options}
+    path, identity = dataset.name, None
+    options = {"driver": dataset.driver, **dataset.options}
+    if is_local_file_name(path):
+        path, identity = _require_dataset_file(dataset, path, lambda x: _open_raster(x, **options))
+    elif os.path.exists(path):
+        path = os.path.abspath(path)
+    return {"fp": path, "file_identity": identity, "grid": _describe_grid(dataset), **options}
+
+
+def _describe_grid(dataset: Any) -> str:
+    return f"shape={dataset.shape}, transform={tuple(dataset.transform)[:6]}"
+
+
+def _open_raster(
+    fp: str, file_identity: FileIdentity | None = None, grid: str | None = None, **options: Any
+) -> Any:
+    if file_identity is not None:
+        file_identity.verify_file(fp)
+    dataset = importlib.import_module("rasterio").open(fp, **options)
+    if grid not in (None, actual_grid := _describe_grid(dataset)):
+        dataset.close()
+        raise OSError(
+            f"{fp!r} has {actual_grid} here, and had {grid} on the client; it was opened with "
+            "other GDAL options or sidecar files"
+        )
+    return dataset
 
 
 def _read_hdf5_file(file: Any) -> Settings:
@@ -102,14 +140,15 @@ def _open_hdf5_item(file_settings: Settings, name: str) -> Any:
 
 
 def _read_netcdf_dataset(dataset: Any) -> Settings:
-    path = os.path.realpath(dataset.filepath())
+    file = _require_dataset_file(dataset, dataset.filepath(), type(dataset))
+    path = os.path.realpath(file.path)
     # The dataset does not record its mode.
     open_files = importlib.import_module("psutil").Process().open_files()
     modes = {getattr(item, "mode", "r") for item in open_files if item.path == path}
     if not modes:
         raise ResourceStateError(f"its file is not at {path!r}")
     require_state(modes == {"r"}, _WRITING_REASON)
-    return {"path": path, "flags": _read_variable_flags(dataset)}
+    return {"path": path, "flags": _read_variable_flags(dataset), "file_identity": file.identity}
 
 
 _get_variable_flags = operator.attrgetter("mask", "scale", "always_mask", "chartostring")
@@ -124,7 +163,11 @@ def _read_variable_flags(group: Any) -> dict[str, tuple[bool, ...]]:
     return flags
 
 
-def _open_netcdf_dataset(path: str, flags: dict[str, tuple[bool, ...]]) -> Any:
+def _open_netcdf_dataset(
+    path: str, flags: dict[str, tuple[bool, ...]], file_identity: FileIdentity | None = None
+) -> Any:
+    if file_identity is not None:
+        file_identity.verify_file(path)
     dataset = importlib.import_module("netCDF4").Dataset(path)
     for name, (is_masked, is_scaled, is_always_masked, converts_characters) in flags.items():
         variable = dataset[name.lstrip("/")]
@@ -148,9 +191,7 @@ RESOURCE_TYPES = {
     "numpy.memmap": ResourceType(
         _read_memory_map, defer_import("numpy:memmap"), is_copied=_is_copied_memory_map
     ),
-    "rasterio.DatasetReader": ResourceType(
-        _read_raster, defer_import("rasterio:open"), select_configuration=None
-    ),
+    "rasterio.DatasetReader": ResourceType(_read_raster, _open_raster, select_configuration=None),
     "h5py.File": ResourceType(
         _read_hdf5_file, defer_import("h5py:File"), select_configuration=None
     ),

@@ -1,0 +1,149 @@
+"""Finds the Dask tasks that read what their own graph writes.
+
+A repeat of such a read could see the new data, and apply an update twice. So it is checkpointed.
+"""
+
+import functools
+import gc
+import os
+import types
+from collections.abc import Hashable, Iterator
+from typing import Any
+
+from dask._task_spec import GraphNode, Task
+
+from caravel.graph.dask_editing import GraphEditor
+from caravel.graph.dask_locations import (
+    Location,
+    is_instance,
+    is_zarr_array,
+    locate_array,
+    locate_local_path,
+    locate_remote_path,
+    locate_store,
+)
+from caravel.graph.dask_operands import OperandClassifier, OperandKind, find_file_write
+from caravel.serialization.canonical import NUMBER_TYPES
+from caravel.serialization.classes import get_package_name
+from caravel.serialization.context.user_code import is_user_file
+
+_MAX_SEARCHED_OBJECT_COUNT = 2000  # For each operand.
+_MAX_PATH_LENGTH = 4096
+_SKIPPED_TYPES = NUMBER_TYPES | {bytes, slice, types.ModuleType, types.CodeType}
+_SKIPPED_PACKAGE_NAMES = frozenset({"logging", "numpy", "pandas"})
+
+
+def iterate_parts(operand: object) -> Iterator[Any]:
+    """Yield `operand` and the objects in it, nearest first. A path or Zarr array has no parts."""
+    parts: list[Any] = [operand]
+    seen_ids = {id(operand)}
+    for part in parts:
+        yield part
+        for child in _list_children(part):
+            if len(parts) >= _MAX_SEARCHED_OBJECT_COUNT:
+                break
+            if type(child) not in _SKIPPED_TYPES and id(child) not in seen_ids:
+                seen_ids.add(id(child))
+                parts.append(child)
+
+
+def _list_children(value: Any) -> list[Any]:
+    cls: type = type(value)
+    if cls is types.FunctionType:
+        if not is_user_file(value.__code__.co_filename):
+            return list(value.__closure__ or ())
+        values = map(value.__globals__.get, value.__code__.co_names)
+        return [*values, value.__closure__, value.__defaults__, value.__kwdefaults__]
+    if is_instance(value, "pyarrow.dataset", "FileFragment"):
+        return [value.path]
+    is_leaf = issubclass(cls, str | type | os.PathLike | GraphNode) or is_zarr_array(value)
+    if is_instance(value, "fsspec.core", "OpenFile"):
+        return [value.path]
+    if is_leaf or get_package_name(cls) in _SKIPPED_PACKAGE_NAMES:
+        return []
+    return gc.get_referents(value)
+
+
+class _WrittenData:
+    def __init__(self) -> None:
+        self.trees: set[Location] = set()  # Files, and directories with all their contents.
+        self.store_roots: set[Location | None] = set()
+        self.target_ids: set[int] = set()
+        self.has_unknown_array = False
+        self._operands: dict[int, tuple[bool, object]] = {}
+        self._is_written_path = functools.cache(self._match_path)
+
+    def add_target(self, target: Any) -> None:
+        if isinstance(target, GraphNode):
+            self.has_unknown_array = True
+        elif id(target) not in self.target_ids:
+            self.target_ids.add(id(target))
+            for array in filter(is_zarr_array, iterate_parts(target)):
+                if location := locate_array(array):
+                    self.trees.add(location)
+                    self.store_roots.add(locate_store(array.store))
+
+    def is_in_operand(self, operand: object) -> bool:
+        if type(operand) in _SKIPPED_TYPES:
+            return False
+        if (entry := self._operands.get(id(operand))) is None:
+            is_found = any(map(self._is_written, iterate_parts(operand)))
+            entry = self._operands[id(operand)] = is_found, operand
+        return entry[0]
+
+    def _is_written(self, value: Any) -> bool:
+        if id(value) in self.target_ids:
+            return True
+        if is_zarr_array(value):
+            return self.has_unknown_array or locate_array(value) in self.trees
+        is_path = type(value) is str or get_package_name(type(value)) in ("pathlib", "upath")
+        return is_path and self._is_written_path(str(value))
+
+    def _match_path(self, text: str) -> bool:
+        if not 0 < len(text) < _MAX_PATH_LENGTH or "\0" in text:
+            return False
+        locations = [locate_remote_path(text)]
+        if os.path.exists(path := text.removeprefix("file://")):
+            locations.append(locate_local_path(path))
+        for location in locations:
+            if location in self.store_roots:
+                return True
+            while location.path.strip("/"):
+                if location in self.trees:
+                    return True
+                if (parent := os.path.dirname(location.path)) == location.path:
+                    break
+                location = location._replace(path=parent)
+        return False
+
+
+def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -> set[Hashable]:
+    """Give each read of written data a task of its own, and return the keys of those tasks.
+
+    Each write must already have its own key.
+    """
+    written, write_keys, target_keys = _WrittenData(), set(), set()
+    for key, entry in editor.entries.items():
+        if not isinstance(entry, Task) or entry.has_subgraph():
+            continue
+        if classifier.get_kind(entry.func) is OperandKind.STORE:
+            written.add_target(target := editor.resolve_argument(entry.args[1]))
+            if isinstance(target, GraphNode):
+                target_keys.add(editor.find_argument_key(entry.args[1]))
+        elif write := find_file_write(*editor.resolve_call(entry)):
+            written.trees.update(filter(None, [write.location]))
+        else:
+            continue
+        write_keys.add(key)
+    if not write_keys:
+        return set()
+    editor.inline_calls(written.is_in_operand, write_keys)
+    read_keys = {
+        key
+        for key, entry in editor.entries.items()
+        if key not in write_keys and isinstance(entry, Task)
+        if any(map(written.is_in_operand, editor.iterate_operands(entry)))
+        or not target_keys.isdisjoint(map(editor.resolve_key, entry.dependencies))
+    }
+    editor.keep_keys(read_keys)
+    return read_keys

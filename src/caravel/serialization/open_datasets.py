@@ -1,0 +1,189 @@
+"""Finds the file behind an open raster or netCDF dataset, and verifies it in another process.
+
+A dataset records only the name that it was opened by, and exposes no descriptor. That name gives
+another file after `os.chdir`, a replacement, or on a machine with other mounts.
+"""
+
+import contextlib
+import importlib
+import math
+import os
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from caravel.protocol.errors import SerializationError
+from caravel.protocol.identifiers import compute_digest
+
+_SAMPLE_COUNT = 16
+_SAMPLE_SIZE = 4096
+_COMPARED_ITEM_COUNT = 2**22
+
+
+class FileIdentity(NamedTuple):
+    """Stored pickles have these fields."""
+
+    inode: int
+    size: int
+    sample_digest: bytes
+
+    def verify_file(self, path: str) -> None:
+        """Accept the same file, also if it was modified in place, and a copy on another disk."""
+        if os.stat(path).st_ino != self.inode and _read_identity(path)[1:] != self[1:]:
+            raise OSError(
+                f"{path=} is not the file that was open when the dataset was sent; it has been "
+                "replaced, or this machine has another file there"
+            )
+
+
+class VerifyingOpener(NamedTuple):
+    """The opener of an xarray file manager. Stored pickles have these fields."""
+
+    opener: Callable[..., Any]
+    identity: FileIdentity | None  # None if no path names the file.
+
+    def __call__(self, path: Any, *args: Any, **kwargs: Any) -> Any:
+        if self.identity is None:
+            raise SerializationError(
+                f"{describe_missing_file(path)}; load the data before you send it, or open it again"
+            )
+        self.identity.verify_file(os.fspath(path))
+        return self.opener(path, *args, **kwargs)
+
+
+class DatasetFile(NamedTuple):
+    path: str
+    identity: FileIdentity
+
+
+# By the `id` of a live dataset. Only the first search has to guess from the open descriptors.
+_dataset_files: dict[int, DatasetFile | None] = {}
+
+
+def describe_missing_file(name: object) -> str:
+    return f"the dataset's file has been replaced or removed since it was opened as {name!r}"
+
+
+def is_dataset(value: object) -> bool:
+    """Whether it is a dataset of rasterio, netCDF4, h5netcdf or SciPy."""
+    is_readable = hasattr(value, "block_windows") or hasattr(value, "variables")
+    return is_readable and bool(type(value).__weakrefoffset__)
+
+
+def is_local_file_name(name: str) -> bool:
+    """False for a URL, a name of GDAL such as "netcdf:rain.nc:total", and a directory."""
+    is_special = name.startswith(("/vsi", "<")) or ":" in os.path.splitdrive(name)[1]
+    return os.path.isfile(name) or not (is_special or os.path.exists(name))
+
+
+def make_absolute(path: str) -> str:
+    """A link stays one, since readers look for sidecar files beside it."""
+    if os.path.isabs(path):
+        return path
+    directory, name = os.path.split(path)
+    return os.path.join(os.path.realpath(directory), name)
+
+
+def find_dataset_file(
+    dataset: Any, name: str, open_copy: Callable[[str], Any]
+) -> DatasetFile | None:
+    """Return None if no path has the contents of `dataset`, which was opened as `name`."""
+    if (key := id(dataset)) not in _dataset_files:
+        weakref.finalize(dataset, _dataset_files.pop, key, None)
+    elif (file := _dataset_files[key]) is None or _has_inode(file):
+        return file
+    path = _search_file(dataset, name, open_copy)
+    file = _dataset_files[key] = DatasetFile(path, _read_identity(path)) if path else None
+    return file
+
+
+def _has_inode(file: DatasetFile) -> bool:
+    return os.path.isfile(file.path) and os.stat(file.path).st_ino == file.identity.inode
+
+
+def _read_identity(path: str) -> FileIdentity:
+    with open(path, "rb", buffering=0) as file:
+        status, samples = os.fstat(file.fileno()), []
+        for index in range(_SAMPLE_COUNT + 1):
+            file.seek(max(status.st_size - _SAMPLE_SIZE, 0) * index // _SAMPLE_COUNT)
+            samples.append(file.read(_SAMPLE_SIZE))
+    return FileIdentity(status.st_ino, status.st_size, compute_digest(b"".join(samples)))
+
+
+def _search_file(dataset: Any, name: str, open_copy: Callable[[str], Any]) -> str | None:
+    """The dataset has one of the open descriptors. If several fit, the contents decide."""
+    path, open_files = make_absolute(name), list(_iterate_open_files())
+    suffix = os.sep + os.path.normpath(name).rpartition(os.pardir + os.sep)[2]
+    paths = [item for item, _ in open_files if not os.path.isabs(name) and item.endswith(suffix)]
+    is_open = has_rival = False
+    if os.path.isfile(path):
+        status, real_path = os.stat(path), os.path.realpath(path)
+        for other_path, other_status in open_files:
+            if os.path.samestat(status, other_status):
+                is_open = True
+            elif other_path in paths or _may_have_had_name(
+                other_path, other_status, path, real_path
+            ):
+                has_rival = True
+        if is_open and not has_rival:
+            return path
+        paths = [path, *(item for item in paths if item != real_path)]
+    for candidate in dict.fromkeys(paths):
+        with contextlib.suppress(Exception), contextlib.closing(open_copy(candidate)) as copy:
+            if _has_equal_contents(dataset, copy, is_open):
+                return candidate
+    return None
+
+
+def _iterate_open_files() -> Iterator[tuple[str, os.stat_result]]:
+    """A replaced file is listed with its former path."""
+    for file in importlib.import_module("psutil").Process().open_files():
+        with contextlib.suppress(OSError):
+            yield file.path, os.stat(file.fd if file.fd >= 0 else file.path)
+
+
+def _may_have_had_name(
+    other_path: str, other_status: os.stat_result, path: str, real_path: str
+) -> bool:
+    """Whether `path` may have named another open file, before a replacement, rename or new link."""
+    if os.path.dirname(other_path) != os.path.dirname(real_path):
+        return False
+    stem, extension = os.path.splitext(real_path)
+    is_renamed = other_path.startswith(stem) and other_status.st_ctime > other_status.st_mtime
+    was_linked = os.path.islink(path) and other_path.endswith(extension)
+    return other_path == real_path or is_renamed or was_linked
+
+
+def _has_equal_contents(dataset: Any, copy: Any, has_descriptor: bool) -> bool:
+    if hasattr(dataset, "block_windows"):
+        if repr(dataset.meta) != repr(copy.meta):
+            return False
+        if not has_descriptor and dataset.driver in ("VRT", "GTI", "WMS", "WMTS"):
+            return True  # These keep no file open, and their pixels are elsewhere.
+        windows = (window for _, window in dataset.block_windows(1)) if dataset.count else ()
+        return all(_is_equal(dataset.read(window=x), copy.read(window=x)) for x in windows)
+    return _has_equal_variables(dataset, copy)
+
+
+def _has_equal_variables(group: Any, copy: Any) -> bool:
+    for name, variable in group.variables.items():
+        other = copy.variables[name]
+        if hasattr(variable, "set_auto_scale"):
+            other.set_auto_scale(variable.scale)
+            other.set_auto_mask(variable.mask)
+            other.set_auto_chartostring(variable.chartostring)
+        indices: list[Any] = [...]
+        if shape := variable.shape:
+            step = max(_COMPARED_ITEM_COUNT // max(math.prod(shape[1:]), 1), 1)
+            indices = [slice(start, start + step) for start in range(0, shape[0], step)]
+        if shape != other.shape or not all(_is_equal(variable[x], other[x]) for x in indices):
+            return False
+    children = getattr(group, "groups", {}).items()
+    return all(_has_equal_variables(child, copy.groups[name]) for name, child in children)
+
+
+def _is_equal(first: Any, second: Any) -> bool:
+    first, second = map(importlib.import_module("numpy").asarray, (first, second))
+    if first.dtype.hasobject:
+        return repr(first.tolist()) == repr(second.tolist())
+    return bool(first.dtype == second.dtype and first.tobytes() == second.tobytes())
