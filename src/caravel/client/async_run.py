@@ -40,7 +40,7 @@ from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
-from caravel.serialization.listing_caches import invalidate_listings
+from caravel.listing_caches import invalidate_listings
 
 if TYPE_CHECKING:
     from caravel.client.output_nodes import OutputNodes

@@ -24,7 +24,7 @@ from caravel.graph.metadata import load_result_shape
 from caravel.protocol import limits
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
-from caravel.serialization.listing_caches import invalidate_listings
+from caravel.listing_caches import invalidate_listings
 from caravel.serialization.values import deserialize_value
 
 _PERSISTED_RUN_NAME = "dask-persist"
