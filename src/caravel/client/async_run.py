@@ -11,6 +11,7 @@ from caravel.client.log_stream import POLL_INTERVAL_S, LogStream
 from caravel.client.options import SUBMIT_TIMEOUT_S, validate_idempotency_key, validate_integer
 from caravel.client.progress import ProgressCallback, open_progress_display
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.listing_caches import invalidate_listings
 from caravel.protocol.client_messages import (
     CancelRun,
     DeleteRun,
@@ -40,7 +41,6 @@ from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
-from caravel.listing_caches import invalidate_listings
 
 if TYPE_CHECKING:
     from caravel.client.output_nodes import OutputNodes

@@ -21,10 +21,10 @@ from caravel.graph.dask_client_steps import ClientSteps
 from caravel.graph.dask_directories import remove_markers
 from caravel.graph.dask_partitions import PartitionTask, PersistedPartition
 from caravel.graph.metadata import load_result_shape
+from caravel.listing_caches import invalidate_listings
 from caravel.protocol import limits
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
-from caravel.listing_caches import invalidate_listings
 from caravel.serialization.values import deserialize_value
 
 _PERSISTED_RUN_NAME = "dask-persist"
