@@ -24,6 +24,7 @@ from caravel.executor.open_writers import flush_writers
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
+from caravel.listing_caches import invalidate_listings
 from caravel.protocol.errors import GraphError, PermissionDeniedError
 from caravel.protocol.executor_messages import (
     AllocateOutput,
@@ -185,6 +186,7 @@ class Executor:
     def _clean_up_task(
         self, task: ExecuteTask, reply: TaskSucceeded | TaskFailed
     ) -> TaskSucceeded | TaskFailed:
+        invalidate_listings()  # The next task may read what another executor has written.
         is_restored = self._process_state.restore_state()
         reply = self._check_leaks(reply)
         if not is_restored:

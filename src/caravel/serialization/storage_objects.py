@@ -173,7 +173,7 @@ STORAGE_REDUCERS: dict[str, Callable[[Any], Any]] = {
     "LocalStore": _reduce_local_store,
     "MemoryFileSystem": _reduce_memory_file_system,
     "SerializableLock": _reduce_lock,
-    "URIManager": _reduce_file_manager,
+    "URIManager": reduce_file_manager_without_id,
     "ZipFileSystem": _reduce_zip_file_system,
     "ZipStore": _reduce_zip_store,
 }
