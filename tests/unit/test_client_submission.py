@@ -18,6 +18,7 @@ class ScriptedRouter:
         self.blob_client = self
         self.errors = list(errors)
         self.leaderless_shards = leaderless_shards
+        self.other_shards = []
         self.choice_count = 0
         self.upload_count = 0
         self.submissions = []
@@ -25,6 +26,9 @@ class ScriptedRouter:
     async def choose_healthy_shard(self, task_count, deadline):
         self.choice_count += 1
         return self.choice_count
+
+    async def find_other_shard(self, refusing_index, retry_after_s, deadline):
+        return self.other_shards.pop() if self.other_shards else None
 
     async def wait_until_unavailable(self, shard_index):
         await asyncio.Event().wait()
@@ -60,6 +64,15 @@ def test_refusals_keep_the_shard_and_renew_the_run_id():
     shard_indices, run_ids, epochs = zip(*router.submissions, strict=True)
     assert (shard_indices, epochs) == ((1, 1, 1), (1, 1, 2))
     assert len(set(run_ids)) == 3 and run_ids[-1] == run_id
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+def test_run_without_a_key_moves_to_another_shard_after_a_refusal(key):
+    router = ScriptedRouter([caravel.ClusterOverloadedError("", 0.01)])
+    router.other_shards.append(7)
+    run_id = submit_graph(router, idempotency_key=key)
+    assert router.submissions[1] == ((0, run_id, 1) if key else (7, run_id, 2))
+    assert run_id.startswith("00" if key else "07")
 
 
 @pytest.mark.parametrize(

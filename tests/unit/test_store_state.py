@@ -18,6 +18,8 @@ from caravel.store.commands import (
     Batch,
     CancelActiveRun,
     ClientCommand,
+    JoinParts,
+    OperationPart,
     ReleaseWorker,
     decode_batch,
     encode_batch,
@@ -79,6 +81,21 @@ def test_withdrawn_run_is_never_saved_and_a_saved_one_stays(state, is_written):
     outcomes = apply_operations(state, build_add_run(late_id), build_add_retry(saved_id, late_id))
     assert list(map(type, outcomes)) == [RunStateError] * 2
     assert list(state.table.runs) == [saved_id]
+
+
+def test_operation_in_parts_survives_a_snapshot_and_ignores_cut_off_parts(state):
+    data = msgspec.msgpack.encode(build_add_run(RUN_IDS[0]))
+    for commands, part_count in (
+        ([OperationPart(b"cut off", True)], 1),
+        ([ReleaseWorker("worker")], 0),
+        ([OperationPart(b"cut off", True)], 1),
+        ([OperationPart(data[:9], True), OperationPart(data[9:20], False)], 2),
+        ([OperationPart(data[20:], False), ClientCommand(0, JoinParts())], 0),
+    ):
+        state.apply_batch(1, decode_batch(encode_batch(Batch(1.0, commands))), True)
+        state.restore_snapshot(snapshot := state.create_snapshot())
+        assert len(snapshot.operation_parts) == part_count
+    assert list(state.table.runs) == RUN_IDS[:1]
 
 
 def test_repeated_submission_does_not_recreate_a_deleted_run(state):

@@ -234,18 +234,24 @@ def _find_finished_runs(client: Client, finished_before: float, user: str | None
     return [run.id for run in runs if run.finished_at and run.finished_at < finished_before]
 
 
+def _describe_repeat(run: Run[Any], deadline: Deadline) -> str:
+    prefix = f"Nothing new ran: this idempotency key belongs to run {run.id}, which was"
+    try:
+        info = run.get_info(get_request_timeout(deadline))
+    except RunNotFoundError:
+        return f"{prefix} deleted. To run it again, use another key."
+    remedy = f"use `caravel retry {run.id}` or " if info.failure else "use "
+    return (
+        f"{prefix} submitted at {format_time(info.submitted_at)} and is {info.status}. "
+        f"To run it again, {remedy}another key."
+    )
+
+
 def _report_new_run(
     run: Run[Any], wait: bool, deadline: Deadline, as_json: bool, report_file: TextIO | None = None
 ) -> None:
     if run.is_repeat:
-        info = run.get_info(get_request_timeout(deadline))
-        remedy = f"use `caravel retry {run.id}` or " if info.failure else "use "
-        print_text(
-            f"Nothing new ran: this idempotency key belongs to run {run.id}, which was submitted "
-            f"at {format_time(info.submitted_at)} and is {info.status}. To run it again, "
-            f"{remedy}another key.",
-            is_error=True,
-        )
+        print_text(_describe_repeat(run, deadline), is_error=True)
     if wait and as_json:
         # Standard output has one JSON document, and an interrupted wait must not lose the ID.
         if not run.is_repeat:

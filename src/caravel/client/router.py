@@ -64,6 +64,7 @@ class ShardRouter:
         # Per shard: the outstanding tasks at its last ping, plus those routed to it since.
         self._task_counts: dict[int, int] = {}
         self._suspected_until: dict[int, float] = collections.defaultdict(lambda: -math.inf)
+        self._refusing_until: dict[int, float] = {}
         self._loop: asyncio.AbstractEventLoop | None = None
 
     @functools.cached_property
@@ -219,9 +220,25 @@ class ShardRouter:
             for index in sample
         ):
             sample = await self._ping_until_answered(candidates, deadline)
-        shard_index = min(sample, key=self._task_counts.__getitem__)
+        shard_index = min(sample, key=lambda x: (self._is_refusing(x), self._task_counts[x]))
         self._task_counts[shard_index] += task_count
         return shard_index
+
+    async def find_other_shard(
+        self, refusing_index: int, retry_after_s: float, deadline: Deadline
+    ) -> int | None:
+        """Avoid a shard that has refused a run. Return one that answers, and has refused none."""
+        expiry_time = time.monotonic() + max(retry_after_s, SUSPICION_DURATION_S)
+        self._refusing_until[refusing_index] = self._suspected_until[refusing_index] = expiry_time
+        indices = random.SystemRandom().sample(range(len(self.shards)), len(self.shards))
+        if candidates := [index for index in indices if not self._is_refusing(index)]:
+            with contextlib.suppress(ClusterUnavailableError):
+                ping_deadline = Deadline(min(SHARD_MAP_TIMEOUT_S, deadline.remaining_s / 2))
+                return (await self._ping_until_answered(candidates, ping_deadline))[0]
+        return None
+
+    def _is_refusing(self, shard_index: int) -> bool:
+        return self._refusing_until.get(shard_index, -math.inf) > time.monotonic()
 
     async def wait_until_unavailable(self, shard_index: int) -> None:
         """Return when the shard has had no leader for `LEADER_LOSS_TIMEOUT_S`."""

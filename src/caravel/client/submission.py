@@ -75,7 +75,7 @@ async def submit_compiled_graph(
     graph.plan.random_seeds = task_seeder.draw_seeds()
     fixed_index = _select_fixed_shard(options, imports)
     shard_index, receipts = await _prepare_shard(router, graph, fixed_index, deadline)
-    # From here on the request may reach a leader, so the shard never changes.
+    # From here on the request may reach a leader, so only a refusal changes the shard or the ID.
     request = SubmitRun(
         run_id=generate_run_id(shard_index),
         plan=graph.plan,
@@ -98,14 +98,26 @@ async def submit_compiled_graph(
     )
     while True:
         try:
-            run_id = await send_until_admitted(router, request, deadline)
+            run_id = await _send_submission(router, request, deadline)
             return run_id, run_id != request.run_id
         except StaleReceiptsError as error:
             if deadline.remaining_s < MIN_REPLY_TIME_S:
                 raise _build_unsaved_error(error) from None
-        await asyncio.sleep(STALE_RECEIPTS_DELAY_S)
-        _renew_run_id(request)
-        _, request.receipts = await _prepare_shard(router, graph, shard_index, deadline)
+            await asyncio.sleep(STALE_RECEIPTS_DELAY_S)
+            _, request.receipts = await _prepare_shard(router, graph, shard_index, deadline)
+        except ClusterOverloadedError as error:
+            other_index = None
+            if options.idempotency_key is None and deadline.remaining_s > 2 * MIN_REPLY_TIME_S:
+                other_index = await router.find_other_shard(
+                    shard_index, error.retry_after_s, deadline
+                )
+            if other_index is None:
+                await _wait_after_overload(error, deadline)
+            else:
+                shard_index, request.receipts = await _prepare_shard(
+                    router, graph, other_index, deadline
+                )
+        request.run_id = generate_run_id(shard_index)
 
 
 def _select_fixed_shard(options: SubmitOptions, imports: RunImports | None) -> int | None:
@@ -118,34 +130,35 @@ def _select_fixed_shard(options: SubmitOptions, imports: RunImports | None) -> i
     return max(sizes, key=sizes.__getitem__, default=None)
 
 
-async def send_until_admitted(
-    router: ShardRouter, request: SubmitRun | RetryRun, deadline: Deadline
-) -> RunId:
+async def send_until_admitted(router: ShardRouter, request: RetryRun, deadline: Deadline) -> RunId:
     """Send `request`, and again after each overload hint that fits within `deadline`."""
-    shard_index = get_shard_index(request.run_id)
     while True:
         try:
-            return RunId(await router.call(shard_index, request, RunId, deadline.remaining_s))
-        except asyncio.CancelledError:
-            # The caller never receives the run ID. With a key, it can find the run again.
-            if request.idempotency_key is None:
-                await router.abandoned_runs.cancel_run(get_new_run_id(request))
-            raise
+            return await _send_submission(router, request, deadline)
         except ClusterOverloadedError as error:
-            # Jitter keeps refused clients from returning together.
-            delay_s = error.retry_after_s * random.SystemRandom().uniform(1.0, 1.5)
-            if delay_s + MIN_REPLY_TIME_S > deadline.remaining_s:
-                raise
-        await asyncio.sleep(delay_s)
-        _renew_run_id(request)
-
-
-def _renew_run_id(request: SubmitRun | RetryRun) -> None:
-    """The store may have recorded the refusal of the previous ID."""
-    if isinstance(request, RetryRun):
+            await _wait_after_overload(error, deadline)
         request.new_run_id = generate_retry_run_id(request.run_id)
-    else:
-        request.run_id = generate_run_id(get_shard_index(request.run_id))
+
+
+async def _send_submission(
+    router: ShardRouter, request: SubmitRun | RetryRun, deadline: Deadline
+) -> RunId:
+    shard_index = get_shard_index(request.run_id)
+    try:
+        return RunId(await router.call(shard_index, request, RunId, deadline.remaining_s))
+    except asyncio.CancelledError:
+        # The caller never receives the run ID. With a key, it can find the run again.
+        if request.idempotency_key is None:
+            await router.abandoned_runs.cancel_run(get_new_run_id(request))
+        raise
+
+
+async def _wait_after_overload(error: ClusterOverloadedError, deadline: Deadline) -> None:
+    # Jitter keeps refused clients from returning together.
+    delay_s = error.retry_after_s * random.SystemRandom().uniform(1.0, 1.5)
+    if delay_s + MIN_REPLY_TIME_S > deadline.remaining_s:
+        raise error
+    await asyncio.sleep(delay_s)
 
 
 async def _prepare_shard(

@@ -38,6 +38,8 @@ MAX_TRACKED_GENERATOR_COUNT = 1024  # The random generators of one task that are
 MAX_SHARD_COUNT = 256
 MAX_REPLICA_COUNT = 5
 MAX_FRAME_SIZE = 64 * MIB
+# A submission with the small outputs of a whole earlier run, or a retry's copy of its record.
+MAX_SUBMISSION_SIZE = 256 * MIB
 MAX_USER_NAME_SIZE = 64  # Part of the handshake layout.
 MAX_WRITE_BUFFER_SIZE = 4 * MAX_FRAME_SIZE
 # Between a leader and its workers and clients, a message waits while more than this is unsent.

@@ -53,8 +53,29 @@ class CancelActiveRun(Message):
     slot_s: float = 0.0
 
 
+class OperationPart(Message):
+    """A part of an encoded operation that is too large for one entry. `JoinParts` follows the last.
+
+    No other command comes between them, unless a change of leader has cut them off.
+    """
+
+    data: bytes
+    is_first: bool
+
+
+class JoinParts(Message):
+    """Applies the operation of the preceding `OperationPart` commands."""
+
+
 ClientOperation = (
-    AddRun | AddRetry | CancelActiveRun | DeleteRun | SetShardAddresses | PutUser | WithdrawRun
+    AddRun
+    | AddRetry
+    | CancelActiveRun
+    | DeleteRun
+    | SetShardAddresses
+    | PutUser
+    | WithdrawRun
+    | JoinParts
 )
 Outcome = RunId | CaravelError | None
 
@@ -77,7 +98,22 @@ class AbandonDeclinedTask(Message):
     epoch: int
 
 
-ShardCommand = ClientCommand | ReleaseWorker | AbandonDeclinedTask | CollectBlobs
+class AddWorkerCapacity(Message):
+    """A worker has connected whose capacity no earlier worker of its pool had."""
+
+    pool: str
+    slot_count: int
+    memory_limit: int
+
+
+ShardCommand = (
+    ClientCommand
+    | ReleaseWorker
+    | AbandonDeclinedTask
+    | CollectBlobs
+    | OperationPart
+    | AddWorkerCapacity
+)
 Command = AnyTaskCommand | ShardCommand
 
 
@@ -89,6 +125,12 @@ class Batch(Record):
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(Batch)
+_operation_decoder: msgspec.msgpack.Decoder[AddRun | AddRetry]
+_operation_decoder = msgspec.msgpack.Decoder(AddRun | AddRetry)
+
+
+def decode_joined_operation(parts: list[bytes]) -> AddRun | AddRetry:
+    return _operation_decoder.decode(b"".join(parts))
 
 
 def encode_batch(batch: Batch) -> bytes:

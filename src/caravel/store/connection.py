@@ -24,6 +24,7 @@ from caravel.protocol.client_messages import (
     WithdrawRun,
 )
 from caravel.protocol.identifiers import RunId
+from caravel.protocol.limits import MAX_SUBMISSION_SIZE
 from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.protocol.shard_map import ShardMap
 from caravel.store.leader_link import LeaderLink
@@ -76,6 +77,7 @@ class ShardConnection:
             min_membership_version=min_membership_version,
         )
         self._link.on_fatal_error = lambda error: self._fail_calls(lambda call: error)
+        self._link.max_frame_size = MAX_SUBMISSION_SIZE
         self._link.on_send_error = self._fail_unsendable_call
         self._calls: dict[int, _PendingCall] = {}
         self._request_ids = itertools.count(_PING.request_id + 1)

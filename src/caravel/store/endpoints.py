@@ -17,6 +17,7 @@ from caravel.protocol.client_messages import (
 from caravel.protocol.errors import CaravelError, ConfigurationError
 from caravel.protocol.leader_messages import LEADER_CHANNEL, LeaderMessage
 from caravel.protocol.lifetimes import NodeLifetime
+from caravel.protocol.limits import MAX_SUBMISSION_SIZE
 from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.worker_messages import WORKER_CHANNEL, WorkerToStore
 from caravel.raft.background import BackgroundTasks
@@ -112,6 +113,7 @@ class ReplicaEndpoints:
         connection.on_message = handle_request
 
     def _accept_client(self, connection: Connection) -> None:
+        connection.set_max_frame_size(MAX_SUBMISSION_SIZE)
         connection.on_message = partial(self._handle_request, connection)
         connection.on_close = partial(self._handle_client_close, connection)
 

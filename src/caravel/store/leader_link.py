@@ -10,6 +10,7 @@ from typing import Any
 
 from caravel.protocol.client_messages import MembershipVersion, Redirect
 from caravel.protocol.errors import CaravelError
+from caravel.protocol.limits import MAX_FRAME_SIZE
 from caravel.store.standby import StandbyConnection
 from caravel.transport.connection import Connection, open_connection
 from caravel.transport.credentials import Credentials
@@ -62,6 +63,7 @@ class LeaderLink:
         self.on_fatal_error: Callable[[CaravelError], None] = lambda error: None
         # See `Connection.on_send_error`.
         self.on_send_error: Callable[[Any, FrameError], bool] = lambda message, error: False
+        self.max_frame_size = MAX_FRAME_SIZE
         self._is_polled = is_polled
         self._credentials = credentials
         self._channel = channel
@@ -186,6 +188,7 @@ class LeaderLink:
     def _use_connection(self, connection: Connection) -> None:
         self._connection = connection
         connection.has_send_window = True
+        connection.set_max_frame_size(self.max_frame_size)
         connection.on_send_error = self.on_send_error
         connection.on_message = self._handle_message
         connection.on_close = functools.partial(self._handle_close, connection)

@@ -31,13 +31,17 @@ from caravel.store.commands import (
     AbandonDeclinedTask,
     AddRetry,
     AddRun,
+    AddWorkerCapacity,
     Batch,
     CancelActiveRun,
     ClientCommand,
     ClientOperation,
+    JoinParts,
+    OperationPart,
     Outcome,
     ReleaseWorker,
     ShardCommand,
+    decode_joined_operation,
 )
 from caravel.store.history.run_history import HistoryState, RunHistory
 from caravel.store.run_capture import RunCapture
@@ -62,6 +66,8 @@ class ShardSnapshot(Record):
     users: list[UserInfo] = msgspec.field(default_factory=list)
     shard_addresses: dict[int, list[str]] = msgspec.field(default_factory=dict)
     shard_versions: dict[int, ShardVersion] = msgspec.field(default_factory=dict)
+    operation_parts: list[bytes] = msgspec.field(default_factory=list)
+    pool_capacities: dict[str, list[tuple[int, int]]] = msgspec.field(default_factory=dict)
 
 
 @dataclasses.dataclass(slots=True)
@@ -100,6 +106,9 @@ class ShardState:
         for index, version in snapshot.shard_versions.items():
             self.shard_entries[index].version = version
         self.change_index = snapshot.change_index
+        self._operation_parts = list(snapshot.operation_parts)
+        # By pool, the (slot_count, memory_limit) of each worker that no earlier one had covered.
+        self.pool_capacities = dict(snapshot.pool_capacities)
         self._active_blob_counts = Counter(
             blob_id for run in self.table.runs.values() for blob_id in list_blob_ids(run.record)
         )
@@ -112,6 +121,8 @@ class ShardState:
             list(self.users.values()),
             {index: entry.addresses for index, entry in self.shard_entries.items()},
             {index: entry.version for index, entry in self.shard_entries.items()},
+            list(self._operation_parts),
+            dict(self.pool_capacities),
         )
 
     def capture_snapshot(self) -> Awaitable[ShardSnapshot]:
@@ -148,6 +159,8 @@ class ShardState:
                 self._record_run_changes()
                 self._apply_shard_command(command)
         self._record_run_changes()
+        if self._operation_parts and batch.commands and type(command) is not OperationPart:
+            self._operation_parts = []
         return effects
 
     def _record_run_changes(self) -> None:
@@ -190,6 +203,15 @@ class ShardState:
         elif isinstance(command, ReleaseWorker):
             self.table.release_worker(command.worker_id, command.has_exited)
             self._effects.released_worker_ids.append(command.worker_id)
+        elif isinstance(command, OperationPart):
+            if command.is_first:
+                self._operation_parts = []
+            self._operation_parts.append(command.data)
+        elif isinstance(command, AddWorkerCapacity):
+            if not self.has_capacity(command):
+                capacities = self.pool_capacities.get(command.pool, [])
+                capacity = command.slot_count, command.memory_limit
+                self.pool_capacities[command.pool] = [*capacities, capacity]
         elif isinstance(command, AbandonDeclinedTask):
             self.table.abandon_declined_task(command.run_id, command.task_index, command.epoch)
         else:
@@ -206,6 +228,9 @@ class ShardState:
                 return self.find_saved_run(header, key, fingerprint) or self._add_retry(operation)
             case CancelActiveRun(run_id, user_name, logs, slot_s):
                 self.table.cancel_run(run_id, user_name, logs, slot_s)
+            case JoinParts():
+                parts, self._operation_parts = self._operation_parts, []
+                return self._apply_operation(decode_joined_operation(parts))
             case WithdrawRun(run_id):
                 return self._withdraw_run(run_id)
             case DeleteRun(run_id):
@@ -299,6 +324,12 @@ class ShardState:
         if first_fingerprint in (fingerprint, b""):
             return run_id
         return build_key_error(run_id, key)
+
+    def has_capacity(self, capacity: AddWorkerCapacity) -> bool:
+        return any(
+            capacity.slot_count <= slot_count and capacity.memory_limit <= memory_limit
+            for slot_count, memory_limit in self.pool_capacities.get(capacity.pool, ())
+        )
 
     def get_history_state(self, run_id: RunId) -> HistoryState:
         return self.history.get_run_state(self.change_index, run_id)

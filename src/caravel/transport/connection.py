@@ -93,6 +93,9 @@ class Connection(asyncio.Protocol):
     def transport(self) -> asyncio.Transport:
         return self._transport
 
+    def set_max_frame_size(self, size: int) -> None:
+        self._encoder.max_size = self._decoder.max_size = size
+
     def send(self, message: Any, expects_more: bool = True) -> None:
         """Encode `message`. With `expects_more`, defer the write to the end of the iteration."""
         self.defer_message(message)
@@ -177,7 +180,11 @@ class Connection(asyncio.Protocol):
             self._tls_backlog.append(memoryview(data))
             self._tls_backlog_size += len(data)
             self._write_tls_backlog()
-        if self.is_writing_paused and self.get_write_buffer_size() > MAX_WRITE_BUFFER_SIZE:
+        if (
+            self.is_writing_paused
+            and not self.has_send_window
+            and self.get_write_buffer_size() > MAX_WRITE_BUFFER_SIZE
+        ):
             self._abort(f"unsent data exceeds max_write_buffer_size={MAX_WRITE_BUFFER_SIZE}")
 
     async def drain(self) -> None:

@@ -36,11 +36,12 @@ def get_decoder(message_type: Any) -> msgspec.msgpack.Decoder[list[Any]]:
 class FrameEncoder:
     """Accumulates messages into one frame."""
 
-    __slots__ = ("_buffer", "message_count")
+    __slots__ = ("_buffer", "max_size", "message_count")
 
     def __init__(self) -> None:
         self._buffer = bytearray(_HEADER.size)
         self.message_count = 0
+        self.max_size = MAX_FRAME_SIZE
 
     def add_message(self, message: Any) -> int:
         """Append `message` and return the frame size. A `FrameError` leaves the frame unchanged."""
@@ -52,11 +53,11 @@ class FrameEncoder:
             del buffer[offset:]
             raise FrameError(f"cannot encode {type(message).__name__}: {error}") from error
         frame_size = len(buffer)
-        if frame_size - offset > MAX_FRAME_SIZE:
+        if frame_size - offset > self.max_size:
             del buffer[offset:]
             raise FrameError(
                 f"{type(message).__name__} with message_size={frame_size - offset} exceeds "
-                f"max_frame_size={MAX_FRAME_SIZE}"
+                f"max_frame_size={self.max_size}"
             )
         self.message_count += 1
         return frame_size
@@ -72,11 +73,12 @@ class FrameEncoder:
 class FrameDecoder:
     """Turns a byte stream, split at any offsets, into messages of `message_type`."""
 
-    __slots__ = ("_decode", "_partial_frame")
+    __slots__ = ("_decode", "_partial_frame", "max_size")
 
     def __init__(self, message_type: Any) -> None:
         self._decode = get_decoder(message_type).decode
         self._partial_frame = bytearray()
+        self.max_size = MAX_FRAME_SIZE
 
     def get_partial_frame_size(self) -> int:
         return len(self._partial_frame)
@@ -107,8 +109,8 @@ class FrameDecoder:
         offset, size = 0, len(stream)
         while size - offset >= _LENGTH_SIZE:
             (body_size,) = _unpack_length(stream, offset)
-            if body_size > MAX_FRAME_SIZE + BATCH_SIZE:
-                raise FrameError(f"frame_size={body_size} exceeds max_frame_size={MAX_FRAME_SIZE}")
+            if body_size > self.max_size + BATCH_SIZE:
+                raise FrameError(f"frame_size={body_size} exceeds max_frame_size={self.max_size}")
             end = offset + _LENGTH_SIZE + body_size
             if end > size:
                 break

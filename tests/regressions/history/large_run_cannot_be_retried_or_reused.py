@@ -1,4 +1,4 @@
-# known-issue: N144
+# marks: slow
 """REU8, REU1, LIM1: a run that `submit` accepted must be able to be retried and reused.
 
 The run has 120,000 tasks, half of the limit, and each returns 450 bytes. Its last task fails once.

@@ -1,4 +1,3 @@
-# known-issue: N140
 """DUR1, DYN1, WRK26: a run must wait while its large enough workers are away.
 
 The pool has a worker with 4 slots when the run is saved. That worker and the shard's leader crash

@@ -1,4 +1,3 @@
-# known-issue: N149
 """DUR6: without a fault or a retry, each function executes exactly once in a run.
 
 Every step of a chain is edited. Each step also reads its own band of one unchanged scene, and each

@@ -9,19 +9,28 @@ from collections.abc import Callable
 
 from caravel.protocol.errors import CaravelError
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MIB
+from caravel.protocol.limits import MAX_HEAP_OBJECT_SIZE, MAX_SUBMISSION_SIZE, MIB
 from caravel.protocol.worker_messages import CommitTask, FailAttempt
 from caravel.raft.node import TIMER_RESOLUTION_S, RaftNode
 from caravel.store.commands import (
+    AddRetry,
+    AddRun,
     Batch,
     ClientCommand,
     ClientOperation,
     Command,
+    JoinParts,
+    OperationPart,
     Outcome,
     encode_batch,
 )
 from caravel.store.leader.busy_polling import BusyPoller
-from caravel.store.leader.command_checks import check_commit, check_operation, limit_failure_size
+from caravel.store.leader.command_checks import (
+    MAX_OPERATION_SIZE,
+    check_commit,
+    check_operation,
+    limit_failure_size,
+)
 
 # A batch of this size does not wait for the round in flight, so that on a saturated shard the
 # leader applies one entry while the followers apply another.
@@ -64,6 +73,8 @@ class CommandBatcher:
         self._request_ids = itertools.count()
         self._outcomes: dict[int, asyncio.Future[Outcome]] = {}
         self._is_closed = False
+        # Lower after a batch of large commands, so that each batch does not encode the whole queue.
+        self._max_command_count = MAX_BATCH_COMMAND_COUNT
         self._round_start_time = 0.0
         self._backlog_interval_s = 0.0
         self._mean_interval_s = MAX_ROUND_INTERVAL_S
@@ -136,6 +147,9 @@ class CommandBatcher:
     async def execute_operation(self, operation: ClientOperation) -> RunId | None:
         """Log `operation`, then return or raise its outcome."""
         check_operation(operation)
+        return await self._log_operation(operation)
+
+    async def _log_operation(self, operation: ClientOperation) -> RunId | None:
         request_id = next(self._request_ids)
         future = self._outcomes[request_id] = self._loop.create_future()
         self.add_command(ClientCommand(request_id, operation))
@@ -143,6 +157,15 @@ class CommandBatcher:
         if isinstance(outcome, CaravelError):
             raise outcome
         return outcome
+
+    async def execute_large_operation(self, operation: AddRun | AddRetry) -> RunId | None:
+        """Like `execute_operation`, for one that may exceed the size of a log entry."""
+        if len(data := check_operation(operation, MAX_SUBMISSION_SIZE)) <= MAX_OPERATION_SIZE:
+            return await self._log_operation(operation)
+        for start in range(0, len(data), MAX_BATCH_SIZE):
+            self.add_command(OperationPart(data[start : start + MAX_BATCH_SIZE], not start))
+        del data
+        return await self._log_operation(JoinParts())
 
     def set_outcome(self, request_id: int, outcome: Outcome) -> None:
         future = self._outcomes.pop(request_id)
@@ -159,9 +182,11 @@ class CommandBatcher:
                 if delay_s := self._compute_round_delay_s():
                     self._schedule_round(delay_s)
                     return
-            batch = Batch(time.time(), queue[:MAX_BATCH_COMMAND_COUNT])
+            batch = Batch(time.time(), queue[: self._max_command_count])
+            self._max_command_count = min(2 * self._max_command_count, MAX_BATCH_COMMAND_COUNT)
             while len(payload := encode_batch(batch)) > MAX_BATCH_SIZE and len(batch.commands) > 1:
                 del batch.commands[len(batch.commands) // 2 :]
+                self._max_command_count = len(batch.commands)
             if not self._raft.propose(payload):
                 return
             proposed.append(batch)

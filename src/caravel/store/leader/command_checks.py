@@ -15,18 +15,20 @@ MAX_OPERATION_SIZE = limits.MAX_RAFT_PAYLOAD_SIZE - limits.KIB
 _decode_operation = msgspec.msgpack.Decoder(ClientOperation).decode
 
 
-def check_operation(operation: ClientOperation) -> None:
-    """The leader applies its own objects, so an invalid field would end only the followers."""
+def check_operation(operation: ClientOperation, max_size: int = MAX_OPERATION_SIZE) -> bytes:
+    """Return the encoded `operation`.
+
+    The leader applies its own objects, so an invalid field would end only the followers.
+    """
     name = type(operation).__name__
     try:
         data = msgspec.msgpack.encode(operation)
         _decode_operation(data)
     except (msgspec.MsgspecError, OverflowError, TypeError, ValueError) as error:
         raise InvalidArgumentError(f"the request {name} has an invalid field: {error}") from None
-    if len(data) > MAX_OPERATION_SIZE:
-        raise InvalidArgumentError(
-            f"the request {name} has size={len(data)}, over max_size={MAX_OPERATION_SIZE}"
-        )
+    if len(data) > max_size:
+        raise InvalidArgumentError(f"the request {name} has size={len(data)}, over {max_size=}")
+    return data
 
 
 def check_commit(command: CommitTask) -> CommitTask | FailAttempt:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import heapq
 import hmac
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 from caravel.protocol import limits, run_data_limits
@@ -16,7 +18,7 @@ from caravel.protocol.errors import (
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, get_shard_index, parse_run_id
 from caravel.protocol.plan import Plan
 from caravel.protocol.ranges import MAX_DURATION_S, MAX_OUTPUT_SIZE
-from caravel.protocol.run_data_messages import ImportedOutput, RunImports
+from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunImports
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.client import BlobClient
 from caravel.store.runs.reports import list_stored_imports
@@ -37,10 +39,8 @@ def validate_imports(imports: RunImports, plan: Plan, issue_token: TokenIssuer) 
             and (output.reference.is_durable or task_index not in graph.output_indices)
         ):
             raise GraphError(f"the imported output of {task_index=} contradicts the plan")
-    inline_size = 0
     for output in imports.list_outputs():
         reference, data = output.reference, output.reference.inline_data
-        inline_size += len(data or b"")
         if not (
             all(
                 parse_run_id(item) == item
@@ -52,17 +52,33 @@ def validate_imports(imports: RunImports, plan: Plan, issue_token: TokenIssuer) 
             and (data is None or (len(data) == reference.size and not reference.is_stored))
         ):
             raise GraphError(f"an imported output of run_id={output.run_id} is malformed")
-    if inline_size > (max_inline_size := limits.MAX_TOTAL_INLINE_OUTPUT_SIZE):
-        raise GraphTooLargeError(
-            f"the small outputs of earlier runs have {inline_size=}, over {max_inline_size=}; "
-            "split the graph into several runs"
-        )
+    _check_inline_sizes(graph, outputs, imports.reuse_table)
     for blob_id, output in list_stored_imports(imports.list_outputs()).items():
         if not hmac.compare_digest(output.read_token, issue_token(blob_id)):
             raise PermissionDeniedError(
                 f"an output of run_id={output.run_id} was requested by another user; "
                 "call get_output on a run of the client that submits"
             )
+
+
+def _check_inline_sizes(
+    graph: TaskGraph, outputs: dict[int, ImportedOutput], table: ReuseTable
+) -> None:
+    """The inputs of each task that executes, and the run's result, must fit in one frame."""
+    sizes = {index: len(item.reference.inline_data or b"") for index, item in outputs.items()}
+    input_sizes = Counter[int]()
+    for task_index, size in sizes.items():
+        for reader_index in graph.get_successors(task_index) if size else ():
+            input_sizes[reader_index] += size * (reader_index not in outputs)
+    table_sizes = (len(x.reference.inline_data or b"") for items in table.values() for x in items)
+    result_size = sum(sizes.get(index, 0) for index in graph.output_indices)
+    result_size += sum(heapq.nlargest(len(graph.output_indices - sizes.keys()), table_sizes))
+    inline_size = max(result_size, max(input_sizes.values(), default=0))
+    if inline_size > (max_inline_size := limits.MAX_TOTAL_INLINE_OUTPUT_SIZE):
+        raise GraphTooLargeError(
+            f"one task or the result takes small outputs of earlier runs with {inline_size=}, "
+            f"over {max_inline_size=}; combine them in stages, as caravel.reduce does"
+        )
 
 
 class OutputCopier:

@@ -22,13 +22,20 @@ DEADLOCK_REASON = (
 )
 
 
+def _fits_any_capacity(template: TaskTemplate, capacities: Iterable[tuple[int, int]]) -> bool:
+    return any(
+        template.cpu_count <= slot_count and template.memory_size <= memory_limit
+        for slot_count, memory_limit in capacities
+    )
+
+
 def describe_unmet_need(
     templates: Iterable[TaskTemplate], capacities: Collection[tuple[int, int]], pool: str
 ) -> str | None:
     """Name a function that fits none of `capacities`, which are (slot_count, memory_limit)."""
     for template in templates:
         cpus, memory = template.cpu_count, template.memory_size
-        if not any(cpus <= slots and memory <= limit for slots, limit in capacities):
+        if not _fits_any_capacity(template, capacities):
             slots, memory_limit = max(capacities, key=lambda item: (min(item[0], cpus), item[1]))
             return (
                 f"{template.name} needs {cpus=}{f' and {memory=}' if memory else ''}, but the "
@@ -44,11 +51,22 @@ def check_needs(plan: Plan, pool: str, registry: WorkerRegistry) -> None:
         raise InvalidArgumentError(reason)
 
 
-def check_returned_needs(graph: ReturnedGraph, record: RunRecord, registry: WorkerRegistry) -> None:
-    """Mark a graph that `submit` would refuse. A need that the run already has is not refused."""
+def check_returned_needs(
+    graph: ReturnedGraph,
+    record: RunRecord,
+    registry: WorkerRegistry,
+    logged_capacities: Collection[tuple[int, int]],
+) -> None:
+    """Mark a graph that no worker of the pool has ever fitted, unless its run has the same need.
+
+    The verdict is final, so it also covers the workers that only earlier leaders have seen.
+    """
     accepted_needs = {(item.cpu_count, item.memory_size) for item in record.plan.templates}
     templates = [
-        x for x in graph.plan.templates if (x.cpu_count, x.memory_size) not in accepted_needs
+        item
+        for item in graph.plan.templates
+        if (item.cpu_count, item.memory_size) not in accepted_needs
+        and not _fits_any_capacity(item, logged_capacities)
     ]
     graph.unmet_need = _find_unmet_need(templates, record.plan, record.header.pool, registry)
 

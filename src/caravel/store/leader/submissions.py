@@ -39,6 +39,7 @@ from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
+from caravel.store.leader.command_checks import MAX_OPERATION_SIZE
 from caravel.store.leader.output_imports import OutputCopier, validate_imports
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
@@ -54,7 +55,6 @@ from caravel.transport.credentials import Principal
 MAX_INLINE_VALIDATION_SIZE = 1 * limits.MIB
 MAX_FINGERPRINT_SIZE = 32
 WORKER_POLL_INTERVAL_S = 0.05
-MAX_OPERATION_SIZE = limits.MAX_RAFT_PAYLOAD_SIZE - limits.KIB
 
 
 class RunSubmissions:
@@ -118,7 +118,7 @@ class RunSubmissions:
                 package_versions=versions,
             )
             operation = AddRun(header, plan, 0, request.receipts, key, fingerprint)
-            if _check_operation_size(operation) > MAX_INLINE_VALIDATION_SIZE:
+            if _check_operation_size(operation, MAX_OPERATION_SIZE) > MAX_INLINE_VALIDATION_SIZE:
                 await asyncio.to_thread(validate_plan, plan)
             else:
                 validate_plan(plan)
@@ -131,7 +131,7 @@ class RunSubmissions:
                 operation.imports = imports
                 await asyncio.to_thread(validate_imports, imports, plan, issue_token)
                 operation.copy_receipts = await self._copier.copy_outputs(imports)
-                _check_operation_size(operation)
+                _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
             return operation
 
         return await self._save_run(header, plan, key, fingerprint, prepare_operation)
@@ -185,7 +185,7 @@ class RunSubmissions:
             retry_record = await asyncio.to_thread(checkpoint_mismatched_function, record)
             archive = await asyncio.to_thread(zlib.compress, encode_record(retry_record), 1)
             operation = AddRetry(header, archive, 0, key, fingerprint)
-            _check_operation_size(operation)
+            _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
             return operation
 
         return await self._save_run(header, record.plan, key, fingerprint, prepare_operation)
@@ -214,7 +214,10 @@ class RunSubmissions:
         self._in_flight[identity] = asyncio.Event()
         try:
             self._admission.admit_run(header.run_id, header.user, plan)
-            return await self._batcher.execute_operation(await prepare_operation()) or header.run_id
+            operation = await prepare_operation()
+            if isinstance(operation, AddRun) and operation.imports is None:
+                return await self._batcher.execute_operation(operation) or header.run_id
+            return await self._batcher.execute_large_operation(operation) or header.run_id
         except CaravelError:
             # A refusal says that the run is not saved, which a deposed leader cannot know.
             await self._raft.confirm_read()
@@ -287,10 +290,8 @@ def _replace_template_fields(plan: Plan, **fields: object) -> list[TaskTemplate]
     return [msgspec.structs.replace(template, **fields) for template in plan.templates]
 
 
-def _check_operation_size(operation: AddRun | AddRetry) -> int:
+def _check_operation_size(operation: AddRun | AddRetry, max_run_size: int) -> int:
     run_size = len(msgspec.msgpack.encode(operation))
-    if run_size > MAX_OPERATION_SIZE:
-        raise GraphTooLargeError(
-            f"{run_size=} exceeds max_run_size={MAX_OPERATION_SIZE}; split it into several runs"
-        )
+    if run_size > max_run_size:
+        raise GraphTooLargeError(f"{run_size=} exceeds {max_run_size=}; split it into several runs")
     return run_size

@@ -28,7 +28,7 @@ from caravel.protocol.worker_messages import (
     UnloggedMessage,
     WorkerToStore,
 )
-from caravel.store.commands import ReleaseWorker
+from caravel.store.commands import AddWorkerCapacity, ReleaseWorker
 from caravel.store.leader.batcher import PIPELINED_COMMAND_COUNT, CommandBatcher
 from caravel.store.leader.deferred_writes import DeferredWrites, announce_lost_workers
 from caravel.store.leader.delegations import DelegationRelay
@@ -253,7 +253,8 @@ class WorkerGateway:
                     if (graph := message.output.returned_graph) and (
                         run := self._state.table.runs.get(message.run_id)
                     ):
-                        check_returned_needs(graph, run.record, self.registry)
+                        capacities = self._state.pool_capacities.get(run.record.header.pool, ())
+                        check_returned_needs(graph, run.record, self.registry, capacities)
                 elif type(message) is FailAttempt:
                     self._log_budgets.limit_failure_log(message)
                 add_command(message)
@@ -274,6 +275,11 @@ class WorkerGateway:
         if worker_id in self.registry.sessions:
             self.registry.remove_session(worker_id).connection.close()
         self._exited_ids.discard(worker_id)
+        capacity = AddWorkerCapacity(
+            registration.pool, registration.slot_count, registration.memory_limit
+        )
+        if not self._state.has_capacity(capacity):
+            add_command(capacity)
         session = self.registry.add_session(connection, registration)
         connection.on_message, connection.on_close = handle_message, handle_close
         connection.has_send_window = True

@@ -15,9 +15,31 @@ def start_restore(run: ActiveRun, task_index: int, owner: WorkerId | None) -> As
         # If the restore gives other bytes, the run needs this holder to return.
         move_output(run, output, faults.lost_holder)
         faults.lost_holder = None
-    for input_index in run.get_inputs(task_index):
-        run.record.pending_reader_counts[input_index] += 1
+    if task_index in run.record.expected_restore_indices:
+        del run.record.expected_restore_indices[task_index]
+    else:
+        for input_index in run.get_inputs(task_index):
+            run.record.pending_reader_counts[input_index] += 1
     return run.ownership.assign_task(task_index, owner)
+
+
+def expect_restores(run: ActiveRun, task_indices: Iterable[int]) -> None:
+    """Count the restores of reused outputs that `task_indices` will need as readers from now on.
+
+    Otherwise an ancestor of several would be freed after each, and executed for the next.
+    """
+    record, expected_indices = run.record, run.record.expected_restore_indices
+    pending_indices = [index for index in task_indices if record.outputs[index] is None]
+    while pending_indices and run.context.rules.version >= 4:
+        for index in run.get_inputs(pending_indices.pop()):
+            output = record.outputs[index]
+            if output is None or output.holder or output.is_durable:
+                continue
+            if index not in expected_indices and index not in record.assignments:
+                expected_indices[index] = None
+                pending_indices.append(index)
+                for input_index in run.get_inputs(index):
+                    record.pending_reader_counts[input_index] += 1
 
 
 def restore_lineage(

@@ -151,6 +151,8 @@ class RunRecord(Record):
     task_failures: list[RunFailure] = []  # Without their logs.
     failure_size: int = 0
     uncommitted_slot_s: float = 0.0  # Of the attempts that failed or were cancelled.
+    # Reused outputs that a task will need. Each already counts as a reader of its inputs.
+    expected_restore_indices: dict[int, None] = {}
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from caravel.protocol.plan import ReturnedGraph
 from caravel.protocol.run_data_messages import ImportedOutput, RunImports
 from caravel.protocol.tasks import OutputReference
+from caravel.store.runs.lineage import expect_restores
 from caravel.store.runs.matching import match_tasks, select_reused_outputs
 from caravel.store.runs.record import Commit, ReuseState, RunRecord
 from caravel.store.runs.run import ActiveRun
@@ -77,6 +78,7 @@ def reuse_returned_tasks(
         _import_output(run, run_indices[index], item)
         if item.reference.is_stored:
             run.context.new_blob_ids.append(item.reference.get_blob_id(item.run_id))
+    expect_restores(run, map(run_indices.__getitem__, new_indices))
 
 
 def _import_output(run: ActiveRun, task_index: int, output: ImportedOutput) -> None:

@@ -23,6 +23,7 @@ from caravel.store.runs.command_validation import has_valid_task_indices
 from caravel.store.runs.commits import commit_task
 from caravel.store.runs.context import ApplyContext
 from caravel.store.runs.expansions import add_expansion
+from caravel.store.runs.lineage import expect_restores
 from caravel.store.runs.record import (
     RunHeader,
     RunRecord,
@@ -82,6 +83,8 @@ class RunTable:
             reuse_durable_outputs(run, failed_record)
         if imports is not None:
             import_outputs(run, imports)
+        if run.record.reused_indices:
+            expect_restores(run, range(len(run.record.outputs)))
         self._expected_task_count += run.remaining_task_count
         self.context.new_blob_ids.extend(list_blob_ids(run.record))
         run.start_roots()
