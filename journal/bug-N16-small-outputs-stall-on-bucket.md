@@ -9,6 +9,9 @@
 **Fix.** A client has at most eight batches in flight to a bucket, and one that times out in its queue has sent nothing. A
 replica with 256 queued blobs refuses further ones at once.
 
+**Failed attempts.** With those two bounds alone, 2,000 of 9,000 uploads were still sent twice, because the oldest in the queue
+timed out just as they were sent. A worker's upload now does not time out while the bucket accepts earlier ones.
+
 **Tests.** `many_small_outputs_stall_on_bucket.py`.
 
-**Cost.** A worker still logs a warning for each output that waits over 30 s.
+**Cost.** None measured: the script takes 108 s, with 9,006 requests at 100 per second.

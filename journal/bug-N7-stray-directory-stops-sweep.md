@@ -9,6 +9,8 @@
 **Fix.** Listings and the collector accept only well-formed IDs (N5). The sweeper skips malformed tombstones that are already
 logged. A blob that cannot be deleted is logged, skipped, and collected again after 10 minutes.
 
+**Failed attempts.** Leaving directories out of listings hid one that had replaced a blob's file from the audit.
+
 **Tests.** `tests/integration/test_blob_collection.py`. It replaces the tester's script, which waits 12 minutes for the
 orphan delay.
 

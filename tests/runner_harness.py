@@ -33,7 +33,7 @@ class FakeBlobClient:
         self.read_count += 1
         return memoryview(self.blobs[blob_id])
 
-    async def upload_blobs(self, shard_index, blobs, timeout_s):
+    async def upload_blobs(self, shard_index, blobs, timeout_s, waits_for_queue):
         if self.remaining_upload_failures:
             self.remaining_upload_failures -= 1
             raise ClusterUnavailableError("no quorum")

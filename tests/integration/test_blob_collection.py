@@ -54,9 +54,8 @@ async def check_later_deletion(shard):
 async def test_stray_names_are_not_logged(tmp_path, monkeypatch):
     monkeypatch.setattr(collector, "ORPHAN_DELAY_S", 0.1)
     async with open_blob_shard(tmp_path) as shard:
-        leader, (blob_id, _) = shard.replicas[0], generate_blob(1)
+        leader = shard.replicas[0]
         (leader.directory / "v1/3f/3f").mkdir()
-        get_blob_path(leader.directory, blob_id).mkdir()
         for name in ("00", "6f3f", "6f00" + "00" * 21):
             (leader.directory / "v1/3f" / name).touch()
         orphan_path = write_orphan(leader)

@@ -40,3 +40,14 @@ def test_damaged_file_is_not_durable(files, monkeypatch, damage):
         monkeypatch.setattr(files_module.BlobVerifier, "is_intact", lambda _: False)
         assert files.verify_blob(BLOB_ID) is None
     assert files.find_durable_blobs([BLOB_ID]) == []
+
+
+def test_merged_own_events_hide_no_foreign_rename(files, tmp_path):
+    files.watcher.start_watching()
+    for _ in range(2):
+        files.write_blob(BLOB_ID, memoryview(DATA))
+    assert not files.watcher.detect_change()
+    (tmp_path / "foreign").write_bytes(b"other")
+    (tmp_path / "foreign").rename(files.get_path(BLOB_ID))
+    assert files.watcher.detect_change()
+    files.watcher.close()

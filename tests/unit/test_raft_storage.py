@@ -202,3 +202,15 @@ def test_record_of_a_failed_sync_is_durable_after_recovery():
     assert read_bodies(files) == ([b"first", b"only in the page cache"], False)
     del file.read
     assert read_bodies(files) == ([b"first", b"only in the page cache"], False)
+
+
+@fuzz
+@given(record_lists, st.booleans(), st.integers(min_value=0))
+def test_running_log_notices_any_overwritten_byte(records, is_reopened, position):
+    files, wal, _ = write_records(records)
+    if is_reopened:
+        (wal := WriteAheadLog(files)).recover()
+        wal.append(b"after the restart", is_base=False)
+    assert wal.is_intact()
+    files[wal._active_index].synced[position % wal._offset] ^= 1
+    assert not wal.is_intact()

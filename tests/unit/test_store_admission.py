@@ -45,8 +45,10 @@ def test_nearly_full_disk_refuses_runs(tmp_path, monkeypatch):
 
 def test_history_backlog_refuses_runs(tmp_path):
     admission = AdmissionControl(tmp_path, lambda: MAX_UNWRITTEN_HISTORY_SIZE + 1)
+    admission.on_disk_full = Mock()
     with pytest.raises(ClusterOverloadedError, match="unwritten_size"):
         admission.admit_run("run", "ada", PLAN)
+    admission.on_disk_full.assert_called_once()
 
 
 def test_returned_graphs_count_until_their_run_finishes(tmp_path):

@@ -11,7 +11,7 @@ import pytest
 
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, RunStatus
 from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
-from caravel.store.history import database, run_history, schema
+from caravel.store.history import database, run_history, schema, scrub
 from caravel.store.history.run_history import RunHistory, matches_query
 from tests.support import wait_until_async
 
@@ -275,3 +275,36 @@ def test_deletion_of_the_oldest_runs_is_a_small_transaction(history, path):
     asyncio.run(history.sync())
     assert os.path.getsize(f"{path}-wal") < 500_000
     asyncio.run(wait_for_size(history, path, 11_000_000))
+
+
+@pytest.mark.parametrize("index_name", [*scrub._LIST_INDEX_COLUMNS][:-1])
+def test_damaged_index_of_a_large_file_omits_no_run(
+    history, path, monkeypatch, raise_on_abort, index_name
+):
+    monkeypatch.setattr(database, "MAX_FULLY_CHECKED_SIZE", 0)
+    for index in range(1, 20):
+        add_run(history, index)
+    asyncio.run(history.sync())
+    history.open(min_index=19)
+    assert len(asyncio.run(history.list_runs(ListRuns(100)))) == 19
+    statement = "SELECT rootpage FROM sqlite_master WHERE name = ?"
+    (page_number,) = history._loop_connection.execute(statement, (index_name,)).fetchone()
+    history.close()
+    with path.open("r+b") as file:
+        file.seek((page_number - 1) * 4096 + 4)  # The page's cell count.
+        file.write(bytes([18]))
+    history.open(min_index=19)
+    with pytest.raises(CorruptStateError):
+        asyncio.run(history.list_runs(ListRuns(100)))
+
+
+def test_scrub_finds_a_corrupt_row_that_nobody_reads(history, path, monkeypatch, raise_on_abort):
+    monkeypatch.setattr(database, "MAX_FULLY_CHECKED_SIZE", 0)
+    monkeypatch.setattr(run_history, "SCRUB_INTERVAL_S", 0.0)
+    add_run(history, 1)
+    asyncio.run(history.sync())
+    history.close()
+    path.write_bytes(path.read_bytes().replace(b"archive-bytes", b"archive-bytez"))
+    history.open(min_index=1)
+    with pytest.raises(CorruptStateError, match="fails its checksum"):
+        asyncio.run(asyncio.wait_for(history.scrub_continuously(lambda: True), 60))

@@ -27,6 +27,7 @@ class ReadChunk(Message):
     blob_id: CheckedBlobId
     offset: Size
     read_token: bytes = b""  # Required of the role "user". See `store.read_tokens`.
+    disk_timeout_s: float | None = None  # After this, the reader would rather try another replica.
 
 
 class FindBlobs(Message):

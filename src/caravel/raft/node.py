@@ -178,6 +178,15 @@ class RaftNode:
         return self._applier.applied_index
 
     @property
+    def durable_index(self) -> int:
+        """The last entry that is synced to this replica's disk."""
+        return self._core.log.durable_index
+
+    def is_wal_intact(self) -> bool:
+        """Read the write-ahead log back. This blocks, and any thread may call it."""
+        return self._directory.wal.is_intact()
+
+    @property
     def durable_snapshot_index(self) -> int:
         return self._snapshots.durable_index
 

@@ -1,5 +1,6 @@
 """Durable Raft state, and the decision at startup whether the disk can be trusted."""
 
+import logging
 import struct
 from collections.abc import Callable
 from random import Random
@@ -18,6 +19,8 @@ from caravel.raft.messages import (
     draw_nonce,
 )
 from caravel.raft.wal import Record, WriteAheadLog
+
+logger = logging.getLogger(__name__)
 
 # The WAL's chained checksum stands for the term, the vote and the whole log at once.
 _MARKER = struct.Struct("<IQQ")  # version, nonce, checksum of the last synced record
@@ -91,6 +94,8 @@ class RaftStorage:
         `load_snapshot` restores the state machine, or resets it and returns False.
         """
         records, is_corrupt = self._wal.recover()
+        if is_corrupt:
+            logger.error("the write-ahead log is corrupt; its later records come from the peers")
         recovered = _replay_records(records)
         trust = Trust.DAMAGED if is_corrupt else self._assess_trust(recovered.hard_state, records)
         assert recovered.snapshot is not None

@@ -100,6 +100,16 @@ class WriteAheadLog:
         self._offset = self._sequence = 0
         self.salt = 0
         self.last_checksum = 0
+        self._hasher = xxh3_64()  # Of the active file up to `_offset`.
+        # The count of base records, the active index, the offset and the hash at the last sync.
+        self._synced_prefix = (0, 0, 0, self._hasher.intdigest())
+        self._base_count = 0
+
+    def is_intact(self) -> bool:
+        """Return whether the active file still has all synced records. Any thread may call this."""
+        base_count, file_index, size, checksum = self._synced_prefix
+        data = memoryview(self._files[file_index].read())[:size]
+        return xxh3_64(data).intdigest() == checksum or base_count != self._base_count
 
     def recover(self) -> tuple[list[Record], bool]:
         """Return the intact records since the last base, and whether later ones were lost.
@@ -126,12 +136,15 @@ class WriteAheadLog:
         file.sync()
         self.salt, self.last_checksum = last.salt, last.checksum
         self._offset, self._sequence = last.end_offset, last.sequence
+        self._hasher = xxh3_64(memoryview(contents[self._active_index])[: self._offset])
         return records, any(_has_record_after(data, last) for data in contents)
 
     def append(self, body: bytes, is_base: bool) -> None:
         """Write and sync one record. After an OSError the log must not be used again."""
         if is_base:
             self._active_index, self._offset = 1 - self._active_index, 0
+            self._base_count += 1
+            self._hasher.reset()
         self._sequence += 1
         header = _HEADER.pack(
             _MAGIC, self.salt, FORMAT_VERSION, self._sequence, self.last_checksum, len(body)
@@ -146,3 +159,6 @@ class WriteAheadLog:
             file.write(self._offset, bytes(self._preallocation_size))
             self._file_sizes[self._active_index] = self._offset + self._preallocation_size
         file.sync()
+        self._hasher.update(data)
+        checksum = self._hasher.intdigest()
+        self._synced_prefix = self._base_count, self._active_index, self._offset, checksum

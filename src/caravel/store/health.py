@@ -24,11 +24,15 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
     if (problem := _describe_raft_problem(replica)) is not None:
         return problem
     leader_applied_index: int | None = None
+    are_files_checked = False
     try:
         async with asyncio.timeout(CHECK_TIMEOUT_S):
             leader_applied_index = await _fetch_leader_applied_index(replica, credentials)
-            while raft.applied_index < leader_applied_index:
+            while min(raft.applied_index, raft.durable_index) < leader_applied_index:
                 await asyncio.sleep(_POLL_INTERVAL_S)
+            if (problem := await replica.file_checker.find_problem()) is not None:
+                return problem
+            are_files_checked = True
             await replica.blobs.wait_until_complete(includes_audit=True)
     except (NotLeaderError, *CONNECT_ERRORS):
         if leader_applied_index is None:
@@ -36,6 +40,13 @@ async def find_health_problem(replica: Replica, credentials: Credentials) -> str
         if raft.applied_index < leader_applied_index:
             problem = f"applied_index={raft.applied_index} is behind {leader_applied_index=}"
             return f"{problem}; {raft.snapshot_problem}" if raft.snapshot_problem else problem
+        if raft.durable_index < leader_applied_index:
+            return (
+                f"the disk has synced the log only up to index={raft.durable_index}, and "
+                f"{leader_applied_index=}; check the disk"
+            )
+        if not are_files_checked:
+            return "the replica is reading its log and its snapshot back; check the disk"
         return replica.blobs.status.problem or "the replica is checking its blobs"
     # While it caught up, the replica may have found that it was replaced or superseded.
     return _describe_raft_problem(replica)

@@ -18,6 +18,7 @@ from caravel.store.blobs.ledger import BlobLedger, CollectBlobs
 from caravel.store.blobs.process.messages import BlobsReferenced, BlobsReleased, SnapshotLoaded
 from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.commands import ClientCommand, decode_batch
+from caravel.store.file_checks import FileChecker
 from caravel.store.history.run_history import RunHistory
 from caravel.store.identity import build_shard_identity
 from caravel.store.leader.service import LeaderService
@@ -73,12 +74,17 @@ class Replica:
             config.get_min_membership_version(shard_index),
         )
         self.blobs = blobs
+        self.file_checker = FileChecker(self.raft, self.state.history)
 
     async def start(self) -> None:
         await self.raft.start()
         state = self.state
         self.blobs.start_service(self._listener, _BlobHost(self), state.ledger, state.is_revoked)
         self._tasks.start(self.state.history.write_periodically())
+        # A corrupt row ends the replica, which helps only if another one has the run.
+        self._tasks.start(
+            state.history.scrub_continuously(lambda: self.raft.membership.count_replicas() > 1)
+        )
 
     async def stop(self) -> None:
         await self.raft.stop()

@@ -1,6 +1,5 @@
-# known-issue: K6
-# marks: slow intermittent
-"""K6: a follower whose WAL or snapshot was overwritten in place is still reported as healthy.
+# marks: slow
+"""A follower whose WAL or snapshot was overwritten in place is still reported as healthy.
 
 With --control, the files are deleted instead, which the health check detects.
 """

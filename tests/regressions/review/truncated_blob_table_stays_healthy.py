@@ -1,4 +1,3 @@
-# known-issue: N19
 """A replica stays a healthy follower after truncate(2) has emptied its table of small blobs.
 
 truncate(2) opens no descriptor, so inotify reports only `IN_MODIFY`, which is not watched for that

@@ -79,7 +79,7 @@ class BlobAuditor:
         await self._is_watching.wait()
 
     def _check_audited(self) -> bool:
-        if self._files.watcher.detect_change():
+        if self._storage.detect_change():
             logger.warning("another process has changed the blob files; checking them")
             self.request_audit()
         return self._is_finished.is_set()

@@ -49,6 +49,7 @@ _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _MAX_BUCKET_RETRY_DELAY_S = 3600.0
 _BUCKET_WINDOW_PART_COUNT = 8
+_MAX_STRAGGLER_TIMEOUT_COUNT = 4096
 
 
 @dataclasses.dataclass(slots=True)
@@ -74,14 +75,23 @@ class BlobClient:
         self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
         # A batch that waits here costs nothing if its caller times out, unlike one that was sent.
         self._bucket_batch_slots = asyncio.Semaphore(_BUCKET_WINDOW_PART_COUNT)
+        self._saved_part_count = 0  # In a bucket.
+        self._straggler_timeouts_s: dict[BlobId, float] = {}  # By the first blob of an upload.
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
         self._replica_offset = _random.getrandbits(16)
 
     async def upload_blobs(
-        self, shard_index: int, blobs: Mapping[BlobId, bytes | memoryview], timeout_s: float | None
+        self,
+        shard_index: int,
+        blobs: Mapping[BlobId, bytes | memoryview],
+        timeout_s: float | None,
+        waits_for_queue: bool = False,
     ) -> list[BlobReceipt]:
-        """Make `blobs` durable. The caller may reuse its buffers once this returns or raises."""
+        """Make `blobs` durable. The caller may reuse its buffers once this returns or raises.
+
+        With `waits_for_queue`, small blobs do not time out while the bucket accepts earlier ones.
+        """
         if not blobs:
             return []
         operation = f"uploading blob_count={len(blobs)} to {shard_index=}"
@@ -96,8 +106,15 @@ class BlobClient:
         group.size += size
         group.caller_count += 1
         try:
-            async with _limit_duration(operation, timeout_s, group.failures):
-                return await asyncio.shield(group.task)
+            while True:
+                saved_count = self._saved_part_count
+                try:
+                    async with _limit_duration(operation, timeout_s, group.failures):
+                        return await asyncio.shield(group.task)
+                except ClusterUnavailableError:
+                    has_advanced = saved_count != self._saved_part_count
+                    if not (waits_for_queue and has_advanced) or group.task.done():
+                        raise
         finally:
             group.caller_count -= 1
             if group.caller_count == 0:
@@ -126,8 +143,8 @@ class BlobClient:
         """
 
         async def download_blob(link: BlobLink, silence_timeout_s: float) -> memoryview:
+            download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
             async with semaphore or contextlib.nullcontext():
-                download = ReplicaDownload(link, run_id, blob_id, silence_timeout_s, read_token)
                 return await download.read_blob(allocate)
 
         shard_index = get_shard_index(run_id)
@@ -173,6 +190,7 @@ class BlobClient:
                 indices = self._order_replicas(shard_index, rotation)
                 send_part = functools.partial(self._send_part_to_bucket, part)
                 receipts.add(await self._retry_transfer(shard_index, indices, send_part, failures))
+            self._saved_part_count += 1
 
         await run_pipelined(upload_part, parts, _BUCKET_WINDOW_PART_COUNT)
         return merge_receipts(receipts)
@@ -228,10 +246,18 @@ class BlobClient:
         indices = self._order_replicas(shard_index, rotation)
         links = {index: self._get_link(shard_index, index) for index in indices}
         self._streaming_size += size
+        upload = MajorityUpload(links, parts, retry_upload)
+        # A repeat suggests that the receipts were stale, so it waits longer for a current one.
+        key = next(iter(parts[0])) if isinstance(parts[0], dict) else parts[0].blob_id
+        upload.straggler_timeout_s = self._straggler_timeouts_s.pop(key, upload.straggler_timeout_s)
         try:
-            return await MajorityUpload(links, parts, retry_upload).collect_receipts(is_relayed)
+            return await upload.collect_receipts(is_relayed)
         finally:
             self._streaming_size -= size
+            if upload.has_timed_out:
+                if len(self._straggler_timeouts_s) >= _MAX_STRAGGLER_TIMEOUT_COUNT:
+                    self._straggler_timeouts_s.clear()
+                self._straggler_timeouts_s[key] = 8 * upload.straggler_timeout_s
 
     async def _retry_transfer(
         self,

@@ -81,6 +81,10 @@ class DiskStorage:
 
         await self._run_operation(self._file_pool, reopen_files)
 
+    def detect_change(self) -> bool:
+        """Return True for the first change to the blobs by another process."""
+        return self._files.watcher.detect_change() | self._table.detect_change()
+
     async def find_corrupt_blobs(self, partition_index: int, intact_time_ns: int) -> list[BlobId]:
         """Verify a partition's rows, and its files that changed after `intact_time_ns`."""
         files = self._files

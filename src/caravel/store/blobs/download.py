@@ -25,6 +25,7 @@ from caravel.store.blobs.link_scheduler import SizeRecorder
 from caravel.store.blobs.verification import BlobVerifier
 
 _MADV_POPULATE_WRITE = 23
+_DISK_TIMEOUT_FACTOR = 4  # Like the silence timeout, it grows with each round over the replicas.
 
 
 class ReplicaDownload:
@@ -43,6 +44,7 @@ class ReplicaDownload:
             contextlib.nullcontext
         )
         self._link = link
+        self._initial_failure_count = link.failure_count
         self._run_id = run_id
         self._blob_id = blob_id
         self._silence_timeout_s = silence_timeout_s
@@ -63,7 +65,11 @@ class ReplicaDownload:
 
     async def read_chunk(self, offset: int) -> Chunk:
         request = ReadChunk(self._run_id, self._blob_id, offset, self._read_token)
+        request.disk_timeout_s = _DISK_TIMEOUT_FACTOR * self._silence_timeout_s
         async with self.reserve_link() as record_size, self._link.read_slots:
+            if offset == 0 and self._link.failure_count != self._initial_failure_count:
+                # Each queued read would otherwise wait for its own timeout, a few at a time.
+                raise BlobTransferError(f"address={self._link.address} has just failed a request")
             result = await self._link.send_request(request, self._silence_timeout_s)
             if record_size is not None and isinstance(result, Chunk):
                 record_size(len(result.data))

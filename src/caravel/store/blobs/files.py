@@ -166,9 +166,7 @@ class BlobFiles:
             return True
 
     def list_partition(self, partition_index: int) -> list[BlobId]:
-        with os.scandir(self._partitions[partition_index]) as entries:
-            names = [entry.name for entry in entries if not entry.is_dir(follow_symlinks=False)]
-        return parse_blob_names(partition_index, names)
+        return parse_blob_names(partition_index, os.listdir(self._partitions[partition_index]))
 
 
 class PartialFile:

@@ -44,6 +44,7 @@ class BlobLink:
         self.address = address
         self._channel = get_shard_channel(BLOB_CHANNEL, shard_index)
         self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
+        self.failure_count = 0
         self.grant_handlers: dict[int, Callable[[int], None]] = {}  # By upload ID.
         self._credentials = credentials
         self._loop = asyncio.get_running_loop()
@@ -198,6 +199,7 @@ class BlobLink:
                 reply.set_result(RequestRefused("the connection closed"))
 
     def record_failure(self, reason: str) -> BlobTransferError:
+        self.failure_count += 1
         self._suspected_until = self._loop.time() + _SUSPICION_S
         return BlobTransferError(f"address={self.address}: {reason}")
 

@@ -21,7 +21,7 @@ HEDGE_DELAY_S = 0.3
 MAX_UNRELAYED_SIZE = 4 * MIB
 _MIN_EXPECTED_RATE = 40e6
 _PING_INTERVAL_S = 0.15
-_STRAGGLER_TIMEOUT_S = 0.5
+STRAGGLER_TIMEOUT_S = 0.5
 
 
 class MajorityUpload:
@@ -33,6 +33,8 @@ class MajorityUpload:
     """
 
     def __init__(self, links: dict[int, BlobLink], parts: list[UploadPart], retry: Retrier) -> None:
+        self.straggler_timeout_s = STRAGGLER_TIMEOUT_S
+        self.has_timed_out = False  # Its receipts then include an old GC epoch, and may be stale.
         self._links = links
         self._parts = parts
         self._retry = retry
@@ -129,12 +131,13 @@ class MajorityUpload:
                 if is_relayed or epochs.count(max(epochs)) >= self._majority_count:
                     return
                 # A fast replica that lags behind the log would make every attempt's receipts stale.
-                timeout_s = _STRAGGLER_TIMEOUT_S
+                timeout_s = self.straggler_timeout_s
                 self._is_direct.set()
             done, pending = await asyncio.wait(
                 pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
             )
             if not done:
+                self.has_timed_out = True
                 return
             for task in done:
                 if (error := task.exception()) is not None:

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import functools
+import math
 import socket
 import struct
 from collections.abc import Callable, Coroutine
@@ -15,6 +16,7 @@ from caravel.protocol.errors import BlobTransferError, CaravelError
 from caravel.protocol.identifiers import DIGEST_SIZE, BlobId, is_content_blob
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.collector import BlobCollector
+from caravel.store.blobs.disk_storage import DiskStorage
 from caravel.store.blobs.failure_log import FailureLog
 from caravel.store.blobs.ledger import OBJECT_STORAGE_INDEX
 from caravel.store.blobs.link import MAX_SILENCE_S, BlobLink
@@ -156,7 +158,11 @@ class BlobServer:
             task.add_done_callback(lambda _: session.upload_tasks.pop(upload_id, None))
 
     async def _answer_request(self, session: _Session, request: messages.BlobRequest) -> None:
-        timeout_s = _TIMEOUTS_S.get(type(request.body))
+        body = request.body
+        timeout_s = _TIMEOUTS_S.get(type(body))
+        # Another replica would read the same bucket, so only a disk has the shorter timeout.
+        if isinstance(body, messages.ReadChunk) and isinstance(self._storage, DiskStorage):
+            timeout_s = min(_TIMEOUTS_S[messages.ReadChunk], body.disk_timeout_s or math.inf)
         try:
             async with asyncio.timeout(timeout_s):
                 result = await self._execute_request(session, request)

@@ -50,6 +50,8 @@ class BlobTable:
         self._read_lock = threading.Lock()
         self._write_lock = threading.Lock()
         self._connections = contextlib.ExitStack()
+        self._file_versions: list[tuple[int, int] | None] = []  # After this process's last write.
+        self._has_foreign_change = False
         self.reopen_file()
 
     def reopen_file(self) -> None:
@@ -61,6 +63,43 @@ class BlobTable:
             if not is_corruption_error(error):
                 raise OSError(errno.EIO, f"cannot open path={self._path}: {error}") from error
             self._reset_file(self.reset_count)
+
+    def detect_change(self) -> bool:
+        """Return True once after another process has written the files. This waits for no lock.
+
+        inotify cannot tell such a write from this process's own.
+        """
+        if not self._write_lock.acquire(blocking=False):
+            return False
+        try:
+            self._compare_file_versions()
+            has_change, self._has_foreign_change = self._has_foreign_change, False
+            return has_change
+        finally:
+            self._write_lock.release()
+
+    def _read_file_versions(self) -> list[tuple[int, int] | None]:
+        versions: list[tuple[int, int] | None] = []
+        for path in (self._path, Path(f"{self._path}-wal")):
+            try:
+                status = path.stat()
+                versions.append((status.st_size, status.st_mtime_ns))
+            except OSError:
+                versions.append(None)
+        return versions
+
+    def _compare_file_versions(self) -> None:
+        versions, self._file_versions = self._file_versions, self._read_file_versions()
+        self._has_foreign_change |= versions != self._file_versions
+
+    @contextlib.contextmanager
+    def _lock_for_write(self) -> Iterator[None]:
+        with self._write_lock:
+            self._compare_file_versions()
+            try:
+                yield
+            finally:
+                self._file_versions = self._read_file_versions()
 
     def write_blobs(self, blobs: Mapping[BlobId, memoryview]) -> None:
         rows = [(_build_key(blob_id), data) for blob_id, data in blobs.items()]
@@ -119,7 +158,7 @@ class BlobTable:
     @contextlib.contextmanager
     def _use_connection(self, is_write: bool) -> Iterator[sqlite3.Connection]:
         try:
-            with self._write_lock if is_write else self._read_lock:
+            with self._lock_for_write() if is_write else self._read_lock:
                 reset_count = self.reset_count
                 yield self._writer if is_write else self._reader
         except SQLITE_ERRORS as error:
@@ -136,6 +175,7 @@ class BlobTable:
         self._writer.executescript(_SETUP_SCRIPT)
         verify_schema(self._writer, _SETUP_SCRIPT)
         sync_path(self._path.parent)
+        self._file_versions, self._has_foreign_change = self._read_file_versions(), False
 
     def _reset_file(self, expected_reset_count: int) -> None:
         with self._write_lock, self._read_lock:

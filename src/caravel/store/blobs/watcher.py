@@ -46,6 +46,7 @@ class ChangeWatcher:
         self._root_watch = -1
         self._root_status: os.stat_result | None = None  # None while not watching.
         self._expected_events = Counter[tuple[int, str]]()
+        self._active_events = Counter[tuple[int, str]]()  # Those whose call has not returned.
         self._lock = threading.Lock()
 
     def start_watching(self) -> None:
@@ -75,12 +76,16 @@ class ChangeWatcher:
         """Wrap this process's own rename to `path`, or its deletion of `path`."""
         with self._lock:
             self._expected_events[mask, path.name] += 1
+            self._active_events[mask, path.name] += 1
         try:
             yield
         except OSError:
             with self._lock:
                 self._remove_expected_event(mask, path.name)
             raise
+        finally:
+            with self._lock:
+                self._active_events -= Counter([(mask, path.name)])
 
     def detect_change(self) -> bool:
         """Return True for the first change by another process since `start_watching`."""
@@ -92,6 +97,8 @@ class ChangeWatcher:
                 # No event reports a rename of an ancestor, or a mount on one.
                 is_same_root = os.path.samestat(self._root_status, self._root.stat())
                 if is_same_root and not self._count_unexpected_events():
+                    # The kernel merges equal events. A leftover one would hide a foreign change.
+                    self._expected_events &= self._active_events
                     return False
             self._root_status = None
             return True

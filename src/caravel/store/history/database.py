@@ -102,7 +102,7 @@ def _compute_row_digest(run_id: RunId, body: bytes) -> bytes:
     return compute_digest(str(run_id).encode() + body)
 
 
-def _verify_value(run_id: RunId, value: object) -> bytes:
+def verify_value(run_id: RunId, value: object) -> bytes:
     if isinstance(value, bytes):
         body = value[DIGEST_SIZE:]
         if _compute_row_digest(run_id, body) == value[:DIGEST_SIZE]:
@@ -111,7 +111,7 @@ def _verify_value(run_id: RunId, value: object) -> bytes:
 
 
 def _unpack_value(run_id: RunId, value: object) -> bytes:
-    body = _verify_value(run_id, value)
+    body = verify_value(run_id, value)
     return zlib.decompress(body[1:]) if body[0] else body[1:]
 
 
@@ -143,6 +143,12 @@ def _read_written_index(connection: sqlite3.Connection) -> int:
         case [(int(written_index),)]:
             return written_index
     raise CorruptStateError("the table progress does not hold one integer")
+
+
+def check_readable(connection: sqlite3.Connection) -> None:
+    """Read the header and the most recently written pages from the files, not from the cache."""
+    connection.execute("PRAGMA shrink_memory")
+    _read_written_index(connection)
 
 
 def check_change_index(connection: sqlite3.Connection, change_index: int) -> None:
@@ -202,7 +208,7 @@ def check_integrity(connection: sqlite3.Connection) -> None:
     statement = "SELECT run_id, info, result, archive FROM runs NATURAL JOIN run_details"
     for run_id, *values in connection.execute(statement):
         for value in values:
-            _verify_value(run_id, value)
+            verify_value(run_id, value)
 
 
 def remove_database(path: Path) -> None:

@@ -24,7 +24,7 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, UserUsage
 from caravel.raft.background import abort_process
 from caravel.raft.state_machine import ExportedFile
-from caravel.store.history import database, usage_tables
+from caravel.store.history import database, scrub, usage_tables
 from caravel.store.history.database import ChangeSet, DetailColumn, RunRow
 from caravel.store.history.export import HistoryExport
 from caravel.store.history.search import matches_search
@@ -35,6 +35,9 @@ logger = logging.getLogger(__name__)
 
 WRITE_INTERVAL_S = 0.5
 COUNTING_TIMEOUT_S = 2.0
+INDEX_CHECK_TIMEOUT_S = 10.0
+SCRUB_INTERVAL_S = 60.0
+SCRUB_STEP_INTERVAL_S = 0.1
 
 T = TypeVar("T")
 
@@ -78,6 +81,9 @@ class RunHistory:
         self._write_lock = asyncio.Lock()
         self._export_lock = asyncio.Lock()
         self._needs_shrinking = False
+        # The first check of the indices, in a file that was too large to check in `open`.
+        self._index_check: asyncio.Task[None] | None = None
+        self._needs_index_check = False
         self._is_counted = asyncio.Event()  # Whether the usage includes every run of the file.
         self._resources = contextlib.ExitStack()
 
@@ -95,6 +101,7 @@ class RunHistory:
             raise
         sync_path(self._path.parent)
         self._changes = deque([ChangeSet()])
+        self._needs_index_check = self._path.stat().st_size > database.MAX_FULLY_CHECKED_SIZE
         self._needs_shrinking = True  # A crash may have followed a deletion.
         self._has_changes.set()
         if has_uncounted_runs:
@@ -169,6 +176,47 @@ class RunHistory:
                 )
         except sqlite3.OperationalError as error:
             raise OSError(errno.EIO, f"cannot verify {self._path}: {error}") from error
+
+    def check_readable(self) -> None:
+        """End the process if the file was truncated or overwritten as a whole."""
+        with self._abort_on_corruption():
+            database.check_readable(self._loop_connection)
+
+    async def scrub_continuously(self, includes_details: Callable[[], bool]) -> None:
+        """Find damage that no read reports, while the other replicas still have their copies."""
+        while True:
+            if self._needs_index_check:
+                await self._start_index_check()
+            await asyncio.sleep(SCRUB_INTERVAL_S)
+            await self._scrub_table(scrub.verify_list_indices, SCRUB_STEP_INTERVAL_S)
+            if includes_details():
+                await self._scrub_table(scrub.verify_details, SCRUB_STEP_INTERVAL_S)
+
+    def _start_index_check(self) -> asyncio.Task[None]:
+        async def check_indices() -> None:
+            while self._needs_index_check:
+                if await self._scrub_table(scrub.verify_list_indices, 0.0):
+                    self._needs_index_check = False
+                else:
+                    await asyncio.sleep(SCRUB_STEP_INTERVAL_S)
+
+        if self._index_check is None or self._index_check.done():
+            self._index_check = asyncio.create_task(check_indices())
+        return self._index_check
+
+    async def _scrub_table(
+        self, verify_rows: Callable[[sqlite3.Connection, int], int | None], interval_s: float
+    ) -> bool:
+        """Return False if the pass was interrupted, or if the file was replaced."""
+        queue, loop = self._changes, asyncio.get_running_loop()
+        row_id: int | None = 0
+        with contextlib.suppress(sqlite3.OperationalError), self._abort_on_corruption():
+            while row_id is not None and queue is self._changes:
+                row_id = await loop.run_in_executor(
+                    self._checker, verify_rows, self._check_connection, row_id
+                )
+                await asyncio.sleep(interval_s)
+        return row_id is None and queue is self._changes
 
     @property
     def unwritten_size(self) -> int:
@@ -246,6 +294,14 @@ class RunHistory:
 
     async def list_runs(self, query: ListRuns) -> list[RunInfo]:
         """Return, in any order, matching runs that include the newest `query.limit`."""
+        if self._needs_index_check:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(INDEX_CHECK_TIMEOUT_S):
+                    await asyncio.shield(self._start_index_check())
+        if self._needs_index_check:
+            raise ClusterUnavailableError(
+                "the store is still checking the indices of its history; try again later"
+            )
         rows, deleted_ids = self._get_unwritten_runs()
         limit = query.limit + len(deleted_ids)
         thread_pool = self._searcher if query.search else self._reader

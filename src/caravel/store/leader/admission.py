@@ -105,6 +105,7 @@ class AdmissionControl:
             self.on_disk_full()
             raise self._record_refusal(reason, DISK_RETRY_AFTER_S)
         if (unwritten_size := self._get_unwritten_size()) > limits.MAX_UNWRITTEN_HISTORY_SIZE:
+            self.on_disk_full()  # This replica's disk may hang, while the others' work.
             raise self._record_refusal(
                 f"the store's disk is behind by {unwritten_size=}, over "
                 f"max_unwritten_history_size={limits.MAX_UNWRITTEN_HISTORY_SIZE}",

@@ -33,7 +33,9 @@ async def attempt_upload(
         else:
             blobs = select_new_blobs(spec, data)
         shard_index = get_shard_index(spec.run_id)
-        output.receipts = await blob_client.upload_blobs(shard_index, blobs, timeout_s)
+        output.receipts = await blob_client.upload_blobs(
+            shard_index, blobs, timeout_s, waits_for_queue=True
+        )
         return True
     finally:
         if output.receipts is None:
