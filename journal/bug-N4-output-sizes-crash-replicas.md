@@ -13,6 +13,8 @@ texts: an entry above 48 MiB would have stayed at the head of its queue. The usa
 on overflow. A returned graph's `input_positions` could name tasks that it lacks, which raised in a run with `reuse=`; both
 the worker and the transition now check them.
 
+An output's token now also signs its size, so the leader logs no other size for a stored import.
+
 **Tests.** `imported_output_size_crashes_replicas.py`, and `tests/unit/test_command_fuzzing.py`, which passes mutated plans,
 imports, commits, failures and returned graphs through a leader, a follower and both history writers.
 

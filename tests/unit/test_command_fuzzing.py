@@ -44,6 +44,7 @@ from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.command_checks import check_operation
 from caravel.store.leader.output_imports import validate_imports
 from caravel.store.leader.worker_gateway import WorkerGateway
+from caravel.store.read_tokens import create_output_token
 from caravel.store.runs.matching import compute_signature
 from caravel.store.runs.record import RunHeader, decode_record
 from caravel.store.runs.reports import list_tasks
@@ -119,7 +120,7 @@ def generate_plan(generator, has_one_output=False):
 def generate_import(generator):
     digest, size = generator.randbytes(16), generator.choice([10_000, 2**41, 2**60])
     reference = OutputReference(0, digest, size, None, 0, None, True)
-    return ImportedOutput(f"{1:028x}", reference, b"token", WORKER_IDS[0], 1.0)
+    return ImportedOutput(f"{1:028x}", reference, b"token" * 2, WORKER_IDS[0], 1.0)
 
 
 class FuzzedShard:
@@ -323,6 +324,17 @@ def test_logged_values_of_an_earlier_release_apply_and_archive(tmp_path):
             return await shard.leader.history.list_runs(ListRuns(10))
 
     assert [info.status for info in asyncio.run(replay_log())] == ["completed"]
+
+
+def test_import_with_a_changed_size_is_refused():
+    output = generate_import(random.Random(0))
+    output.reference.size = 10_000
+    blob_id = output.reference.get_blob_id(output.run_id)
+    output.read_token = create_output_token(compute_digest, blob_id, 10_000)
+    validate_imports(RunImports({0: output}), build_plan([[]]), compute_digest)
+    output.reference.size += 1
+    with pytest.raises(CaravelError, match="changed size=10001"):
+        validate_imports(RunImports({0: output}), build_plan([[]]), compute_digest)
 
 
 def test_operation_that_followers_cannot_decode_is_refused():

@@ -65,3 +65,15 @@ def test_unwritten_history_counts_as_used_disk_space(tmp_path, monkeypatch):
     AdmissionControl(tmp_path, lambda: 0).admit_run("run", "ada", build_plan())
     with pytest.raises(ClusterOverloadedError, match="caravel delete"):
         AdmissionControl(tmp_path, lambda: 10**8).admit_run("run", "ada", build_plan())
+
+
+def test_returned_graphs_lock_no_light_user_out_and_are_bounded(tmp_path):
+    admission = AdmissionControl(tmp_path, lambda: 0, {"task_count": 2000})
+    admission.admit_run("heavy", "ada", PLAN)
+    admission.extend_run("heavy", {"task_count": 3000})
+    assert admission.describe_excess("heavy", PLAN) is None
+    admission.extend_run("heavy", {"task_count": 990})
+    assert "task_count=4010, over 4000" in admission.describe_excess("heavy", PLAN)
+    admission.admit_run("light", "bob", PLAN)
+    assert admission.describe_excess("light", PLAN) is None
+    assert count_admitted_runs(admission, "ada") == 0

@@ -38,6 +38,7 @@ from caravel.protocol.identifiers import (
     get_shard_index,
 )
 from caravel.protocol.limits import MAX_CONCURRENT_OUTPUT_READS, MAX_TABLE_BLOB_SIZE, MAX_TASK_COUNT
+from caravel.protocol.pages import is_page_full
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
@@ -166,8 +167,11 @@ class AsyncRun:
         return tasks
 
     async def get_logs(self) -> list[TaskLog]:
-        logs: list[TaskLog] = await self._call(GetLogs(self.id), list[TaskLog])
-        return logs
+        logs: list[TaskLog] = []
+        while True:
+            logs += (page := await self._call(GetLogs(self.id, len(logs)), list[TaskLog]))
+            if not is_page_full(page):
+                return logs
 
     async def iter_logs(self) -> AsyncIterator[TaskLog]:
         stream = LogStream()

@@ -26,6 +26,7 @@ from caravel.dashboard.timeline import build_timeline
 from caravel.protocol.client_messages import ListRuns, LogPage, RunFailure, RunInfo, TaskLog
 from caravel.protocol.errors import ClusterUnavailableError, InvalidArgumentError
 from caravel.protocol.identifiers import get_shard_index
+from caravel.protocol.pages import is_page_full
 from caravel.protocol.run_data_messages import FollowLogs
 
 DISPLAYED_FAILURE_COUNT = 100
@@ -106,10 +107,16 @@ class DashboardApi:
         run_id = (await self._find_run(request)).id
         if not re.fullmatch("[0-9]{1,9}", start := request.query_params.get("start", "0")):
             raise InvalidArgumentError(f"{start=!r:.40} must be a count of logs")
-        page: LogPage = await self._client.router.call(
-            get_shard_index(run_id), FollowLogs(run_id, int(start)), LogPage, REQUEST_TIMEOUT_S
-        )
-        logs, running_logs = (list(map(_describe_log, x)) for x in (page.logs, page.running_logs))
+        ended_logs: list[TaskLog] = []
+        while True:
+            query = FollowLogs(run_id, int(start) + len(ended_logs))
+            page: LogPage = await self._client.router.call(
+                get_shard_index(run_id), query, LogPage, REQUEST_TIMEOUT_S
+            )
+            ended_logs += page.logs
+            if not is_page_full(page.logs):
+                break
+        logs, running_logs = (list(map(_describe_log, x)) for x in (ended_logs, page.running_logs))
         return _build_json_response({"logs": logs, "running_logs": running_logs})
 
     async def get_cluster(self, request: Request) -> Response:

@@ -329,7 +329,7 @@ class WatchRun(Message):
 
 
 class ListRuns(Message):
-    """Returns `list[RunInfo]`, newest first."""
+    """Returns one page of `list[RunInfo]`, newest first. See `protocol.pages`."""
 
     limit: int
     user: str | None = None
@@ -356,9 +356,10 @@ class ListRunningTasks(Message):
 
 
 class GetLogs(Message):
-    """Returns `list[TaskLog]`."""
+    """Returns one page of `list[TaskLog]`, without the first `start`. See `protocol.pages`."""
 
     run_id: RunId
+    start: int = 0
 
 
 class CancelRun(Message):

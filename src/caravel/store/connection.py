@@ -24,7 +24,7 @@ from caravel.protocol.client_messages import (
     WithdrawRun,
 )
 from caravel.protocol.identifiers import RunId
-from caravel.protocol.limits import MAX_SUBMISSION_SIZE
+from caravel.protocol.limits import MAX_PENDING_REQUEST_COUNT, MAX_SUBMISSION_SIZE
 from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.protocol.shard_map import ShardMap
 from caravel.store.leader_link import LeaderLink
@@ -33,6 +33,7 @@ from caravel.transport.framing import FrameError
 from caravel.transport.handshake import get_shard_channel
 
 PING_INTERVAL_S = 0.4
+MAX_IN_FLIGHT_REQUEST_COUNT = 1024  # Other than watches that wait for their run.
 _PING = Request(0, PingLeader())
 
 
@@ -80,6 +81,10 @@ class ShardConnection:
         self._link.max_frame_size = MAX_SUBMISSION_SIZE
         self._link.on_send_error = self._fail_unsendable_call
         self._calls: dict[int, _PendingCall] = {}
+        self._request_slots = asyncio.Semaphore(MAX_IN_FLIGHT_REQUEST_COUNT)
+        self._watch_slots = asyncio.Semaphore(
+            MAX_PENDING_REQUEST_COUNT - MAX_IN_FLIGHT_REQUEST_COUNT
+        )
         self._request_ids = itertools.count(_PING.request_id + 1)
         self._ping_timer: asyncio.TimerHandle | None = None
         self._is_leader_confirmed = False
@@ -108,16 +113,10 @@ class ShardConnection:
         loop = asyncio.get_running_loop()
         request_id = next(self._request_ids)
         call = _PendingCall(Request(request_id, body), loop.create_future(), time.monotonic())
-        if self._is_closed:
-            raise self._build_closed_error(call)
-        self._calls[request_id] = call
         try:
-            self._link.start()
-            self._send_call(call, call.request)
-            self._schedule_ping()
             async with asyncio.timeout(timeout_s):
                 try:
-                    value = await call.future
+                    value = await self._exchange_messages(call)
                 except errors.CaravelError:
                     if not (call.is_refusal_uncertain and isinstance(body, SubmitRun | RetryRun)):
                         raise
@@ -130,9 +129,25 @@ class ShardConnection:
                 f"timeout_s={timeout_s:.3g}; check the replicas with `caravel nodes`"
             )
             raise _build_unavailable_error(call, reason) from None
-        finally:
-            del self._calls[request_id]
         return msgspec.msgpack.decode(value, type=result_type)
+
+    async def _exchange_messages(self, call: _PendingCall) -> msgspec.Raw:
+        """A burst of calls waits here, where it delays no other client of the shard."""
+        body = call.request.body
+        is_watch = isinstance(body, WatchRun | WatchOutputs) and body.timeout_s > 0
+        slots = self._watch_slots if is_watch else self._request_slots
+        has_waited = slots.locked()
+        async with slots:
+            if self._is_closed:
+                raise self._build_closed_error(call)
+            self._calls[call.request.request_id] = call
+            try:
+                self._link.start()
+                self._send_call(call, call.build_resent_request() if has_waited else call.request)
+                self._schedule_ping()
+                return await call.future
+            finally:
+                del self._calls[call.request.request_id]
 
     async def _withdraw_submission(self, call: _PendingCall, run_id: RunId) -> bool:
         """Make the refusal of `call` final, or return True if an earlier copy has saved the run."""

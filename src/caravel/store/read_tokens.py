@@ -3,7 +3,9 @@
 A follower can lag behind the leader that reported the run as final, so a lookup could fail there.
 """
 
+import functools
 import hmac
+from collections.abc import Callable
 
 import msgspec
 
@@ -11,18 +13,28 @@ from caravel.protocol.client_messages import RunResult
 from caravel.protocol.identifiers import BlobId
 from caravel.transport.credentials import Principal
 
+_TOKEN_SIZE = 16
+
 
 def create_read_token(cluster_secret: bytes, principal: Principal, blob_id: BlobId) -> bytes:
     """Return the proof that `principal`, and nobody else, may read `blob_id`."""
     message = b"read\0" + principal.name.encode() + b"\0" + blob_id
-    return hmac.digest(cluster_secret, message, "sha256")[:16]
+    return hmac.digest(cluster_secret, message, "sha256")[:_TOKEN_SIZE]
+
+
+def create_output_token(
+    issue_token: Callable[[BlobId], bytes], blob_id: BlobId, size: int
+) -> bytes:
+    """Return a read token, followed by the proof of `size` that an import of the output needs."""
+    return issue_token(blob_id) + issue_token(blob_id + size.to_bytes(8))  # That is no blob's ID.
 
 
 def add_read_tokens(cluster_secret: bytes, principal: Principal, result: RunResult) -> RunResult:
     """Return a copy of `result`, which `principal` may read, with a token per stored output."""
+    issue_token = functools.partial(create_read_token, cluster_secret, principal)
     read_tokens = {
-        output.task_index: create_read_token(
-            cluster_secret, principal, output.get_blob_id(result.info.id)
+        output.task_index: create_output_token(
+            issue_token, output.get_blob_id(result.info.id), output.size
         )
         for output in result.outputs
         if output.is_stored
@@ -34,5 +46,5 @@ def may_read_blob(
     cluster_secret: bytes, principal: Principal, blob_id: BlobId, read_token: bytes
 ) -> bool:
     return principal.role != "user" or hmac.compare_digest(
-        read_token, create_read_token(cluster_secret, principal, blob_id)
+        read_token[:_TOKEN_SIZE], create_read_token(cluster_secret, principal, blob_id)
     )

@@ -1,5 +1,4 @@
-# known-issue: N23
-# marks: slow intermittent
+# marks: slow
 """The limit on the logs of failed attempts counts characters, so the logs become unreadable.
 
 Each of 16,500 failed attempts prints 1,100 characters of four bytes. With --control they are ASCII.

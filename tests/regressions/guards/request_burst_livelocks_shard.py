@@ -1,5 +1,4 @@
-# known-issue: N20
-# marks: slow intermittent
+# marks: slow
 """A new client with more than 50,000 concurrent calls gets no answer, and stalls other users.
 
 The leader closes the connection, and the client sends all its requests again, until they time out.

@@ -1,5 +1,4 @@
-# known-issue: N21
-# marks: slow intermittent
+# marks: slow
 """One user's returned graphs take a shard's whole capacity, so every other user is refused.
 
 Five runs of one task each return a chain of 210,000 tasks. With --control the user submits the same

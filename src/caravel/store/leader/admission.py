@@ -15,6 +15,9 @@ from caravel.protocol.plan import Plan
 
 RETRY_AFTER_S = 1.0
 DISK_RETRY_AFTER_S = 10.0
+LIGHT_USER_FRACTION = 0.01  # Of a capacity.
+# Returned graphs may take the usage to this multiple of a capacity, and a light user's one further.
+MAX_OVERCOMMIT_FACTOR = 2
 
 DEFAULT_CAPACITY = {
     "run_count": limits.MAX_ACTIVE_RUN_COUNT,
@@ -69,7 +72,10 @@ class AdmissionControl:
         user_usage = self._usage_by_user.get(user, Counter())
         for resource, limit in self._capacity.items():
             total = self._total_usage[resource]
-            if user_usage[resource] + usage[resource] > limit - total:
+            needed = user_usage[resource] + usage[resource]
+            # The graphs that other users' tasks have returned do not count against a light user.
+            is_light = needed <= limit * LIGHT_USER_FRACTION
+            if needed > limit - total + is_light * self._total_usage[f"returned_{resource}"]:
                 raise self._record_refusal(
                     f"unfinished runs have {resource}={total} of max_active_{resource}={limit}, "
                     f"{user_usage[resource]} of it from user={user!r}; wait for runs to finish",
@@ -81,10 +87,32 @@ class AdmissionControl:
         self._reserve(run_id, user, _measure_plan(plan))
 
     def extend_run(self, run_id: RunId, added_usage: dict[str, int]) -> None:
-        """Count a graph that a task returned. It is never refused, but later runs may be."""
+        """Count a graph that a task returned."""
         if run_id in self._reservations:
             user, usage = self._reservations[run_id]
-            self._reserve(run_id, user, Counter(usage) + Counter(added_usage))
+            returned_usage = {f"returned_{key}": value for key, value in added_usage.items()}
+            self._reserve(run_id, user, Counter(usage) + Counter(added_usage | returned_usage))
+
+    def describe_excess(self, run_id: RunId, plan: Plan) -> str | None:
+        """Return why the shard has no memory for a graph that a task of `run_id` returned.
+
+        Delaying it could leave all of a user's runs waiting for each other, so the run fails.
+        """
+        if run_id not in self._reservations:
+            return None
+        user, _ = self._reservations[run_id]
+        usage = {"task_count": plan.task_count, "plan_size": len(plan.arguments)}
+        for resource in usage.keys() & self._capacity.keys():
+            limit, total = self._capacity[resource], self._total_usage[resource] + usage[resource]
+            user_usage = self._usage_by_user[user][resource] + usage[resource]
+            is_light = user_usage <= limit * LIGHT_USER_FRACTION
+            if total > (max_total := limit * (MAX_OVERCOMMIT_FACTOR + is_light)):
+                return (
+                    f"the shard's unfinished runs would have {resource}={total}, over "
+                    f"{max_total}, {user_usage} of it from {user=}; retry when fewer runs "
+                    "are active"
+                )
+        return None
 
     def release_run(self, run_id: RunId) -> None:
         if run_id in self._reservations:

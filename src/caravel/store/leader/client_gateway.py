@@ -11,6 +11,7 @@ import msgspec
 from caravel.protocol import client_messages as messages
 from caravel.protocol import errors, limits
 from caravel.protocol.identifiers import WorkerId, get_worker_address
+from caravel.protocol.pages import take_page
 from caravel.protocol.run_data_messages import (
     FollowLogs,
     ListFailures,
@@ -44,6 +45,8 @@ from caravel.transport.credentials import Principal
 logger = logging.getLogger(__name__)
 
 MAX_REPLY_SIZE = limits.MAX_FRAME_SIZE - 2 * limits.MIB
+MIN_REQUEST_SHARE = 16  # The pending requests that a connection may have on an overloaded shard.
+OVERLOAD_RETRY_AFTER_S = 1.0
 
 
 def send_reply(connection: Connection, request_id: int, value: Any) -> None:
@@ -80,6 +83,7 @@ class ClientGateway:
         self._running_tasks = workers.running_tasks
         self._tasks: set[asyncio.Task[None]] = set()
         self._submission_tasks = weakref.WeakValueDictionary[str, asyncio.Task[None]]()
+        self._request_tasks: dict[Connection, set[asyncio.Task[None]]] = {}  # Other than watches.
         self._watch_tasks: dict[Connection, set[asyncio.Task[None]]] = {}
 
     def handle_request(self, connection: Connection, request: messages.Request) -> None:
@@ -89,11 +93,20 @@ class ClientGateway:
         # Only watches end with their connection: a repeated submission waits for the first one.
         is_watch = isinstance(request.body, messages.WatchRun | WatchOutputs)
         tasks = self._watch_tasks.setdefault(connection, set()) if is_watch else self._tasks
-        if len(tasks) >= limits.MAX_PENDING_REQUEST_COUNT:
-            logger.warning("closing a connection at pending_request_count=%d", len(tasks))
-            connection.close()
+        own_tasks = tasks if is_watch else self._request_tasks.setdefault(connection, set())
+        if len(tasks) >= limits.MAX_PENDING_REQUEST_COUNT and len(own_tasks) >= MIN_REQUEST_SHARE:
+            # Closing the connection would make its client send all its requests again.
+            message = (
+                f"the shard has pending_request_count={len(tasks)}, {len(own_tasks)} of them from "
+                "this client; make fewer concurrent calls"
+            )
+            error = errors.ClusterOverloadedError(message, OVERLOAD_RETRY_AFTER_S)
+            send_error(connection, request.request_id, error)
             return
         task = asyncio.create_task(self._answer_request(connection, request))
+        if not is_watch:
+            own_tasks.add(task)
+            task.add_done_callback(own_tasks.discard)
         tasks.add(task)
         task.add_done_callback(tasks.discard)
         match request.body:
@@ -101,6 +114,7 @@ class ClientGateway:
                 self._submission_tasks[run_id] = task
 
     def cancel_watches(self, connection: Connection) -> None:
+        self._request_tasks.pop(connection, None)
         for task in self._watch_tasks.pop(connection, ()):
             task.cancel()
 
@@ -151,8 +165,9 @@ class ClientGateway:
                 await self.queries.watch_run(principal, messages.WatchRun(run_id, 0.0, False))
                 run = self._state.table.runs.get(run_id)
                 return await self._running_tasks.list_tasks(run) if run else []
-            case messages.GetLogs(run_id):
-                return list_logs(await self.queries.read_record(principal, run_id))
+            case messages.GetLogs(run_id, start):
+                logs = list_logs(await self.queries.read_record(principal, run_id))
+                return take_page(logs[start:])
             case FollowLogs(run_id, start):
                 return await self._follow_logs(principal, run_id, start)
             case WatchOutputs():
@@ -219,7 +234,10 @@ class ClientGateway:
         record = await self.queries.read_record(principal, run_id)
         run = self._state.table.runs.get(run_id)
         running_logs = await self._running_tasks.read_logs(run) if run else []
-        return messages.LogPage(list_logs(record)[start:], running_logs, record.status.is_final)
+        logs = list_logs(record)[start:]
+        if len(page := take_page(logs)) < len(logs):
+            return messages.LogPage(page, [], is_final=False)
+        return messages.LogPage(logs, running_logs, record.status.is_final)
 
     async def _check_owner(self, principal: Principal, run_id: str, verb: str) -> None:
         require_owner(principal, await self.queries.read_owner(run_id), verb)

@@ -21,6 +21,7 @@ from caravel.protocol.ranges import MAX_DURATION_S, MAX_OUTPUT_SIZE
 from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunImports
 from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.client import BlobClient
+from caravel.store.read_tokens import create_output_token
 from caravel.store.runs.reports import list_stored_imports
 from caravel.store.runs.task_graph import TaskGraph
 from caravel.store.runs.task_reports import TokenIssuer
@@ -53,11 +54,14 @@ def validate_imports(imports: RunImports, plan: Plan, issue_token: TokenIssuer) 
         ):
             raise GraphError(f"an imported output of run_id={output.run_id} is malformed")
     _check_inline_sizes(graph, outputs, imports.reuse_table)
-    for blob_id, output in list_stored_imports(imports.list_outputs()).items():
-        if not hmac.compare_digest(output.read_token, issue_token(blob_id)):
+    for output in (item for item in imports.list_outputs() if item.reference.is_stored):
+        blob_id, size = output.reference.get_blob_id(output.run_id), output.reference.size
+        if not hmac.compare_digest(
+            output.read_token, create_output_token(issue_token, blob_id, size)
+        ):
             raise PermissionDeniedError(
-                f"an output of run_id={output.run_id} was requested by another user; "
-                "call get_output on a run of the client that submits"
+                f"an output of run_id={output.run_id} was requested by another user, or has a "
+                f"changed {size=}; call get_output on a run of the client that submits"
             )
 
 

@@ -41,6 +41,7 @@ class LeaderService:
         self._has_reported_runs = False
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
+        self.workers.describe_excess = self.admission.describe_excess
         self._raft = raft
         self._next_transfer_time = time.monotonic() + FULL_DISK_TRANSFER_INTERVAL_S
         for run_id, run in state.table.runs.items():

@@ -10,6 +10,7 @@ from caravel.protocol.errors import GraphTooLargeError
 from caravel.protocol.identifiers import RunId, WorkerId
 from caravel.protocol.limits import MAX_QUEUED_COMMAND_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import Load, TaskHandle
+from caravel.protocol.plan import Plan
 from caravel.protocol.tasks import TaskFailure, TaskSpec
 from caravel.protocol.worker_messages import (
     CollectInputs,
@@ -96,6 +97,7 @@ class WorkerGateway:
         self.running_tasks = RunningTaskReader(self.registry)
         self.reports = WorkerReports(self.registry)
         self.suspicion_count = 0
+        self.describe_excess: Callable[[RunId, Plan], str | None] = lambda run_id, plan: None
         self.on_activity: Callable[[], None] = lambda: None
         self._state = state
         self._batcher = batcher
@@ -255,6 +257,8 @@ class WorkerGateway:
                     ):
                         capacities = self._state.pool_capacities.get(run.record.header.pool, ())
                         check_returned_needs(graph, run.record, self.registry, capacities)
+                        excess = self.describe_excess(message.run_id, graph.plan)
+                        graph.unmet_need = graph.unmet_need or excess
                 elif type(message) is FailAttempt:
                     self._log_budgets.limit_failure_log(message)
                 add_command(message)

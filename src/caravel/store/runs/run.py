@@ -280,10 +280,13 @@ class ActiveRun:
         max_run_log_size = self.context.rules.max_run_log_size
         if record.log_size >= max_run_log_size:
             return
-        record.log_size += len(text)
+        record.log_size += self._measure_text(text)
         if record.log_size >= max_run_log_size:
             text += f"\n[later output exceeds {max_run_log_size=}]\n"
         record.logs.append(TaskLog(task_index, self.get_template(task_index).name, text))
+
+    def _measure_text(self, text: str) -> int:
+        return len(text.encode() if self.context.rules.version >= 4 else text)
 
     def fail_task(self, task_index: int, failure: TaskFailure) -> None:
         """Fail the run: now or, with `finish_branches`, once no other task can run."""
@@ -309,7 +312,8 @@ class ActiveRun:
             failure.arguments_text = failure.arguments_text[: rules.min_failure_text_length]
             failure.traceback_text, failure.pickled_exception = "", None
         texts = failure.message, failure.traceback_text, failure.arguments_text
-        record.failure_size += sum(map(len, texts)) + len(failure.pickled_exception or b"")
+        record.failure_size += sum(map(self._measure_text, texts))
+        record.failure_size += len(failure.pickled_exception or b"")
         record.task_failures.append(replace(run_failure, failure=failure))
 
     def finish_if_done(self) -> None:

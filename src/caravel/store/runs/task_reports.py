@@ -10,6 +10,7 @@ from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, redact_blob_id
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.run_data_messages import ImportedOutput, TaskDefinition, TaskDefinitions
+from caravel.store.read_tokens import create_output_token
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.task_graph import TaskGraph
 
@@ -81,7 +82,8 @@ def _export_output(
         return None
     output = ImportedOutput(record.header.run_id, replace(reference, holder=None))
     if reference.is_stored:
-        output.read_token = issue_token(reference.get_blob_id(output.run_id))
+        blob_id = reference.get_blob_id(output.run_id)
+        output.read_token = create_output_token(issue_token, blob_id, reference.size)
     elif result_index != task_index and not reference.is_durable:
         output.reference.size = 0  # See `OutputReference.is_readable`.
     if commit := record.commits[result_index]:
