@@ -19,7 +19,8 @@ class StoreSpec(_Message):
     directory: str
     shard_index: int
     replica_index: int
-    is_port_reserved: bool = False  # By a `LocalCluster`, with SO_REUSEPORT.
+    # Of a `LocalCluster`, which reserves the port with SO_REUSEPORT, and has no retired machines.
+    is_local: bool = False
 
 
 class WorkerSpec(_Message):

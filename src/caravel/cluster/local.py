@@ -190,7 +190,7 @@ class LocalCluster:
             for replica_index in range(len(addresses)):
                 name = get_replica_name(shard_index, replica_index)
                 path = str(self.directory / name)
-                spec = StoreSpec(name, path, shard_index, replica_index, is_port_reserved=True)
+                spec = StoreSpec(name, path, shard_index, replica_index, is_local=True)
                 specs.append(spec)
         self._wait_until_ready(self.launcher.start_nodes(specs, config))
         if not poll_until(lambda: self._is_store_ready(config), _START_TIMEOUT_S):

@@ -76,7 +76,7 @@ def run_node(
                 report_ready,
                 prepare_blob_process,
                 command.lifetime,
-                spec.is_port_reserved,
+                spec.is_local,
             )
         else:
             lower_cpu_priority(WORKER_NICENESS)

@@ -3,9 +3,10 @@
 import fcntl
 import hashlib
 import os
+import stat
 import time
 from collections.abc import Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from random import SystemRandom
 from urllib.parse import quote
@@ -77,6 +78,10 @@ class RaftDirectory:
         created_paths = [parent for parent in (path, *path.parents) if not parent.exists()]
         self.snapshot_root = path / "snapshots"
         self.snapshot_root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # Earlier releases, and an operator's `mkdir`, leave it readable by every account.
+        if (mode := path.stat().st_mode) & 0o077:
+            with suppress(PermissionError):  # It is a volume of another account.
+                path.chmod(stat.S_IMODE(mode) & ~0o077)
         self._files = [WalFile(path / f"wal.{index}") for index in range(2)]
         self.open_files = {file.path: os.fstat(file.descriptor) for file in self._files}
         self.wal = WriteAheadLog(self._files)

@@ -214,6 +214,9 @@ class RaftNode:
         """The last membership in the log, which may be uncommitted."""
         return self._core.log.membership
 
+    def delay_unverified_votes(self) -> None:
+        self._core.delay_unverified_votes(time.monotonic())
+
     def request_change(self, change: MemberChange) -> None:
         """Start `change` if this replica can. The caller repeats it until `membership` has it."""
         self._core.request_change(change, time.monotonic())
@@ -261,6 +264,11 @@ class RaftNode:
     def describe_stall(self) -> str | None:
         """Explain why the shard has no leader, or return None if this replica knows one."""
         core, refusal = self._core, self._network.refusal
+        if core.state.is_forked:
+            return (
+                "this replica's log has forked from the leader's, as after `caravel shard "
+                "force-verify` of another replica; stop it, and start it on an empty directory"
+            )
         if core.leader_id is not None:
             return None
         if refusal is None and core.is_member:

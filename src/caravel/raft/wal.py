@@ -13,8 +13,9 @@ from xxhash import xxh3_64
 
 from caravel.protocol.errors import IncompatibleVersionError
 
-# Versions 2 and 3 only add fields, but a release that ignored them would count removed members.
-FORMAT_VERSION = 3
+# Versions 2 to 4 only add fields, but a release that ignored them would count removed members,
+# and replay later transitions as its own.
+FORMAT_VERSION = 4
 PREALLOCATION_SIZE = 256 * 1024
 
 _MAGIC = b"CWAL"

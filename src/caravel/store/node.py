@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import os
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -29,7 +30,7 @@ def run_store_node(
     on_ready: Callable[[str], None],
     prepare_blob_process: Callable[[], None],
     lifetime: NodeLifetime,
-    is_port_reserved: bool,
+    is_local: bool,
 ) -> None:
     """Serve until SIGTERM."""
 
@@ -38,9 +39,11 @@ def run_store_node(
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_request.set)
         await blobs.connect_sockets()
         with contextlib.closing(Listener(config.credentials)) as listener:
-            await listener.start(config.shards[shard_index][replica_index], is_port_reserved)
+            await listener.start(config.shards[shard_index][replica_index], is_local)
             replica = Replica(config, shard_index, replica_index, directory, listener, blobs)
             await replica.start()
+            if not is_local:
+                replica.raft.delay_unverified_votes()
             ReplicaEndpoints(replica, lifetime).add_channels(listener)
             await blobs.wait_until_started()
             trim_heap_periodically()
@@ -50,12 +53,13 @@ def run_store_node(
         return replica
 
     limit_heap_fragmentation()
+    os.umask(0o077)  # The files hold users' code, outputs and environment variables.
     blob_directory = directory / "blobs"
     if config.object_storage is not None and not any(directory.glob("*.identity")):
         # Imported here because obstore is an optional dependency.
         from caravel.store.blobs.bucket_ownership import claim_empty_directory
 
-        claim_empty_directory(blob_directory)
+        claim_empty_directory(blob_directory, replica_index)
     blobs = BlobProcess(config, shard_index, replica_index, blob_directory, prepare_blob_process)
     gc.set_threshold(GC_THRESHOLD)
     with contextlib.closing(blobs):

@@ -214,7 +214,9 @@ class _BlobHost:
     def propose_collection(self, command: CollectBlobs) -> bool:
         if (leader := self._replica.leader) is not None:
             leader.batcher.add_command(command)
-        return leader is not None
+        # A retired replica has no leader and applies no entry, so it would repeat its request to
+        # the others forever, and each GC epoch would invalidate new uploads of those blobs.
+        return leader is not None or self._replica.raft.leader_index is None
 
     def get_nonce(self) -> int:
         return self._replica.raft.nonce

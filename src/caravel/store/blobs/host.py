@@ -31,7 +31,7 @@ class BlobHost(Protocol):
         """Return a blob from the run's `Plan.inline_blobs`."""
 
     def propose_collection(self, command: CollectBlobs) -> bool:
-        """Append `command` to the log, or return False if this replica does not lead."""
+        """Append `command` to the log, or return False if it is for the leader to do so."""
 
     def get_nonce(self) -> int:
         """Return this replica's current nonce, logged or not."""

@@ -88,7 +88,9 @@ def _hide_aws_variables() -> Iterator[None]:
 
 
 @_hide_aws_variables()
-def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> S3Store:
+def open_bucket(
+    config: ObjectStorageConfig, shard_prefix: str, directory_name: str = FORMAT_VERSION
+) -> S3Store:
     try:
         text = Path(config.credentials_file).read_text("utf-8-sig")
         key = msgspec.toml.decode(text, type=_AccessKey)
@@ -100,7 +102,7 @@ def open_bucket(config: ObjectStorageConfig, shard_prefix: str) -> S3Store:
     endpoint = config.endpoint or f"https://s3.{config.region}.amazonaws.com"
     return S3Store(
         config.bucket,
-        prefix=f"{config.prefix.strip('/')}/{shard_prefix}/{FORMAT_VERSION}".lstrip("/"),
+        prefix=f"{config.prefix.strip('/')}/{shard_prefix}/{directory_name}".lstrip("/"),
         endpoint=endpoint,
         region=config.region,
         access_key_id=key.access_key_id,
@@ -297,8 +299,19 @@ class ObjectStorage:
         self._uploads: set[asyncio.Task[Exception | None]] = set()
 
     async def find_durable_blobs(self, blob_ids: Sequence[BlobId]) -> list[BlobId]:
+        durable_ids = []
+
+        async def check_blob(blob_id: BlobId) -> None:
+            # A log that was restored from a backup references objects that were deleted since.
+            if await self._list_objects(blob_id):
+                durable_ids.append(blob_id)
+
         # An unreferenced blob's object may be awaiting the deletion of an applied epoch.
-        return list(self._host.find_referenced_blobs(blob_ids))
+        if referenced_ids := list(self._host.find_referenced_blobs(blob_ids)):
+            await self.verify_access()
+            with _translate_errors():
+                await run_pipelined(check_blob, referenced_ids, _CONCURRENT_REQUEST_COUNT)
+        return durable_ids
 
     async def verify_access(self) -> None:
         """Raise `OSError` until an object has been written, listed and read back once."""

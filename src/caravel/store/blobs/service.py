@@ -96,7 +96,13 @@ class BlobService:
 
             prefix = f"{config.cluster_id}/{shard_index}"
             self._storage = self._bucket_storage = OwnedObjectStorage(
-                config.object_storage, prefix, replica_index, directory, ledger, host
+                config.object_storage,
+                prefix,
+                replica_index,
+                len(config.shards[shard_index]),
+                directory,
+                ledger,
+                host,
             )
         self._reader = BlobReader(self._storage, host, self._handle_corruption)
         self._sweeper: BlobSweeper = BlobSweeper(
