@@ -26,7 +26,7 @@ def script(monkeypatch):
 
 def test_derived_capture_equals_a_complete_capture(script):
     capture = FunctionCapture(script.run, ())
-    numbers = [2, 300, 70_000, -1, 2**70, 10**700, 1, 1.0, True, None, -0.0, float("nan")]
+    numbers = [2, 300, 70_000, -1, 2**70, 10**700, 1, 1.0, True, None, -0.0, float("inf")]
     changes = [{"OFFSET": float("0.5")}, *({"SCALE": number} for number in numbers)]
     changes += [{"OFFSET": number, "SCALE": index} for index, number in enumerate(numbers)]
     for change in changes:
@@ -43,6 +43,7 @@ def test_derived_capture_equals_a_complete_capture(script):
     "statement",
     [
         "NAMES.append(1)",
+        "SCALE = float('nan')",
         "NAMES[0] = 1",
         "NAMES = 1",
         "TEXT = 'b'",

@@ -8,7 +8,6 @@ from typing import Any
 from caravel.client.results import build_run_failed_error
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.graph.metadata import (
-    import_run_classes,
     list_run_classes,
     load_result_shape,
     map_leaves,
@@ -35,7 +34,6 @@ class OutputNodes:
 
     @functools.cached_property
     def _shape(self) -> Any:
-        import_run_classes(self._result.metadata)
         return load_result_shape(self._result.metadata)
 
     @functools.cached_property
@@ -53,7 +51,7 @@ class OutputNodes:
             OutputSource(output, functools.partial(_download_output, router, output))
             for output in outputs.values()
         ]
-        return dict(zip(outputs, create_output_nodes(sources, classes), strict=True))
+        return dict(zip(outputs, create_output_nodes(sources, *classes), strict=True))
 
     def get_node(self, path: tuple[Any, ...]) -> Node[Any]:
         shape, keys = self._shape, list(path)

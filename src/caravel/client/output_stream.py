@@ -5,7 +5,7 @@ from typing import Any, Protocol
 
 from caravel.client.deadline import Deadline
 from caravel.client.results import DownloadedResult, explain_deserialization_error
-from caravel.graph.metadata import import_run_classes, iterate_leaves, load_result_shape
+from caravel.graph.metadata import create_run_scope, iterate_leaves, load_result_shape
 from caravel.protocol.client_messages import RunResult
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
@@ -36,7 +36,7 @@ class OutputStream:
         self._result: RunResult | None = None
         self._metadata = b""
         self._position = 0
-        self._class_scope = ClassScope()
+        self._class_scope: ClassScope | None = None
         self._seen_indices: set[int] = set()
         self._pending_outputs = collections.deque[OutputReference]()
         self._paths = collections.defaultdict[int, list[OutputPath]](list)
@@ -58,9 +58,11 @@ class OutputStream:
         return await self._run.download_outputs(self._result, outputs, self._deadline)
 
     def load_batch(self, batch: DownloadedResult) -> list[tuple[OutputPath, Any]]:
+        if not batch.serialized_outputs:
+            return []
+        self._class_scope = self._class_scope or create_run_scope(self._metadata)
         with explain_deserialization_error(self._run.id), self._class_scope:
-            if batch.serialized_outputs and not self._paths:
-                import_run_classes(self._metadata)
+            if not self._paths:
                 for path, task_index in iterate_leaves(load_result_shape(self._metadata)):
                     self._paths[task_index].append(path)
             values = {

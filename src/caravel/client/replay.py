@@ -4,7 +4,7 @@ import collections
 import contextlib
 import functools
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from caravel.client.replay_environment import enter_environment
@@ -18,13 +18,16 @@ from caravel.protocol.run_data_messages import TaskDefinition
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.arguments.decoder import load_arguments
 from caravel.serialization.class_scope import ClassScope
+from caravel.serialization.classes import active_classes
+from caravel.serialization.imported_classes import resolve_run_class
 from caravel.serialization.modules.stored_environment import EnvironmentSpec, decode_environment
 from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.result_classes import serialize_classes
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
-from caravel.serialization.values import deserialize_value, serialize_value
+from caravel.serialization.values import deserialize_value, serialize_output, serialize_value
 
 
 class TaskReplay:
@@ -95,7 +98,10 @@ class TaskReplay:
                     f"task_index={self._task_index} is an output of run {run_id}, and has no "
                     f"function to call; use replay_task({source_index}) of that run"
                 )
-            return call()
+            value = call()
+            if (load_value := _detach_value(value)) is None:
+                return value
+        return load_value()
 
     def _sort_lost_ancestors(self) -> list[int]:
         """Return them depth first, so that few outputs are in memory at once."""
@@ -112,12 +118,12 @@ class TaskReplay:
 
     def _recompute_output(self, task: TaskDefinition) -> bytes:
         with self._enter_task(task) as call:
-            value = call()
+            value, digest = call(), self._references[task.index].digest
             try:
-                data = _serialize_as_executor(value)
+                segments = serialize_output(value, digest)
             except GraphError:  # The task returned a graph, and this run reused its result.
-                data = _serialize_as_executor(run_sequential(bind_result(value)))
-        if compute_digest(data) != self._references[task.index].digest:
+                segments = serialize_output(run_sequential(bind_result(value)), digest)
+        if compute_digest(data := b"".join(segments)) != digest:
             name = self._stored.templates[task.template_index].name
             warnings.warn(
                 f"recomputing {name} (task_index={task.index}) gave other bytes than in the run, "
@@ -152,9 +158,23 @@ class TaskReplay:
         return function, spec
 
 
-def _serialize_as_executor(value: object) -> bytes:
-    """An executor has copies of a script's classes, which it writes as their tokens."""
+def _detach_value(value: object) -> Callable[[], Any] | None:
+    """Return a function that loads `value` as a result, or None if it has none of the run's code.
+
+    That code reads this process's globals, which have the run's values only during the task.
+    """
     references = ReferenceCollector()
-    segments = serialize_value(value, references)
-    has_user_code = any(not isinstance(root, str) for root in references.roots)
-    return b"".join(segments if has_user_code else serialize_value(value))
+    try:
+        serialize_value(value, references)
+        if not references.has_code and all(isinstance(root, str) for root in references.roots):
+            return None
+        data = b"".join(serialize_value(value))
+    except Exception:  # It has nodes, or the task failed at this step.
+        return None
+    definitions = serialize_classes(active_classes.values())
+
+    def load_value() -> Any:
+        with ClassScope(functools.partial(resolve_run_class, definitions)):
+            return deserialize_value(data)
+
+    return load_value

@@ -13,8 +13,8 @@ from caravel.client.formatting import escape_control_characters
 from caravel.graph.metadata import (
     build_partial_result,
     build_result,
+    create_run_scope,
     get_task_keys,
-    import_run_classes,
 )
 from caravel.protocol.client_messages import (
     CallPage,
@@ -29,7 +29,6 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_REPORTED_CALL_COUNT
 from caravel.protocol.task_warnings import get_warning_class_name, parse_warnings
 from caravel.serialization.arguments.previews import preview_arguments
-from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.values import deserialize_value
 
@@ -63,8 +62,8 @@ class DownloadedResult:
             raise build_run_failed_error(self.result, self.failures)
 
     def _deserialize_outputs(self) -> dict[int, Any]:
-        with explain_deserialization_error(self.result.info.id), ClassScope():
-            import_run_classes(self.result.metadata)
+        metadata = self.result.metadata
+        with explain_deserialization_error(self.result.info.id), create_run_scope(metadata):
             return {
                 output.task_index: deserialize_value(self.serialized_outputs[output.task_index])
                 for output in self.result.outputs
@@ -123,8 +122,7 @@ def build_run_failed_error(result: RunResult, failures: Sequence[RunFailure]) ->
     error = RunFailedError(message, result.info.id, failure.task_name)
     if failure.failure.pickled_exception is not None:
         # The message is complete without the cause, whose class may be missing in this process.
-        with contextlib.suppress(Exception):
-            import_run_classes(metadata)
+        with contextlib.suppress(Exception), create_run_scope(metadata):
             error.__cause__ = deserialize_value(failure.failure.pickled_exception)
     return error
 

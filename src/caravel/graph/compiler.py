@@ -28,7 +28,7 @@ from caravel.graph.traversal import (
 )
 from caravel.protocol import limits
 from caravel.protocol.errors import GraphError
-from caravel.protocol.identifiers import BlobId, compute_content_blob_id
+from caravel.protocol.identifiers import BlobId, compute_content_blob_id, compute_digest
 from caravel.protocol.plan import Plan, TaskTemplate, pack_indices
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import RunMetadata, encode_metadata
@@ -40,6 +40,7 @@ from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.stored_environment import serialize_environment
 from caravel.serialization.pickler import is_class_pickled_by_value
 from caravel.serialization.result_classes import serialize_classes
+from caravel.serialization.task_state.constants import register_constants
 from caravel.serialization.task_state.references import ReferenceCollector
 
 _CACHED_DEFINITIONS_COUNT = 16
@@ -118,6 +119,10 @@ def compile_outputs(
     metadata = RunMetadata(result_shape, *definitions, _encode_keys(graph))
     local_classes = itertools.filterfalse(is_class_pickled_by_value, classes)
     metadata.local_class_names = [f"{cls.__module__}:{cls.__qualname__}" for cls in local_classes]
+    if constants := functions.merge_constants():
+        metadata.constant_names = list(constants)
+        metadata.constants_key = compute_digest(b"".join(item.blob_id for item in functions.data))
+        register_constants(metadata.constants_key, constants)
     plan = build_plan(
         graph, functions, output_nodes, blobs, add_environment, encode_metadata(metadata)
     )

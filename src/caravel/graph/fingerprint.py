@@ -31,10 +31,11 @@ from caravel.serialization.reducers import (
     CACHED_FUNCTION_TYPE,
     OUTPUT_REDUCERS_BY_TYPE_NAME,
     get_global_name,
+    reduce_cell,
 )
 from caravel.serialization.task_state.class_state import select_attributes
 from caravel.serialization.task_state.resources import describe_resource
-from caravel.serialization.task_state.state_reducers import find_state_reducer, reduce_cell
+from caravel.serialization.task_state.state_reducers import find_state_reducer
 from caravel.serialization.values import deserialize_value
 
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})

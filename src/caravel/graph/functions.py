@@ -6,6 +6,7 @@ from caravel.graph.nodes import Binding
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.capture import FunctionCapture, intern_roots
+from caravel.serialization.task_state.constant_names import merge_constants, omit_ambiguous_names
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.stored_function import decode_function, encode_function
 
@@ -30,6 +31,11 @@ class FunctionTable:
             self.data[binding.capture] = binding.capture.data
         if graph.generators or any(capture.collector.generators for capture in self.data):
             self._add_generator_checks()
+
+    def merge_constants(self) -> dict[str, object]:
+        """Return by name the constants that the graph's outputs may hold."""
+        constant_sets = filter(None, (item.collector.constant_set for item in self.data))
+        return omit_ambiguous_names(merge_constants(constant_sets))
 
     def list_reachable_names(self) -> set[str]:
         """Return the names of the tasks' functions, and all the names in the code that is sent."""

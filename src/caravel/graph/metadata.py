@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import functools
 import pkgutil
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -11,7 +12,9 @@ import msgspec
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.run_metadata import decode_metadata
-from caravel.serialization.classes import import_classes, resolve_global_class
+from caravel.serialization.class_scope import ClassScope
+from caravel.serialization.classes import resolve_global_class
+from caravel.serialization.task_state.constants import create_client_table
 from caravel.serialization.values import deserialize_value
 
 
@@ -25,28 +28,40 @@ def get_task_keys(metadata: bytes) -> list[str] | None:
     return None if data is None else msgspec.msgpack.decode(zlib.decompress(data), type=list[str])
 
 
-def import_run_classes(metadata: bytes) -> None:
-    """Define the classes that the run's outputs may refer to. Call this before loading those."""
+def create_run_scope(metadata: bytes) -> ClassScope:
+    """Return the scope in which the run's outputs, exceptions and result shape load."""
     decoded = decode_metadata(metadata)
-    import_classes(decoded.class_tokens, decoded.class_definitions)
+    resolve_class = functools.partial(_resolve_run_class, decoded.class_definitions)
+    constants = create_client_table(decoded.constants_key, decoded.constant_names)
+    return ClassScope(resolve_class, constants)
 
 
-def list_run_classes(metadata: bytes) -> list[type]:
-    """Return the user's classes that the run's outputs may refer to, as far as they load here."""
-    import_run_classes(metadata)
-    decoded, classes = decode_metadata(metadata), []
-    for token in decoded.class_tokens:
-        with contextlib.suppress(SerializationError, ImportError, AttributeError):
-            classes.append(resolve_global_class(token))
+def _resolve_run_class(definitions: bytes, token: str) -> type | None:
+    from caravel.serialization.imported_classes import resolve_run_class  # Few results need it.
+
+    return resolve_run_class(definitions, token)
+
+
+def list_run_classes(metadata: bytes) -> tuple[dict[str, type], list[type]]:
+    """Return the user's classes that the run's outputs may refer to, as far as they load here.
+
+    The first are by their tokens in that run, and the outputs refer to the others by name.
+    """
+    decoded, copied_classes, local_classes = decode_metadata(metadata), {}, []
+    with create_run_scope(metadata):
+        for token in decoded.class_tokens:
+            with contextlib.suppress(SerializationError, ImportError, AttributeError):
+                copied_classes[token] = resolve_global_class(token)
     for name in decoded.local_class_names:
         with contextlib.suppress(ImportError, AttributeError):
-            classes.append(pkgutil.resolve_name(name))
-    return classes
+            local_classes.append(pkgutil.resolve_name(name))
+    return copied_classes, local_classes
 
 
 def load_result_shape(metadata: bytes) -> Any:
     """Return the submitted outputs, with a task index in place of each node."""
-    return deserialize_value(decode_metadata(metadata).result_shape)
+    with create_run_scope(metadata):
+        return deserialize_value(decode_metadata(metadata).result_shape)
 
 
 def build_result(metadata: bytes, values: Sequence[Any]) -> Any:

@@ -1,13 +1,19 @@
 """The nodes that stand for the outputs of earlier runs."""
 
 import dataclasses
+import functools
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 from caravel.graph.nodes import Binding, Node, task
 from caravel.protocol.errors import GraphError
 from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.serialization.classes import is_imported_class, register_class
 from caravel.serialization.task_state.capture import intern_roots
+from caravel.serialization.task_state.class_state import assign_class_tokens
+from caravel.serialization.task_state.state_reducers import Call
+
+T = TypeVar("T")
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -25,14 +31,29 @@ def get_output(run_id: str, task_index: int) -> NoReturn:
     )
 
 
-def create_output_nodes(sources: Iterable[OutputSource], classes: list[type]) -> list[Node[Any]]:
-    """The outputs may have instances of `classes`, which are therefore sent with their readers."""
-    binding = get_output.create_binding(tuple(filter(None, [intern_roots(classes)])))
+def rename_classes(class_tokens: object, value: T) -> T:
+    """The load of `class_tokens` has selected the classes of `value`."""
+    return value
+
+
+def create_output_nodes(
+    sources: Iterable[OutputSource], copied_classes: dict[str, type], local_classes: list[type]
+) -> list[Node[Any]]:
+    """The outputs may have instances of the classes, so those are sent with their readers."""
+    roots = intern_roots([*copied_classes.values(), *local_classes])
+    binding = get_output.create_binding(tuple(filter(None, [roots])))
     nodes: list[Node[Any]] = []
     for source in sources:
         arguments = source.output.run_id, source.output.reference.task_index
         nodes.append(Node(get_output, arguments, binding=binding))
         nodes[-1].source = source
+    # A class has another token here if this process has read an equally named one of another run.
+    if any(
+        is_imported_class(cls) and register_class(cls) != token
+        for token, cls in copied_classes.items()
+    ):
+        function = functools.partial(rename_classes, Call(assign_class_tokens, copied_classes))
+        return task(function).map(nodes)
     return nodes
 
 

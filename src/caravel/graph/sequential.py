@@ -19,11 +19,13 @@ from caravel.protocol.errors import GraphError, SerializationError
 from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
+from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.generators import call_task_function
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.capture import FunctionCapture
+from caravel.serialization.task_state.constants import ConstantTable
 from caravel.serialization.task_state.live_state import isolate_state
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
@@ -59,7 +61,8 @@ def run_sequential(outputs: Any) -> Any:
             stack += (graph, parent, parent_index), (returned_graph, graph, last_index)
         else:  # The next round of a loop frees this one.
             stack.append((returned_graph, parent, parent_index))
-    values = {index: deserialize_value(data) for index, data in root.outputs.items()}
+    with ClassScope(constants=root.create_constant_table()):
+        values = {index: deserialize_value(data) for index, data in root.outputs.items()}
     return map_leaves(lambda node: values[root.task_indices[node]], outputs)
 
 
@@ -78,6 +81,9 @@ class _SequentialGraph(OrderedGraph):
             itertools.chain(output_indices, *self.input_indices)
         )
 
+    def create_constant_table(self) -> ConstantTable:
+        return ConstantTable(self._functions.merge_constants())
+
     def run_next_task(
         self, create_function: Callable[[bytes, FunctionCapture], PrivateFunction]
     ) -> "_SequentialGraph | None":
@@ -91,9 +97,7 @@ class _SequentialGraph(OrderedGraph):
         with isolate_shared_state(), task_seeder.seed_temporarily(seed):
             return self._run_task(task_index, create_function)
 
-    def _run_task(
-        self, task_index: int, create_function: Callable[[bytes, FunctionCapture], PrivateFunction]
-    ) -> "_SequentialGraph | None":
+    def _load_inputs(self, task_index: int) -> list[Any]:
         node, inputs = self.nodes[task_index], []
         marks_generators = node.task.function is not operator.getitem  # As in an executor.
         for input_index in self.input_indices[task_index]:
@@ -102,14 +106,22 @@ class _SequentialGraph(OrderedGraph):
             self._reader_counts[input_index] -= 1
             if not self._reader_counts[input_index]:
                 del self.outputs[input_index]
+        return inputs
+
+    def _run_task(
+        self, task_index: int, create_function: Callable[[bytes, FunctionCapture], PrivateFunction]
+    ) -> "_SequentialGraph | None":
+        node = self.nodes[task_index]
         literals = [self._literals[index] for index in self.literal_indices[task_index]]
         capture = self._functions.bindings[task_index].capture
         with isolate_state():
             function = create_function(self._functions.data[capture], capture).prepare_call()
+            inputs = self._load_inputs(task_index)  # They may refer to the function's state.
             value = _call_task(node, function, self.arguments[task_index], inputs, literals)
             with contextlib.suppress(GraphError):  # A node refuses to be pickled.
                 subject = f"the output of {node!r}"
-                self.outputs[task_index] = serialize_to_bytes(value, self._references, subject)
+                data = serialize_to_bytes(value, self._references, subject, is_output=True)
+                self.outputs[task_index] = data
                 return None
             return _SequentialGraph([bind_result(value)])
 

@@ -97,16 +97,18 @@ def check_limit(name: str, value: int, limit: int) -> None:
         )
 
 
-def serialize_to_bytes(value: object, references: ReferenceCollector, subject: str) -> bytes:
-    return b"".join(serialize_to_segments(value, references, subject))
+def serialize_to_bytes(
+    value: object, references: ReferenceCollector, subject: str, is_output: bool = False
+) -> bytes:
+    return b"".join(serialize_to_segments(value, references, subject, is_output))
 
 
 def serialize_to_segments(
-    value: object, references: ReferenceCollector, subject: str
+    value: object, references: ReferenceCollector, subject: str, is_output: bool = False
 ) -> list[bytes | memoryview]:
     """Serialize `value`, or raise an error that names it as `subject`."""
     try:
-        return serialize_value(value, references)
+        return serialize_value(value, references, is_output)
     except Exception as error:
         raise build_serialization_error(subject, error) from error
 

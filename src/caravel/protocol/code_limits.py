@@ -9,3 +9,5 @@ MAX_PACKAGE_DATA_FILE_COUNT = 2000
 MAX_RESULT_CLASSES_SIZE = 4 * MIB
 # Submission logs a warning if binds have compared one value for longer than this in total.
 COMPARISON_WARNING_TIME_S = 5.0
+# The instances in the globals of a task and its ancestors that keep their identity in an output.
+MAX_CONSTANT_COUNT = 1024

@@ -14,6 +14,8 @@ class RunMetadata(Record):
     class_definitions: bytes
     compressed_task_keys: bytes | None
     local_class_names: list[str] = []  # Each is "module:qualified_name".
+    constant_names: list[str] = []  # Each stands for one object in all outputs.
+    constants_key: bytes = b""  # With it, the submitting client finds its own objects.
 
 
 def encode_metadata(metadata: RunMetadata) -> bytes:

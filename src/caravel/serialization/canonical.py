@@ -36,6 +36,7 @@ from caravel.serialization.columns import (
 from caravel.serialization.columns import NUMBER_TYPES as NUMBER_TYPES
 from caravel.serialization.generators import SHARED_GENERATOR_KEY, reduce_generator
 from caravel.serialization.library_objects import find_stable_reducer
+from caravel.serialization.nan_objects import NanTable, has_nan
 from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
 from caravel.serialization.set_order import SetSorter, sort_large_set
@@ -86,6 +87,7 @@ class CanonicalPickler(CodePickler):
         self._replacements: dict[int, tuple[object, object]] = {}
         self._first_bytes: dict[Hashable, bytes] = {}
         self.set_sorter = SetSorter()
+        self._nans = NanTable(searches_globals=references is not None)
 
     def persistent_id(self, value: Any) -> object:
         """Return the object to pickle instead of `value`, or None to pickle `value` itself."""
@@ -146,13 +148,13 @@ class CanonicalPickler(CodePickler):
 
     def _build_key(self, items: Any) -> Hashable:
         """Return a key that is equal only for interchangeable items: 1, 1.0 and True are not."""
-        if NUMBER_TYPES.issuperset(map(type, items)):
+        if NUMBER_TYPES.issuperset(map(type, items)) and not has_nan(items):
             return marshal.dumps(items, MARSHAL_VERSION)
         return tuple([item if type(item) is str else self._build_item_key(item) for item in items])
 
     def _build_item_key(self, item: Any) -> Hashable:
         if type(item) in NUMBER_TYPES:
-            return marshal.dumps(item, MARSHAL_VERSION)
+            return marshal.dumps(item, MARSHAL_VERSION) if item == item else id(item)
         is_mutable = type(item) in (list, dict, pickle.PickleBuffer)
         replacement = None if is_mutable else self.persistent_id(item)
         return id(item if replacement is None else replacement)
@@ -163,6 +165,8 @@ class CanonicalPickler(CodePickler):
             code = arrays.get_dtype_code(value)
             return code and self._representatives.setdefault((_DTYPE_KEY, code), value)
         reduction = arrays.reduce_scalar(value)
+        if reduction and value != value:  # Two NaNs are distinct keys of a dict.
+            return self._replacements.setdefault(id(value), (Reduction(*reduction), value))[0]
         return reduction and self._intern_reduction(*reduction)
 
 
@@ -173,7 +177,7 @@ class ValuePickler(CanonicalPickler):
 
     def __init__(self, references: CodeReferences | None, flattens_mutable_items: bool) -> None:
         super().__init__(references)
-        self._encoder = ColumnEncoder(flattens_mutable_items)
+        self._encoder = ColumnEncoder(flattens_mutable_items, self._nans)
         self._first_collections: dict[Hashable, _LargeCollection | None] = {}
         self._class_tokens: dict[type, str] = {}
         self._unused_tokens: dict[str, Iterator[str]] = {}
@@ -194,7 +198,7 @@ class ValuePickler(CanonicalPickler):
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
         if value_type in NUMBER_TYPES:
-            return None
+            return None if value == value else self._nans.replace_nan(value)
         if value_type is str:
             return self._representatives.setdefault(value, value)
         if value_type is not list and value_type is not dict:

@@ -1,8 +1,12 @@
-"""Scopes the classes that tasks have defined to the values that are loaded together."""
+"""Scopes classes to the values that are loaded together."""
+
+from collections.abc import Callable
 
 from caravel.serialization.canonical import compute_class_digest
-from caravel.serialization.classes import loaded_class_digests
+from caravel.serialization.classes import loaded_class_digests, run_class_resolver
 from caravel.serialization.task_classes import scope_classes
+from caravel.serialization.task_state.constants import ConstantTable
+from caravel.serialization.task_state.live_state import scope_constants
 
 
 class ClassScope:
@@ -11,13 +15,24 @@ class ClassScope:
     It is not process-wide, so that a task's change to a class cannot reach an unrelated task.
     """
 
-    def __init__(self) -> None:
-        self._classes: dict[str, type] = {}
+    def __init__(
+        self,
+        resolve_run_class: Callable[[str], type | None] | None = None,
+        constants: ConstantTable | None = None,
+    ) -> None:
+        """A client passes the arguments to read the outputs of one run."""
+        self._constants = constants
+        self._classes: dict[str, type] = {}  # Those that tasks have defined.
+        self._resolve_run_class = resolve_run_class
 
     def __enter__(self) -> None:
         self._reset_token = scope_classes.set(self._classes)
+        self._resolver_reset_token = run_class_resolver.set(self._resolve_run_class)
+        self._constants_reset_token = scope_constants.set(self._constants)
 
     def __exit__(self, error_type: object, *_: object) -> None:
+        scope_constants.reset(self._constants_reset_token)
+        run_class_resolver.reset(self._resolver_reset_token)
         scope_classes.reset(self._reset_token)
         if self._classes and error_type is None:
             for cls in self._classes.values():

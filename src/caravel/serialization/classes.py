@@ -6,6 +6,7 @@ for its returned graph: readers outside that graph lack it, so outputs carry its
 """
 
 import contextlib
+import contextvars
 import enum
 import functools
 import io
@@ -22,7 +23,6 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
-from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -39,7 +39,16 @@ _NATIVE_TYPE_FLAGS = 1 << 7 | 1 << 8  # Py_TPFLAGS_DISALLOW_INSTANTIATION and _I
 _tokens_by_class: weakref.WeakKeyDictionary[type, str] = weakref.WeakKeyDictionary()
 _classes_by_token: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 _copied_classes = weakref.WeakSet[type]()  # Those that an executor has created from definitions.
-_definitions_by_token: dict[str, bytes] = {}  # Of the runs whose results this process reads.
+_imported_classes = weakref.WeakSet[type]()  # Those that a reader of results has created.
+# The copied classes, by the arguments of `copy_class` that are strings.
+_copies = weakref.WeakValueDictionary[tuple[str, str, str], type]()
+class_structures = weakref.WeakKeyDictionary[type, str]()  # See `record_class_structure`.
+# By token, the classes of the running function and of the setup functions.
+active_classes: dict[str, type] = {}
+# While the outputs of a run load in a client, it returns that run's class for a token.
+run_class_resolver = contextvars.ContextVar[Callable[[str], type | None] | None](
+    "run_class_resolver", default=None
+)
 _registration_lock = threading.Lock()
 # The classes that were created from outputs. Each keeps its token in later outputs and graphs.
 loaded_class_tokens = weakref.WeakKeyDictionary[type, str]()
@@ -69,7 +78,7 @@ def register_class(cls: type) -> str:
         task_token = _tokens_by_class.setdefault(cls, loaded_class_tokens.get(cls, unique_token))
         running_task.defined_classes[task_token] = cls
     if (token := _tokens_by_class.get(cls)) is not None:
-        if token not in _classes_by_token:
+        if token not in _classes_by_token and cls not in _copied_classes:
             _classes_by_token[token] = running_task.defined_classes[token] = cls
         return token
     methods = [
@@ -83,7 +92,7 @@ def register_class(cls: type) -> str:
     prefix = f"{class_name}-{compute_digest(definition.encode()).hex()[:16]}"
     with _registration_lock:
         tokens = (f"{prefix}-{index}" for index in itertools.count())
-        token = next(item for item in tokens if item not in _classes_by_token)
+        token = next(x for x in tokens if x not in _classes_by_token and x not in active_classes)
         _classes_by_token[token] = cls
         return _tokens_by_class.setdefault(cls, token)
 
@@ -109,8 +118,30 @@ def list_copied_classes() -> list[type]:
     return list(_copied_classes)
 
 
+def get_class_token(cls: type) -> str | None:
+    return _tokens_by_class.get(cls)
+
+
 def get_copied_class_token(cls: type) -> str | None:
-    return _tokens_by_class[cls] if cls in _copied_classes else None
+    """A task that runs in a client has that client's classes instead of copies."""
+    token = _tokens_by_class.get(cls, "")
+    return token if cls in _copied_classes or active_classes.get(token) is cls else None
+
+
+def find_registered_class(token: str) -> type | None:
+    return _classes_by_token.get(token)
+
+
+def is_imported_class(cls: type) -> bool:
+    return cls in _imported_classes
+
+
+def add_imported_class(token: str, cls: type) -> None:
+    """If another class has `token`, the first `register_class` gives `cls` a new one."""
+    _imported_classes.add(cls)
+    with _registration_lock:
+        if cls not in _tokens_by_class and _classes_by_token.setdefault(token, cls) is cls:
+            _tokens_by_class[cls] = token
 
 
 def add_copied_classes(classes: dict[str, type]) -> None:
@@ -119,10 +150,25 @@ def add_copied_classes(classes: dict[str, type]) -> None:
         _copied_classes.add(cls)
 
 
-def copy_class(token: str, constructor: Callable[..., type], arguments: tuple[Any, ...]) -> type:
-    """Return the class of `token`, or create it without attributes. Stored pickles call this."""
-    if (cls := _classes_by_token.get(token)) is None:
-        add_copied_classes({token: (cls := constructor(*arguments))})
+def copy_class(
+    token: str,
+    constructor: Callable[..., type],
+    arguments: tuple[Any, ...],
+    structure: str = "",
+    scope: str = "",
+) -> type:
+    """Return the class of `token`, or create it without attributes. Stored pickles call this.
+
+    A client gives the token of a collected class to the next one, so `structure` must match too.
+    Functions with another `scope` get other copies. Releases before 0.5.0 stored neither.
+    """
+    for cls in (active_classes.get(token), _classes_by_token.get(token)):
+        if cls is not None and (not structure or class_structures.get(cls) in (structure, "")):
+            return cls
+    if (cls := _copies.get((token, structure, scope))) is None:
+        cls = _copies[token, structure, scope] = constructor(*arguments)
+        _tokens_by_class[cls], class_structures[cls] = token, structure
+        _copied_classes.add(cls)
     return cls
 
 
@@ -175,11 +221,10 @@ def has_base_class(cls: type, class_names: frozenset[tuple[str, str]]) -> bool:
 
 
 def resolve_class(token: str) -> type:
-    if token not in _classes_by_token and token in _definitions_by_token:
-        for item_token, item in _load_and_retain_classes(_definitions_by_token[token]).items():
-            _classes_by_token.setdefault(item_token, item)
-            _tokens_by_class.setdefault(item, item_token)
-    cls = _classes_by_token.get(token)
+    if (resolve_run_class := run_class_resolver.get()) is not None:
+        cls = resolve_run_class(token)
+    elif (cls := active_classes.get(token, _classes_by_token.get(token))) is None:
+        cls = next((item for key, item in _copies.items() if key[0] == token), None)
     if cls is None:
         raise SerializationError(
             f"class {token!r} is not defined; read the result in a process that defines it "
@@ -213,16 +258,3 @@ def load_classes(definitions: bytes) -> dict[str, type]:
     unpickler.load()
     classes: dict[str, type] = unpickler.load()
     return classes
-
-
-def import_classes(tokens: list[str], definitions: bytes) -> None:
-    """Make `tokens` resolvable in a client. The submitting process keeps its original classes."""
-    for token in tokens:
-        # Another process of the same script has an equal class of its own.
-        if isinstance(cls := getattr(sys.modules["__main__"], token.partition("-")[0], None), type):
-            register_class(cls)
-    if definitions:  # Another user's run has none.
-        _definitions_by_token.update(dict.fromkeys(tokens, definitions))
-
-
-_load_and_retain_classes = functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)(load_classes)

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from caravel.protocol.limits import KIB
+from caravel.serialization.nan_objects import NanTable
 from caravel.serialization.pickler import PICKLE_PROTOCOL
 
 MIN_COLUMN_LENGTH = 64
@@ -47,7 +48,8 @@ class SharedContainerError(Exception):
 class ColumnEncoder:
     """Every choice depends only on values and on which mutable objects they share."""
 
-    def __init__(self, flattens_mutable_items: bool) -> None:
+    def __init__(self, flattens_mutable_items: bool, nans: NanTable) -> None:
+        self._nans = nans
         self._flattened_types = (tuple, list, dict) if flattens_mutable_items else (tuple,)
         self.flattened_ids: set[int] = set()
         self.pickled_ids: set[int] = set()  # Of the other lists and dicts, which the pickler adds.
@@ -62,7 +64,8 @@ class ColumnEncoder:
             return _encode_objects(items)
         item_types = set(map(type, items))
         if item_types <= NUMBER_TYPES:
-            return _encode_plain_items(items)
+            column = _encode_plain_items(items)
+            return self._nans.link_column(column, items) if float in item_types else column
         if item_types <= {str, type(None)} or item_types <= {bytes, type(None)}:
             return _encode_strings(items)
         if len(item_types) > _MAX_TYPE_COUNT:

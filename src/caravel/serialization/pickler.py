@@ -20,6 +20,7 @@ from caravel.serialization.classes import (
     resolve_class,
     resolve_global_class,
 )
+from caravel.serialization.function_values import reduce_function_value
 from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
 from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.modules.setup_registry import setups
@@ -54,6 +55,8 @@ class CodeReferences(Protocol):
 class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """`references` is None for a task's output, which can add no code to its run."""
 
+    linker: Any = None  # The `OutputLinker` of a task's output.
+
     def __init__(
         self,
         write: Callable[[bytes], object],
@@ -64,6 +67,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.references = references
 
     def reducer_override(self, value: Any) -> Any:
+        if self.linker and (reduction := self.linker.reduce_constant(value)) is not NotImplemented:
+            return reduction
         references = self.references
         if references is None:
             if id(value) in loaded_sentinels:
@@ -93,7 +98,11 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return NotImplemented
         if value.__code__ is SINGLE_DISPATCH_CODE:
             return reduce_single_dispatch(value)
-        return self._dynamic_function_reduce(evaluate_annotations(value))
+        return self._reduce_function_value(value)
+
+    def _reduce_function_value(self, function: types.FunctionType) -> Any:
+        reduction = self._dynamic_function_reduce(evaluate_annotations(function))
+        return reduce_function_value(function, reduction, self.linker)
 
     def _reduce_class(self, cls: type) -> Any:
         if (token := get_task_class_token(cls)) is None:
@@ -135,9 +144,21 @@ def _reduce_by_value(cls: type) -> Any:
     constructor, (*arguments, _tracking_id, extra), state, *remainder = reduction
     state[0].pop("__slotnames__", None)  # A cache that pickling an instance fills.
     state[0].pop("__annotations_cache__", None)
+    # cloudpickle sorts the attributes by name, and omits those that a base class has too.
+    attributes = {
+        name: state[0].pop(name, value)
+        for name, value in vars(cls).items()
+        if name in state[0] or _is_repeated_attribute(cls, name)
+    }
+    state = attributes | state[0], state[1]
     # The tracking ID is random, and a load with it overwrites the class of an earlier load.
     reduction = constructor, (*arguments, None, extra), state, *remainder
     return extend_enum_reduction(cls, reduction) if issubclass(cls, enum.Enum) else reduction
+
+
+def _is_repeated_attribute(cls: type, name: str) -> bool:
+    values = (vars(base)[name] for base in cls.__bases__ if name in vars(base))
+    return not name.startswith("_") and any(value is vars(cls)[name] for value in values)
 
 
 def reduce_class_definition(cls: type) -> tuple[Any, ...]:

@@ -13,6 +13,8 @@ from typing import Any
 import cloudpickle
 
 from caravel.serialization.annotations import ANNOTATION_REDUCERS
+from caravel.serialization.container_views import CONTAINER_REDUCERS
+from caravel.serialization.enum_classes import create_enum, list_member_rows
 from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.storage_objects import STORAGE_REDUCERS, reduce_file_manager_without_id
 
@@ -23,6 +25,7 @@ _PROCESS_SINGLETONS = {
     "RandomState": ("numpy.random", "rand.__self__"),
     "_MISSING_TYPE": ("dataclasses", "MISSING"),
 }
+_DISPATCH_NAMES = "register", "dispatch", "registry", "_clear_cache"
 # Receives each `functools.cache` function that is loaded, and returns the one to use.
 cached_function_hook = contextvars.ContextVar[Callable[[Any], Any]]("cached_function_hook")
 
@@ -51,6 +54,8 @@ def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> t
         for name, member in cls.__members__.items()
     }
     arguments = bases, name, qualified_name, values, *remainder
+    if (rows := list_member_rows(cls)) is not None:
+        constructor, arguments = create_enum, (bases, name, qualified_name, rows, cls.__module__)
     return constructor, arguments, (set_state, state, attributes), None, None, _set_enum_state
 
 
@@ -64,13 +69,36 @@ def _set_enum_state(cls: type[enum.Enum], state: tuple[Any, ...]) -> None:
 
 def reduce_single_dispatch(function: Any) -> tuple[Any, ...]:
     """Omit the dispatch cache, which holds weak references."""
-    registry = dict(function.registry)
-    return functools.singledispatch, (function.__wrapped__,), registry, None, None, _register_types
+    state = dict(function.registry), collect_wrapper_attributes(function, _DISPATCH_NAMES)
+    return functools.singledispatch, (function.__wrapped__,), state, None, None, _fill_dispatcher
+
+
+def collect_wrapper_attributes(wrapper: Any, own_names: tuple[str, ...]) -> dict[str, Any]:
+    """Return those that the decorator, which assigns `own_names`, would not assign again."""
+    return {
+        name: value
+        for name, value in vars(wrapper).items()
+        if name not in ("__wrapped__", "__annotate__", *own_names)
+        and getattr(wrapper.__wrapped__, name, vars) is not value
+    }
+
+
+def _fill_dispatcher(function: Any, state: tuple[dict[Any, Any], dict[str, Any]]) -> None:
+    _register_types(function, state[0])
+    vars(function).update(state[1])
 
 
 def _register_types(function: Any, registry: dict[type, Callable[..., Any]]) -> None:
     for cls, implementation in registry.items():
         function.register(cls, implementation)
+
+
+def reduce_cell(cell: types.CellType) -> Any:
+    """Unlike cloudpickle's, this reduction lets closures share a variable."""
+    try:
+        return types.CellType, (), (None, {"cell_contents": cell.cell_contents})
+    except ValueError:
+        return types.CellType, ()
 
 
 def _reduce_code(code: types.CodeType) -> tuple[Any, ...]:
@@ -90,7 +118,12 @@ def _reduce_cached_function(function: Any) -> Any:
 
 
 def reduce_empty_cache(function: Any) -> Any:
-    return _create_cached_function, (function.__wrapped__, function.cache_parameters())
+    arguments = function.__wrapped__, function.cache_parameters()
+    return _create_cached_function, arguments, collect_cache_attributes(function) or None
+
+
+def collect_cache_attributes(function: Any) -> dict[str, Any]:
+    return collect_wrapper_attributes(function, ("cache_parameters",))
 
 
 def _create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
@@ -126,6 +159,8 @@ def _reduce_cached_property(descriptor: Any) -> tuple[Any, ...]:
 SINGLE_DISPATCH_CODE: types.CodeType = functools.singledispatch(abs).__code__  # type: ignore[attr-defined]
 CACHED_FUNCTION_TYPE: type = type(functools.cache(abs))
 REDUCERS: dict[type, Callable[[Any], Any]] = {
+    **CONTAINER_REDUCERS,
+    types.CellType: reduce_cell,
     types.CodeType: _reduce_code,
     CACHED_FUNCTION_TYPE: _reduce_cached_function,
     functools.cached_property: _reduce_cached_property,

@@ -8,7 +8,6 @@ from typing import Any
 import cloudpickle
 
 from caravel.protocol.code_limits import MAX_RESULT_CLASSES_SIZE
-from caravel.serialization.annotations import evaluate_annotations
 from caravel.serialization.classes import register_class
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.pickler import (
@@ -50,7 +49,7 @@ class _ClassDefinitionPickler(CodePickler):
         if cls is types.FunctionType and _is_local(value.__module__):
             if value.__code__ is SINGLE_DISPATCH_CODE:
                 return reduce_single_dispatch(value)
-            return self._dynamic_function_reduce(evaluate_annotations(value))
+            return self._reduce_function_value(value)
         if cls is CACHED_FUNCTION_TYPE and _is_local(value.__module__):
             return reduce_empty_cache(value)
         if hasattr(cls, "reduce_by_value"):
@@ -62,6 +61,35 @@ class _ClassDefinitionPickler(CodePickler):
             return cloudpickle.Pickler.reducer_override(None, cls)
         self.classes[register_class(cls)] = cls
         return reduce_class_definition(cls)
+
+
+class _ClassContentPickler(_ClassDefinitionPickler):
+    """Omits the files and lines of code. The result is never loaded."""
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is types.CodeType:
+            value = value.replace(co_filename="", co_firstlineno=1, co_linetable=b"")
+        return super().reducer_override(value)
+
+    def _reduce_function_value(self, function: types.FunctionType) -> Any:
+        """Omit `__file__`, and which functions share their annotations."""
+        constructor, (code, _, *arguments), state, *_ = super()._reduce_function_value(function)
+        state[1]["__annotations__"] = dict(state[1]["__annotations__"])
+        return constructor, (code, None, *arguments), state
+
+    def _reduce_class(self, cls: type) -> Any:
+        is_copied = is_class_pickled_by_value(cls)
+        return reduce_class_definition(cls) if is_copied else super()._reduce_class(cls)
+
+
+def serialize_class_content(cls: type) -> bytes | None:
+    """Return a pickle of all that `cls` can reach, or None if that fails."""
+    pickler = _ClassContentPickler()
+    try:
+        pickler.dump(cls)
+    except Exception:
+        return None
+    return bytes(pickler.data)
 
 
 def _is_local(module_name: str) -> bool:

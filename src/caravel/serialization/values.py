@@ -25,8 +25,11 @@ from caravel.protocol.limits import KIB
 from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, SharedContainerError
 from caravel.serialization.generators import mark_shared_generators
+from caravel.serialization.nan_objects import is_named_nan
+from caravel.serialization.output_links import OutputLinker
 from caravel.serialization.output_stability import output_stability
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodeReferences
+from caravel.serialization.task_state.live_state import find_constant_table
 
 BUFFER_ALIGNMENT = 64
 MIN_ALIGNED_BYTES_SIZE = 512 * KIB
@@ -47,11 +50,12 @@ class _CanonicalUnpickler(pickle.Unpickler):
 
 
 def serialize_value(
-    value: Any, references: CodeReferences | None = None
+    value: Any, references: CodeReferences | None = None, is_output: bool = False
 ) -> list[bytes | memoryview]:
     """Return byte segments whose concatenation is the stored form. Large buffers are not copied.
 
-    A client passes `references` to collect the code that must be sent with the value.
+    A client passes `references` to collect the code that must be sent with the value. With
+    `is_output`, the value may refer to the constants of the running task.
     """
     value_type = type(value)
     if value_type is bytes:
@@ -59,12 +63,14 @@ def serialize_value(
             return [_ALIGNED_BYTES_FORMAT.ljust(BUFFER_ALIGNMENT, b"\0"), value, b"\0"]
         is_small = len(value) < MIN_OUT_OF_BAND_SIZE
         return [_BYTES_FORMAT + value] if is_small else [_BYTES_FORMAT, value]
-    if value_type in NUMBER_TYPES or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
+    is_number = value_type in NUMBER_TYPES and not is_named_nan(value, references is not None)
+    if is_number or (value_type is str and len(value) < MIN_OUT_OF_BAND_SIZE):
         return [_SCALAR_FORMAT + pickle.dumps(value, PICKLE_PROTOCOL)]
     is_array = value_type.__name__ == "ndarray" and value_type.__module__ == "numpy"
     if is_array and references is None and (parts := _import_array_pickler()(value)):
         return _build_segments(*parts)
-    return _pickle_object(value, references)
+    table = find_constant_table() if is_output else None
+    return _pickle_object(value, references, OutputLinker(table) if table else None)
 
 
 @functools.cache
@@ -75,21 +81,26 @@ def _import_array_pickler() -> Any:
 
 
 def _pickle_object(
-    value: Any, references: CodeReferences | None, aliases: Any = None
+    value: Any,
+    references: CodeReferences | None,
+    linker: OutputLinker | None = None,
+    aliases: Any = None,
 ) -> list[bytes | memoryview]:
     for flattens_mutable_items in (True, False):
         pickler = ValuePickler(references, flattens_mutable_items)
-        pickler.aliases = aliases
+        pickler.aliases, pickler.linker = aliases, linker
         try:
             pickler.dump(value)
             break
         except SharedContainerError:
             continue
     if aliases := pickler.find_aliases():
-        return _pickle_object(value, references, aliases)
+        return _pickle_object(value, references, linker, aliases)
     if references is None:
         output_stability.check_objects(pickler.object_types, pickler.definitions)
         output_stability.is_verified &= not pickler.set_sorter.has_ties
+        # A cache inside a library's object may count as a change of the state in one execution.
+        output_stability.is_verified &= linker is None or linker.is_state_unchanged is None
     return _build_segments(pickler.chunks, pickler.buffers)
 
 
@@ -115,7 +126,7 @@ def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | 
     It also sets `output_stability.is_verified`.
     """
     output_stability.is_verified = True
-    segments = serialize_value(value)
+    segments = serialize_value(value, is_output=True)
     output_stability.check_segments(segments)
     if expected_digest is None or compute_segments_digest(segments) == expected_digest:
         return segments

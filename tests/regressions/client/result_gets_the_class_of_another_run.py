@@ -1,4 +1,3 @@
-# known-issue: N51
 """A process without the script reads one run's result with another run's class (VAL14, P4).
 
 Two processes run one script with different scales. This process then reads both results.

@@ -1,4 +1,3 @@
-# known-issue: N86
 """A global `functools.cache` or `singledispatch` function loses the attributes assigned to it.
 
 `--control` assigns the attributes to undecorated functions.

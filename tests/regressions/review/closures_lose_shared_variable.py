@@ -1,4 +1,3 @@
-# known-issue: N81
 """Two closures of one output no longer share their `nonlocal` variable.
 
 `--control` keeps the total in a list that both closures refer to.

@@ -1,4 +1,3 @@
-# known-issue: N82
 """Distinct `object()` keys load as one object if one global has named each of them at a `bind`.
 
 `--control` deletes the loop variable before each `bind`.

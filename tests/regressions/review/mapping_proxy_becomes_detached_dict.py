@@ -1,4 +1,3 @@
-# known-issue: N84
 """A `MappingProxyType` in an argument or an output no longer shows its mapping's changes.
 
 `--control` sends the same object as a global, whose pickler has a reducer for the proxy.

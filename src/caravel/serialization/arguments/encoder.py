@@ -61,7 +61,7 @@ class ArgumentEncoder:
         expressions_by_id: dict[int, object] = {}
         for value in arguments:
             value_type = type(value)
-            if value_type in NUMBER_TYPES:
+            if value_type in NUMBER_TYPES and value == value:  # A NaN has an identity.
                 expressions.append(value)
             elif isinstance(value, Dependency):
                 expressions.append((input_positions.setdefault(value, len(input_positions)),))

@@ -11,6 +11,7 @@ from typing import Any
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
+from caravel.serialization.nan_objects import NanTable
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
@@ -48,6 +49,7 @@ class ArgumentPickler(CodePickler):
         self._parts: list[Any] = []
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
+        self._nans: NanTable | None = None
         self._replacements: dict[int, Call | None] = {}
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
@@ -99,7 +101,7 @@ class ArgumentPickler(CodePickler):
         return self._aliases.find_reduction(value) or reduce_masked_array(value)
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
-        self.objects, self.has_buffers = {}, False
+        self.objects, self.has_buffers, self._nans = {}, False, None
         self.dump(value)
         result = b"".join(self._chunks), self._parts
         # `clear_memo` would keep, and each time wipe, the largest table so far.
@@ -109,8 +111,11 @@ class ArgumentPickler(CodePickler):
         self._parts = []
         return result
 
-    def persistent_id(self, value: Any) -> int | Call | None:
+    def persistent_id(self, value: Any) -> object:
         value_type: type = type(value)
+        if value_type is float and value != value:
+            self._nans = self._nans or NanTable(searches_globals=True)
+            return self._nans.replace_nan(value)
         if value_type in NUMBER_TYPES or (
             value_type is str and len(value) <= MAX_INLINE_LITERAL_SIZE
         ):

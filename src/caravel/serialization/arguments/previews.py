@@ -49,6 +49,8 @@ class _Stub:
             return type(re.split("[:.]", arguments[0].partition("-")[0])[-1], (_Stub,), {})
         if cls.__name__ == "resolve_global_object":
             return arguments[1]
+        if cls.__name__ == "load_nan":
+            return float("nan")
         if cls.__name__ == "guard_regions":
             return arguments[0]
         stub = super().__new__(cls)

@@ -19,6 +19,7 @@ from caravel.serialization.modules.locations import get_registered_name
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.stored_environment import GlobalName
 from caravel.serialization.modules.task_imports import import_task_modules
+from caravel.serialization.nan_objects import has_nan
 from caravel.serialization.resource_types.base import is_user_callback
 from caravel.serialization.task_state.buffers import BufferCopy, copy_buffer, group_by_owner
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
@@ -99,6 +100,7 @@ class FunctionCapture:
         self._shares_collections = not indexed_ids
         self._copies: list[CollectionCopy] = []
         self._is_shallow = False
+        self._class_scope = ""
         self._placeholders = placeholders or {}
         self._template: PickleTemplate | None = None
         self._encoded_numbers: dict[GlobalName, bytes] = {}  # Those that a template has filled in.
@@ -152,7 +154,7 @@ class FunctionCapture:
         for namespace, name in successor[1]:
             key = get_registered_name(namespace) or "", name
             values = self.collector.global_values.get(key, ABSENT), namespace.get(name, ABSENT)
-            if not NUMBER_TYPES.issuperset(map(type, values)):
+            if not NUMBER_TYPES.issuperset(map(type, values)) or has_nan(values):
                 return None
             first_number, number = map(encode_number, values)
             # A template can only be verified against a value that differs from the present one.
@@ -241,7 +243,9 @@ class FunctionCapture:
         }
         self.global_paths = GlobalPaths(collector.global_values | roots, id_sets)
         self.has_refused_nodes = search.has_refused_nodes
-        self.output_roots = intern_roots(collector.output_roots)
+        output_roots: list[Any] = collector.list_output_roots(snapshot.held_ids)
+        output_roots += [collector.constant_set] if collector.constant_set else []
+        self.output_roots = intern_roots(dict.fromkeys(output_roots))
         self.instance_indices = {
             key: index
             for index, key in enumerate(collector.instances)
@@ -261,6 +265,7 @@ class FunctionCapture:
         roots = [root for root_set in self.root_sets for root in root_set.roots]
         self.collector = StateCollector(roots, search, self._is_shallow)
         self.collector.placeholders = self._placeholders
+        self.collector.class_scope = self._class_scope
         pickler = StatePickler(self.collector, self._shares_collections, self._indexed_ids)
         pickler.aliases = aliases
         try:
@@ -269,6 +274,9 @@ class FunctionCapture:
             if self._is_shallow or RecursionError not in map(type, (error, error.__cause__)):
                 raise
             self._is_shallow = True
+            return self._pickle_state(search)
+        if not self._class_scope and (scope := self.collector.compute_class_scope()):
+            self._class_scope = scope
             return self._pickle_state(search)
         if aliases := pickler.find_aliases():
             return self._pickle_state(search, aliases)

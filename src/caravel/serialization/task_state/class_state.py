@@ -11,8 +11,10 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.serialization.classes import (
+    active_classes,
     copy_class,
     describe_class_layout,
+    get_class_token,
     get_package_name,
     get_task_class_token,
     is_copied_class,
@@ -125,6 +127,8 @@ def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
     live_state = get_active_state()
     if (token := get_task_class_token(cls)) is not None:
         live_state.task_classes[token] = cls
+    if (token := get_class_token(cls)) is not None:
+        live_state.assign_value(active_classes, token, cls)
     for name, value in attributes.items():
         live_state.assign_value(cls, sys.intern(name), value)
     remove_other_names(cls, names)
@@ -135,6 +139,12 @@ def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
             cls._value2member_map_[member_attributes["_value_"]] = cls[member_name]
     if defaults is not None:
         _set_defaults(cls, *defaults)
+
+
+def assign_class_tokens(classes: dict[str, type]) -> None:
+    """Make the inputs of the function's tasks load with `classes`, by their tokens."""
+    for token, cls in classes.items():
+        get_active_state().assign_value(active_classes, token, cls)
 
 
 def _set_defaults(

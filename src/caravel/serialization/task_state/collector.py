@@ -14,9 +14,13 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
+from caravel.protocol.identifiers import compute_digest
 from caravel.serialization.annotations import TYPE_PARAMETER_CLASSES, reduce_type_parameter
+from caravel.serialization.class_structures import record_class_structure
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
+from caravel.serialization.function_values import sent_functions
+from caravel.serialization.library_objects import set_attributes
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
@@ -31,12 +35,20 @@ from caravel.serialization.pickler import is_class_pickled_by_value, reduce_clas
 from caravel.serialization.reducers import (
     CACHED_FUNCTION_TYPE,
     SINGLE_DISPATCH_CODE,
+    collect_cache_attributes,
     get_global_name,
     reduce_empty_cache,
     reduce_single_dispatch,
 )
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.class_refusals import describe_class_error, is_msgspec_struct
+from caravel.serialization.task_state.constant_names import ConstantSet, name_constants
+from caravel.serialization.task_state.constants import set_constants
+from caravel.serialization.task_state.definition_order import (
+    set_name_order,
+    set_subclass_order,
+    sort_by_creation,
+)
 from caravel.serialization.task_state.frozen_globals import (
     NUMBA_CLASS_NAMES,
     require_unchanged_globals,
@@ -56,6 +68,7 @@ from caravel.serialization.task_state.resource_search import (
     require_portable_type,
 )
 from caravel.serialization.task_state.resources import UnavailableValue, refuse_resource
+from caravel.serialization.task_state.sentinels import resolve_sentinel
 from caravel.serialization.task_state.snapshot import is_skipped_type
 from caravel.serialization.task_state.state_reducers import (
     Call,
@@ -80,9 +93,14 @@ class StateCollector(GlobalReader):
         self, other_roots: Iterable[Root], search: ResourceSearch | None, is_shallow: bool = False
     ) -> None:
         """If `is_shallow`, most globals load after their functions, which bounds the recursion."""
-        super().__init__(other_roots, search)
+        roots: list[Any] = list(other_roots)
+        super().__init__([root for root in roots if type(root) is not ConstantSet], search)
+        self._ancestor_constants = [root for root in roots if type(root) is ConstantSet]
+        self._user_instances: dict[int, object] = {}
+        self.constant_set: ConstantSet | None = None  # Set when the pickle ends.
         self._is_shallow = is_shallow
         self._is_complete = False
+        self.class_scope = ""  # The `scope` of `copy_class`.
         self._started_classes: set[type] = set()
         # The classes that are being pickled, with the methods whose globals must wait for them.
         self._open_classes: list[tuple[type, list[types.FunctionType]]] = []
@@ -127,9 +145,23 @@ class StateCollector(GlobalReader):
             else:
                 items.append(root)
         self._is_complete = is_idle and not (items or self._pending_items or self._optional_roots)
+        if self._is_complete and (classes := self.list_searched_classes()):
+            items.append(Call(set_subclass_order, sort_by_creation(classes)))
+            self.fingerprints.append(lambda: list(map(type.__subclasses__, classes)))
+        if self._is_complete and (self._user_instances or self._ancestor_constants):
+            instances = self._user_instances.values()
+            constants, self.constant_set = name_constants(instances, self._ancestor_constants)
+            items += [Call(set_constants, constants)] if constants else []
         return len, (items,)
 
+    def compute_class_scope(self) -> str:
+        """An executor's copy of a class must not have the subclasses of another function."""
+        classes = filter(is_class_pickled_by_value, self.list_searched_classes())
+        keys = [(register_class(cls), record_class_structure(cls)) for cls in classes]
+        return compute_digest(repr(keys).encode()).hex() if keys else ""
+
     def _reduce_user_function(self, function: types.FunctionType) -> Any:
+        sent_functions.add(function)
         items = self._read_own_name(function)
         if function.__code__ is SINGLE_DISPATCH_CODE:
             self._pending_items += items
@@ -168,22 +200,24 @@ class StateCollector(GlobalReader):
         self.namespaces.append(get_class_namespace(cls))
         for name, value in attributes.items():
             self._add_value(cls.__qualname__, name, value)
+            self.attribute_ids.add(id(value))
         if isinstance(cls, abc.ABCMeta):
             self.fingerprints.append(abc.get_cache_token)
             for subclass in class_state.list_virtual_subclasses(cls):
                 self._pending_items.append(Call(abc.ABCMeta.register, cls, subclass))
         members = class_state.collect_member_attributes(cls)
         self.values += [getattr(cls, name) for name in members]
-        names = sorted(
+        names = [
             name
             for name, value in vars(cls).items()
             if not name.startswith("__") or class_state.get_plain_function(value)
-        )
+        ]
         arguments: Any = None
         definition = defaults = None
         if is_copied:
             constructor, arguments, content, _, _, set_content = reduce_class_definition(cls)
-            arguments = register_class(cls), constructor, arguments
+            token, structure = register_class(cls), record_class_structure(cls)
+            arguments = token, constructor, arguments, structure, self.class_scope
             definition = set_content, content
             self._pending_items += self._read_own_name(cls)
             self._add_annotation_names(cls)
@@ -200,7 +234,11 @@ class StateCollector(GlobalReader):
         content = attributes, names, members, definition, defaults
         self._open_classes.append((cls, []))
         self._started_classes.add(cls)
-        state = Call(class_state.set_class_state, cls, content), _Deferred(self._close_class)
+        state = (
+            Call(class_state.set_class_state, cls, content),
+            Call(set_name_order, cls, names),
+            _Deferred(self._close_class),
+        )
         return resolve_class, arguments, state, None, None, class_state.ignore_state
 
     def _read_class_body(self, cls: type) -> None:
@@ -227,7 +265,10 @@ class StateCollector(GlobalReader):
             self._add_root(GlobalPath(cls.__module__, (name,)))
             self.output_roots[GlobalPath(cls.__module__, (name,))] = None
             return reduce_instance(value)
-        return super()._reduce_instance(value)
+        reduction = super()._reduce_instance(value)
+        if reduction is NotImplemented or reduction[0] is not resolve_sentinel:
+            self._user_instances[id(value)] = value
+        return reduction
 
     def _should_bypass_hooks(self, cls: type) -> bool:
         return is_plain_class(cls)
@@ -290,4 +331,8 @@ class StateCollector(GlobalReader):
         arguments = function.__wrapped__, function.cache_parameters()
         if not entries:
             return reduce_empty_cache(function)
-        return create_filled_cache, arguments, entries, None, None, fill_cache
+        state = (
+            Call(set_attributes, function, collect_cache_attributes(function)),
+            Call(fill_cache, function, entries),
+        )
+        return create_filled_cache, arguments, state, None, None, class_state.ignore_state

@@ -24,6 +24,7 @@ from caravel.serialization.modules.code_paths import (
 )
 from caravel.serialization.modules.import_graph import list_unimported_modules
 from caravel.serialization.modules.locations import (
+    SCRIPT_NAMES,
     USER_KINDS,
     ModuleKind,
     get_module_kind,
@@ -36,6 +37,7 @@ from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.modules.sources import ModuleSource, get_source
 from caravel.serialization.reducers import get_global_name, is_installed
 from caravel.serialization.task_state import class_state, installed_changes
+from caravel.serialization.task_state.definition_order import set_name_order
 from caravel.serialization.task_state.live_state import (
     ABSENT,
     assign_global,
@@ -107,17 +109,33 @@ class GlobalReader(ReferenceCollector):
         self._assignments: dict[tuple[int, str], Assignment] = {}
         self._namespace_references: dict[int, Call] = {}
         self._called_ids: set[int] = set()
+        self.attribute_ids: set[int] = set()  # Of the values of class attributes.
+        self._callable_paths: dict[GlobalPath, tuple[int, bool]] = {}  # An `id`, and `is_value`.
+
+    def list_output_roots(self, held_ids: set[int]) -> list[Root]:
+        """Return the code that the output may refer to. An object holds each of `held_ids`."""
+        paths = [
+            path
+            for path, (key, is_value) in self._callable_paths.items()
+            if is_value or key in held_ids or key in self.attribute_ids
+        ]
+        if self.generators:  # A script's function has a copy of them, and readers need no other.
+            paths = [path for path in paths if path.module_name not in SCRIPT_NAMES]
+        return [*self.output_roots, *paths]
 
     def _add_root(self, root: Root) -> None:
         if root not in self.roots:
             self.roots[root] = None
             self._pending_roots.append(root)
 
-    def _list_subclasses(self) -> list[type]:
+    def list_searched_classes(self) -> list[type]:
+        """Return the classes whose `__subclasses__` the code may call."""
         if not any("__subclasses__" in item.names for item in self.code_paths):
             return []
-        classes = [root for root in self.output_roots if isinstance(root, type)]
-        return list(itertools.chain.from_iterable(map(type.__subclasses__, classes)))
+        return [root for root in self.output_roots if isinstance(root, type)]
+
+    def _list_subclasses(self) -> list[type]:
+        return list(itertools.chain(*map(type.__subclasses__, self.list_searched_classes())))
 
     def _add_module(self, name: str) -> None:
         if name in self.module_names:
@@ -186,13 +204,23 @@ class GlobalReader(ReferenceCollector):
             self._reduce_module(value)
         elif value is ABSENT and "__getattr__" in namespace:
             items += self._read_global(namespace, "__getattr__")
-        elif not is_value:
-            self._called_ids.add(id(value))
-        elif (
-            callable(value) and get_module_kind(get_registered_name(namespace)) is ModuleKind.LOCAL
-        ):
-            self.output_roots[GlobalPath(namespace["__name__"], names[:1])] = None
+        elif callable(value):
+            self._add_callable(get_registered_name(namespace), names[0], value, is_value)
         return items
+
+    def _add_callable(
+        self, module_name: str | None, name: str, value: object, is_value: bool
+    ) -> None:
+        kind = get_module_kind(module_name)
+        path = GlobalPath(module_name or "", (name,))
+        if not is_value:
+            self._called_ids.add(id(value))
+        elif kind is ModuleKind.LOCAL:
+            self.output_roots[path] = None
+        is_function = type(value) is types.FunctionType and class_state.is_user_function(value)
+        if kind is ModuleKind.LOCAL or (kind is ModuleKind.SCRIPT and is_function):
+            was_value = self._callable_paths.get(path, (0, False))[1]
+            self._callable_paths[path] = id(value), is_value or was_value
 
     def _read_installed_path(self, module_name: str, names: tuple[str, ...]) -> list[object]:
         """`import scipy.ndimage` binds only `scipy`. A function that the user replaced is sent."""
@@ -260,7 +288,10 @@ class GlobalReader(ReferenceCollector):
         self.namespaces.append(namespace)
         names = sorted(filter(_SYSTEM_NAME.fullmatch, namespace))
         items: list[object] = []
-        for name in [name for name in namespace if name not in names]:
+        own_names = [name for name in namespace if name not in names]
+        # Some of the assignments may be in progress until the next round.
+        self._pending_items.append(Call(set_name_order, self._get_reference(namespace), own_names))
+        for name in own_names:
             names.append(name)
             items += self._read_global(namespace, name, is_optional=True)
             items += self._read_names(namespace, (name,), True)

@@ -82,6 +82,8 @@ class StatePickler(ValuePickler):
         if value_type is str:
             value = normalize_schema_reference(value) if ":" in value else value
             return self._representatives.setdefault(value, value)
+        if value_type is float:
+            return ValuePickler.persistent_id(self, value)
         if value_type in _UNREPLACED_TYPES or id(value) in self._reduction_parts:
             return None
         if self._indexed_ids and id(value) in self._indexed_ids:

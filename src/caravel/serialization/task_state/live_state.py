@@ -4,6 +4,7 @@ Stored pickles call the functions of this module by name.
 """
 
 import contextlib
+import contextvars
 import copyreg
 import gc
 import importlib
@@ -34,6 +35,8 @@ class LiveState:
         self.cached_results: list[object] = []
         self.instances: list[object] = []  # Arguments refer to these by index.
         self.task_classes: dict[str, type] = {}  # Those that a task has defined, by token.
+        self.constants: dict[str, object] = {}  # The argument of a `ConstantTable`.
+        self.table: Any = None  # The `ConstantTable` of the running task.
         self.resources: list[tuple[Any, object]] = []  # A `RebuiltResource` or None, and its value.
         self.errors: list[Exception] = []  # Of the unavailable resources that a task has used.
         self._object_assignments: list[tuple[Owner, str, object]] = []  # No snapshot has them.
@@ -44,6 +47,10 @@ class LiveState:
         if not isinstance(owner, dict | type):
             self._object_assignments.append((owner, name, value))
         self._write_value(owner, name, value)
+
+    def has_names(self, namespace: dict[str, Any], names: Iterable[str]) -> bool:
+        """Return whether this active state has assigned all those globals."""
+        return all((id(namespace), name) in self._originals for name in names)
 
     def get_original(self, owner: Owner, name: str) -> object:
         entry = self._originals.get((id(owner), name))
@@ -81,9 +88,15 @@ class _ActiveState(threading.local):
 
 
 active = _ActiveState()
+scope_constants = contextvars.ContextVar[Any]("scope_constants", default=None)
 # For `run_sequential`: the native functions that the client has replaced, by module and name.
 replaced_functions: dict[tuple[str, str], object] = {}
 _isolation_lock = threading.RLock()  # All threads share the modules.
+
+
+def find_constant_table() -> Any:
+    """Return the `ConstantTable` of the outputs that a client loads, or of the running task."""
+    return scope_constants.get() or (active.state and active.state.table)
 
 
 def get_active_state() -> LiveState:

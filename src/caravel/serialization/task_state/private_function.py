@@ -16,6 +16,7 @@ from caravel.serialization.generators import (
 )
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import cached_function_hook
+from caravel.serialization.task_state.constants import ConstantTable
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
 from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.task_state.resources import guard_resources
@@ -71,6 +72,8 @@ class PrivateFunction:
         self._is_reused = self._snapshot is not None and self._snapshot.is_current()
         if not self._is_reused:
             self._load_function()
+        assert self._snapshot is not None
+        self._state.table = ConstantTable(self._state.constants, self._snapshot.is_current)
         if self._stored is not None:
             generator_tracker.run_generators = self._generators
             if regions := self._stored.guarded_regions:

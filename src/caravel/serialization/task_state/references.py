@@ -28,18 +28,22 @@ from caravel.serialization.pickler import (
     reduce_class_reference,
 )
 from caravel.serialization.process_constants import normalize_code
-from caravel.serialization.reducers import get_global_name, is_installed, is_process_singleton
+from caravel.serialization.reducers import (
+    get_global_name,
+    is_installed,
+    is_process_singleton,
+    reduce_cell,
+)
 from caravel.serialization.task_state.live_state import (
     resolve_global,
     resolve_instance,
     resolve_namespace,
 )
-from caravel.serialization.task_state.sentinels import find_sentinel_name, resolve_sentinel
+from caravel.serialization.task_state.sentinels import find_sentinel_key, reduce_sentinel
 from caravel.serialization.task_state.state_reducers import (
     Call,
     find_state_reducer,
     has_default_pickling,
-    reduce_cell,
     reduce_function,
     reduce_instance,
     reduce_slots,
@@ -156,9 +160,9 @@ class ReferenceCollector:
     def _reduce_instance(self, value: object) -> Any:
         cls = type(value)
         if cls.__eq__ is object.__eq__ and has_default_pickling(cls):
-            if (name := find_sentinel_name(value)) is not None:
-                self._add_root(name[0])
-                return resolve_sentinel, (*name, cls)
+            if (key := find_sentinel_key(value)) is not None:
+                self._add_root(key[0])
+                return reduce_sentinel(value, key)
             if (index := self._instance_indices.get(id(value))) is not None:
                 return resolve_instance, (index,)
             self.instances[id(value)] = value

@@ -206,6 +206,7 @@ class StateSnapshot(Comparison):
         super().__init__()
         self.cached_functions: list[Any] = []  # Their caches are not part of the snapshot.
         self.mutable_ids: set[int] = set()
+        self.held_ids: set[int] = set()  # Of the callables to which another object refers.
         for namespace, name in lookups:
             self.add_lookup(namespace, name)
         for namespace in namespaces:
@@ -223,6 +224,7 @@ class StateSnapshot(Comparison):
                     if not all(map(is_skipped_type, set(map(type, referents)))):
                         has_hooks = _has_pickling_hooks(type(value))  # type: ignore[arg-type]
                         pending.append((referents, value if has_hooks else holder))
+                        self.held_ids.update(map(id, filter(callable, referents)))
             if self._opaque_objects and id(holder) not in monitored_ids:
                 monitored_ids.add(id(holder))
                 self.add_fingerprint(PickleMonitor(holder).compute_fingerprint)

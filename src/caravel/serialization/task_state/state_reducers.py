@@ -14,12 +14,12 @@ import pkgutil
 import sys
 import threading
 import types
-import weakref
 from collections.abc import Callable
 from typing import Any
 
 from caravel.serialization.annotations import get_annotations
 from caravel.serialization.classes import get_package_name
+from caravel.serialization.container_views import reduce_dict_view
 from caravel.serialization.task_state.live_state import assign_global, get_active_state
 
 _PICKLING_METHOD_NAMES = (
@@ -80,14 +80,6 @@ def set_function_state(function: types.FunctionType, state: tuple[Any, ...]) -> 
         setattr(function, name, value)
 
 
-def reduce_cell(cell: types.CellType) -> Any:
-    """Unlike cloudpickle's, this reduction lets closures share a variable."""
-    try:
-        return types.CellType, (), (None, {"cell_contents": cell.cell_contents})
-    except ValueError:
-        return types.CellType, ()
-
-
 def has_default_pickling(cls: type) -> bool:
     return all(
         getattr(cls, name, None) is getattr(object, name, None) for name in _PICKLING_METHOD_NAMES
@@ -114,9 +106,13 @@ def set_instance_state(value: Any, state: tuple[Any, Any]) -> None:
 
 def reduce_slots(value: Any) -> Any:
     """Like `reduce_instance`, for a class with `__slots__`."""
+    return create_instance, (type(value),), collect_attributes(value), None, None, set_slots
+
+
+def collect_attributes(value: object) -> dict[str, Any]:
+    """Return the items of the `__dict__` of `value`, and its slots."""
     state: Any = object.__getstate__(value)
-    attributes = {**(state[0] or {}), **state[1]} if type(state) is tuple else state or {}
-    return create_instance, (type(value),), attributes, None, None, set_slots
+    return {**(state[0] or {}), **state[1]} if type(state) is tuple else state or {}
 
 
 def set_slots(value: Any, attributes: dict[str, Any]) -> None:
@@ -202,18 +198,6 @@ def create_lock() -> object:
     return threading.Lock()
 
 
-def _reduce_weak_mapping(mapping: Any) -> Any:
-    return type(mapping), (), None, None, iter(list(mapping.items()))
-
-
-def _reduce_dict_view(view: Any) -> Any:
-    """Unlike cloudpickle's, this reduction keeps the view attached to its mapping."""
-    (mapping,) = gc.get_referents(view)
-    if type(view) is types.MappingProxyType:
-        return types.MappingProxyType, (mapping,)
-    return operator.methodcaller(type(view).__name__.removeprefix("dict_")), (mapping,)
-
-
 def _reduce_thread_pool(pool: Any) -> Any:
     if hasattr(pool, "_create_worker_context"):  # From Python 3.14 on.
         setup = operator.attrgetter("initializer", "initargs")(pool._create_worker_context())
@@ -276,13 +260,11 @@ _STATE_REDUCERS: dict[type, Callable[[Any], Any]] = {
     type(threading.Lock()): lambda _: (create_lock, ()),
     type(threading.RLock()): lambda _: (threading.RLock, ()),
     contextvars.ContextVar: _reduce_context_variable,
-    weakref.WeakKeyDictionary: _reduce_weak_mapping,
-    weakref.WeakValueDictionary: _reduce_weak_mapping,
-    types.MappingProxyType: _reduce_dict_view,
+    types.MappingProxyType: reduce_dict_view,
 }
 # By package and class name.
 _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
-    **{("builtins", f"dict_{name}"): _reduce_dict_view for name in ("keys", "values", "items")},
+    **{("builtins", f"dict_{name}"): reduce_dict_view for name in ("keys", "values", "items")},
     ("_struct", "Struct"): lambda value: (type(value), (value.format,)),
     ("concurrent", "ThreadPoolExecutor"): _reduce_thread_pool,
     ("json", "JSONDecoder"): _reduce_json_decoder,

@@ -86,7 +86,12 @@ def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
     if isinstance(reply, RunInfo):
         return replace(reply, failure=reply.failure and _remove_exception(reply.failure))
     metadata = reply.metadata and encode_metadata(
-        replace(decode_metadata(reply.metadata), class_definitions=b"")
+        replace(
+            decode_metadata(reply.metadata),
+            class_definitions=b"",
+            constant_names=[],
+            constants_key=b"",
+        )
     )
     return replace(reply, info=redact_code(principal, owner, reply.info), metadata=metadata)
 

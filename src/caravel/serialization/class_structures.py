@@ -1,0 +1,31 @@
+"""Tells apart the classes to which one client has given one token at different times."""
+
+import enum
+import re
+import types
+from typing import Any
+
+from caravel.protocol.identifiers import compute_digest
+from caravel.serialization.classes import class_structures, is_copied_class, register_class
+from caravel.serialization.pickler import is_class_pickled_by_value
+
+_ADDRESS = re.compile(r" at 0x\w+")
+
+
+def record_class_structure(cls: type) -> str:
+    """Return a digest of what no load can change in an existing class, and its token omits."""
+    if is_copied_class(cls):
+        return class_structures.get(cls, "")
+    parents = [
+        (register_class(item), record_class_structure(item))
+        if is_class_pickled_by_value(item)
+        else f"{item.__module__}:{item.__qualname__}"
+        for item in (*cls.__bases__, type(cls))
+    ]
+    member_type: Any = getattr(cls, "_member_type_", object)
+    members = cls.__members__.values() if issubclass(cls, enum.Enum) else ()
+    contents = [member_type.__repr__(item) for item in members if member_type is not object]
+    slots = [name for name, item in vars(cls).items() if type(item) is types.MemberDescriptorType]
+    text = _ADDRESS.sub("", repr((parents, contents, slots)))
+    class_structures[cls] = compute_digest(text.encode()).hex()[:16]
+    return class_structures[cls]

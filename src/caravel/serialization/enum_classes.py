@@ -1,0 +1,64 @@
+"""Copies an enum without calling its `__new__` and `__init__`, whose arguments are lost."""
+
+import datetime
+import decimal
+import enum
+from typing import Any
+
+from caravel.serialization.classes import is_native_class
+
+_SCALAR_BASES = bytes, complex, float, int, str, tuple
+_REDUCIBLE_BASES = datetime.date, datetime.datetime, datetime.timedelta, decimal.Decimal, frozenset
+
+MemberRow = tuple[str, object, tuple[Any, ...]]
+"""A member's name, its `_value_`, and the arguments of its native base class."""
+
+
+def list_member_rows(cls: Any) -> list[MemberRow] | None:
+    """Return None if only the mixin's own constructor can create the members."""
+    base = _find_native_base(cls)
+    if base not in (object, *_SCALAR_BASES, *_REDUCIBLE_BASES) or any(
+        vars(item).get("__slots__") for item in cls.__mro__
+    ):
+        return None
+    members = cls.__members__.items()
+    return [(name, member._value_, _get_arguments(base, member)) for name, member in members]
+
+
+def _find_native_base(cls: type) -> Any:
+    return next(filter(is_native_class, cls.__mro__))
+
+
+def _get_arguments(base: Any, member: object) -> tuple[Any, ...]:
+    if base is frozenset:
+        return (frozenset(frozenset.__iter__(member)),)  # type: ignore[arg-type]
+    if base in _REDUCIBLE_BASES:
+        return tuple(base.__reduce__(member)[1])
+    return () if base is object else tuple(base.__getnewargs__(member))
+
+
+def create_enum(
+    bases: tuple[type, ...], name: str, qualified_name: str, rows: list[MemberRow], module: str
+) -> type:
+    """Return an enum with members, and without other attributes. Stored pickles call this."""
+    pending_rows = iter(rows)
+
+    def create_member(cls: type, *_: object) -> object:
+        value, arguments = next(pending_rows)[1:]
+        member = _find_native_base(cls).__new__(cls, *arguments)
+        object.__setattr__(member, "_value_", value)
+        return member
+
+    metaclass: Any = type(bases[-1])
+    namespace = metaclass.__prepare__(name, bases)
+    if rows:
+        namespace["__new__"], namespace["__init__"] = create_member, lambda *_: None
+    is_flag = issubclass(bases[-1], enum.Flag)
+    for index, (member_name, value, _) in enumerate(rows):
+        namespace[member_name] = value if is_flag else index
+    cls: type = metaclass.__new__(metaclass, name, bases, namespace)
+    cls.__module__, cls.__qualname__ = module, qualified_name
+    for hook_name in ("__init__", "__new_member__", "_new_member_") if rows else ():
+        if hook_name in vars(cls):
+            type.__delattr__(cls, hook_name)
+    return cls
