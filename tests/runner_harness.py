@@ -29,9 +29,11 @@ class FakeBlobClient:
         self.read_count = 0
         self.remaining_upload_failures = 0
 
-    async def read_blob(self, run_id, blob_id, timeout_s, semaphore):
+    async def read_blob(self, run_id, blob_id, timeout_s, allocate, semaphore):
         self.read_count += 1
-        return memoryview(self.blobs[blob_id])
+        view = allocate(len(self.blobs[blob_id]))
+        view[:] = self.blobs[blob_id]
+        return view
 
     async def upload_blobs(self, shard_index, blobs, timeout_s, waits_for_queue):
         if self.remaining_upload_failures:
@@ -80,6 +82,9 @@ class RunnerHarness:
         return OutputReference(
             spec.task_index, output.digest, output.size, None, 0, output.inline_data, False
         )
+
+    def get_shard_period(self, run_id):
+        return None
 
     def handle_link_idle(self):
         pass

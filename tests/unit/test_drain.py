@@ -5,22 +5,23 @@ from unittest.mock import Mock
 import pytest
 
 from caravel.protocol.worker_messages import Ownership
-from caravel.worker.scheduling.scheduler import PEER_SEARCH_TIMEOUT_S, Scheduler
+from caravel.worker.scheduling.scheduler import Scheduler
 
 RUN_ID = "00" * 14
 
 
 @pytest.mark.parametrize(
     ("has_peers", "elapsed_s", "is_drained"),
-    [(True, 0.0, False), (False, 0.0, True), (True, PEER_SEARCH_TIMEOUT_S, True)],
+    [(True, 0.0, False), (False, 0.0, True), (True, 200.0, False)],
 )
-def test_worker_keeps_its_outputs_while_a_shard_reports_a_peer(has_peers, elapsed_s, is_drained):
+def test_worker_keeps_its_outputs_until_a_shard_reports_no_peer(has_peers, elapsed_s, is_drained):
     host = Mock(get_time=lambda: 0.0)
     scheduler = Scheduler("local:1/a", 8, 1 << 30, host, Mock(get_memory_size=lambda: 0))
     scheduler.handle_store_connect(0)
     scheduler.state.track_run(RUN_ID)
     scheduler.start_drain()
     host.get_time = lambda: 100.0
+    assert not scheduler.is_drained()
     scheduler.handle_store_message(0, Ownership([], [], {RUN_ID: [Mock()]}, [], has_peers))
     host.get_time = lambda: 100.0 + elapsed_s
     assert scheduler.is_drained() == is_drained

@@ -355,3 +355,26 @@ def test_graph_replaces_an_unread_output():
     assert [item.task_index for item in run.claim_task("w1", 2).inputs] == [3, 1]
     run.commit_task("w1", 2)
     assert run.record.status == "completed" and not run.table.count_outstanding_tasks()
+
+
+def test_task_tries_every_worker_with_a_fault_and_fails_at_a_repeat():
+    run = RunDriver([[]], retries=0)
+    for index in range(10):
+        run.fail_attempt(f"faulty-{index}", 0, "worker_fault")
+    run.fail_attempt("healthy", 0, "crash")
+    assert run.record.assignments[0].delay_s < 2
+    run.fail_attempt("faulty-0", 0, "worker_fault")
+    assert run.record.status == "failed"
+
+
+def test_second_absence_of_a_holder_gets_the_whole_timeout():
+    run = RunDriver([[], [0]])
+    run.commit_task("holder", 0)
+    for _ in range(2):
+        run.table.release_worker("holder", False)
+        for _ in range(limits.MAX_MISMATCHED_RESTORE_COUNT):
+            run.report_output("reader", 0)
+            run.commit_task("reader", 0, b"other")
+        run.apply_command(AdoptOutputs, "holder", [(0, run.record.outputs[0].generation)])
+        run.context.now += 100
+    assert not run.record.status.is_final

@@ -172,6 +172,8 @@ class WorkerNode:
             **self._runner.get_metrics(),
         }
         unhealthy_reason = self._network.describe_disconnection()
+        if self._runner.data_plane.store.spill.threads.is_hung:
+            unhealthy_reason = "the disk of its spill directory does not answer"
         return NodeMetrics(values, unhealthy_reason, histograms=self._network.commit_latencies)
 
 

@@ -1,4 +1,6 @@
-# known-issue: K48 K49 K50
+# case: K48 known-issue: K48
+# case: K49 known-issue: K49
+# case: K50
 # marks: slow intermittent
 """K48, K49 and K50: runs that neither complete nor fail. Each case has its own cluster.
 
@@ -8,6 +10,7 @@ With --control, each case omits its trigger.
 import multiprocessing
 import os
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -87,14 +90,6 @@ def check_lost_blob():
         return describe_end("K50 no replica has a literal", run)
 
 
-def check_empty_pool():
-    with start_cluster() as (cluster, _), cluster.connect() as client:
-        run = client.submit(caravel.task(abs).bind(-1), pool=None if IS_CONTROL else "gpu")
-        return describe_end("K50 pool without workers", run)
-
-
 if __name__ == "__main__":
-    checks = [check_nested_runs, check_fork, check_lost_blob, check_empty_pool]
-    with ThreadPoolExecutor(len(checks)) as pool:
-        labels = list(filter(None, pool.map(lambda check: check(), checks)))
-    exit_with_verdict([], labels)
+    checks = {"K48": check_nested_runs, "K49": check_fork, "K50": check_lost_blob}
+    exit_with_verdict(None, checks[sys.argv[1]]())

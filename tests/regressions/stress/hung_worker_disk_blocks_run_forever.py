@@ -1,4 +1,3 @@
-# known-issue: N131
 # marks: slow intermittent
 """One of three workers has a disk that hangs, and a run never ends (P1, WRK3, WRK12).
 

@@ -1,4 +1,3 @@
-# known-issue: N148
 # marks: slow intermittent
 """WRK20: large literals must stay within the worker's memory limit.
 

@@ -154,6 +154,10 @@ class BlobClient:
             indices = self._order_replicas(shard_index, blob_id[1] * is_output_blob(blob_id))
             return await self._retry_transfer(shard_index, indices, download_blob, failures)
 
+    def list_links(self, shard_index: int) -> list[BlobLink]:
+        replica_count = len(self._shards[shard_index])
+        return [self._get_link(shard_index, index) for index in range(replica_count)]
+
     def close(self) -> None:
         self._links.close()
 

@@ -11,6 +11,7 @@ from caravel.protocol.resources import DEFAULT_POOL
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.runs.record import RunRecord
 from caravel.store.runs.table import RunTable
+from caravel.store.runs.task_graph import TaskGraph
 
 MIN_STALL_AGE_S = 1.0
 MAX_INSPECTED_TASK_COUNT = 256
@@ -104,6 +105,21 @@ def _has_recent_commit(record: RunRecord, min_time: float) -> bool:
     return any(commit.committed_at >= min_time for commit in filter(None, record.commits))
 
 
+def _list_pending_needs(record: RunRecord) -> list[TaskTemplate]:
+    """Return the templates with `cpus` or `memory` of the uncommitted tasks and the restores."""
+    templates = record.plan.templates
+    indices = {x for x, item in enumerate(templates) if item.cpu_count > 1 or item.memory_size}
+    pending_indices = {
+        x for x in indices if record.template_commit_counts[x] < record.template_task_counts[x]
+    }
+    if indices != pending_indices and (
+        restore_indices := list(filter(record.outputs.__getitem__, record.assignments))
+    ):
+        graph = TaskGraph(record.plan, record.expansions)
+        pending_indices |= indices.intersection(map(graph.get_template_index, restore_indices))
+    return [templates[index] for index in sorted(pending_indices)]
+
+
 def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:
     pool = record.header.pool
     command = "caravel worker" if pool == DEFAULT_POOL else f"caravel worker --pool {pool}"
@@ -116,13 +132,7 @@ def describe_stall(record: RunRecord, registry: WorkerRegistry) -> str | None:
         if not any(session.is_available for session in members):
             return f"all workers are draining; start one with `{command}`"
         return f"no available worker runs Python {record.plan.python_version}, as the client did"
-    templates = [
-        template
-        for index, template in enumerate(record.plan.templates)
-        if (template.cpu_count > 1 or template.memory_size)
-        and record.template_commit_counts[index] < record.template_task_counts[index]
-    ]
-    if templates:
+    if templates := _list_pending_needs(record):
         capacities = {(item.load.slot_count, item.load.memory_limit) for item in sessions}
         if reason := describe_unmet_need(templates, capacities, pool):
             return reason

@@ -33,7 +33,14 @@ def fail_attempt(run: ActiveRun, command: FailAttempt) -> None:
         can_retry = True
     elif failure.kind in ("crash", "worker_fault"):
         faults.crash_count += 1
-        can_retry = faults.crash_count <= (max_crash_count - 1) * execution_count
+        is_new_fault = (
+            failure.kind == "worker_fault"
+            and command.worker_id not in faults.worker_errors
+            and faults.worker_fault_count < run.context.rules.max_faulty_worker_count
+        )
+        faults.worker_fault_count += is_new_fault
+        crash_count = faults.crash_count - faults.worker_fault_count * (failure.kind == "crash")
+        can_retry = is_new_fault or crash_count <= (max_crash_count - 1) * execution_count
     else:
         faults.failure_count += 1
         is_retryable = failure.kind in ("exception", "timeout")
@@ -58,8 +65,10 @@ def _compute_retry_delay_s(run: ActiveRun, task_index: int, faults: FaultCounts)
     first_delay_s = run.get_template(task_index).retry_delay_s
     if first_delay_s is None:
         first_delay_s = rules.default_retry_delay_ms / 1000
+    attempt_count = faults.failure_count + faults.crash_count
+    attempt_count -= max(faults.worker_fault_count - rules.max_crash_count, 0)
     # A larger power would overflow a float.
-    delay_s = first_delay_s * (1 << min(faults.failure_count + faults.crash_count - 1, 100))
+    delay_s = first_delay_s * (1 << min(attempt_count - 1, 100))
     return min(delay_s, max(rules.max_retry_delay_ms / 1000, first_delay_s))
 
 

@@ -84,6 +84,9 @@ class FaultCounts(Record):
     exit_epochs: list[int] = []  # Of the executions whose owner's exit skipped `takeover_delay_s`.
     last_error: str | None = None
     first_attempt_at: float | None = None  # The start of its first failed attempt.
+    worker_fault_count: int = (
+        0  # Of `crash_count`, the faults of workers that were new to the task.
+    )
 
 
 class Decline(Record):

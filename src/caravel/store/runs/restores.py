@@ -164,6 +164,8 @@ def adopt_outputs(run: ActiveRun, command: AdoptOutputs) -> list[int]:
         output = move_output(run, output, worker_id)
         if faults := record.fault_counts.get(task_index):
             faults.lost_holder = None
+            if version >= 4:  # A later absence of the holder gets the whole timeout again.
+                faults.failed_restore_count = 0
         if (assignment := record.assignments.get(task_index)) is None:
             continue
         if version == 1 or (version >= 3 and not assignment.was_started):

@@ -31,6 +31,8 @@ class ApplyRules(FrozenRecord, frozen=True):
     max_tried_copy_count: int = 0  # Readers that are asked for a lost output before its restore.
     # A needless restore delays its run by its duration, so a longer one waits for a failed fetch.
     max_unreported_restore_ms: int = 0
+    # A task tries this many workers whose machines fail it. A repeat on one counts as a crash.
+    max_faulty_worker_count: int = 0
 
 
 CURRENT_RULES = ApplyRules(
@@ -50,6 +52,7 @@ CURRENT_RULES = ApplyRules(
     min_failure_text_length=run_data_limits.MIN_FAILURE_TEXT_LENGTH,
     max_tried_copy_count=3,
     max_unreported_restore_ms=2000,
+    max_faulty_worker_count=limits.MAX_EXCLUDED_WORKER_COUNT,
 )
 
 # The constants of 0.2.1 and earlier releases. They are part of log entry format 1.

@@ -53,7 +53,8 @@ class FileDownload(Download):
         assert self.buffer.path is not None
         chunks, self._chunks, self._is_writing = self._chunks, [], True
         write = functools.partial(_write_chunks, self.buffer.path, self.readable_size, chunks)
-        self._spill.run_in_thread(write, self.buffer).add_done_callback(self._handle_write)
+        result = self._spill.run_in_thread(write, self.buffer, sum(map(len, chunks)))
+        result.add_done_callback(self._handle_write)
 
     def _handle_write(self, result: asyncio.Future[int]) -> None:
         if result.cancelled():  # The worker is shutting down.

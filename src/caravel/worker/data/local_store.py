@@ -3,6 +3,7 @@
 import asyncio
 import functools
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from caravel.file_system import write_fully
@@ -17,10 +18,13 @@ from caravel.worker.data.objects import ObjectKey, StoredObject
 from caravel.worker.data.spill import SpillDirectory
 from caravel.worker.data.spill_verification import find_corrupt_objects
 
+COPY_THREAD_COUNT = 2
+
 
 class LocalStore(ObjectStore):
     def __init__(self, memory_limit: int, spill_directory: Path, counters: DataCounters) -> None:
         self.arena = Arena(memory_limit)
+        self._copy_threads = ThreadPoolExecutor(COPY_THREAD_COUNT, "caravel-copy")
         self.spill = SpillDirectory(spill_directory, counters)
         super().__init__(memory_limit, LoopClock(), self.arena, self.spill, counters)
 
@@ -40,7 +44,12 @@ class LocalStore(ObjectStore):
         try:
             if buffer.path is None:
                 copy = functools.partial(write_fully, self.arena.descriptor, data, buffer.offset)
-                await self.spill.run_in_thread(copy, buffer)
+                # Not in a disk thread, since those may hang. It outlives a cancellation.
+                result = asyncio.get_running_loop().run_in_executor(self._copy_threads, copy)
+                if not result.done():
+                    buffer.retain()
+                    result.add_done_callback(lambda _: buffer.release())
+                await asyncio.shield(result)
             if self._runs.get(key[0]) is run:  # Otherwise the run was released meanwhile.
                 buffer.retain()
                 self.add_buffer(key, buffer, is_primary)
@@ -57,6 +66,7 @@ class LocalStore(ObjectStore):
 
     def close(self) -> None:
         self.spill.close()
+        self._copy_threads.shutdown(cancel_futures=True)
         self.arena.close()
 
     async def _create_file(self, size: int, data: bytes | memoryview | None) -> Buffer:

@@ -9,7 +9,7 @@ import logging
 import os
 import shutil
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,10 +18,9 @@ from caravel.protocol.errors import StorageFullError
 from caravel.protocol.limits import SPILL_DISK_RESERVE_SIZE
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.counters import DataCounters
+from caravel.worker.data.disk_threads import DiskThreads
 
 logger = logging.getLogger(__name__)
-
-DISK_THREAD_COUNT = 4
 
 _Result = TypeVar("_Result")
 
@@ -29,6 +28,13 @@ _Result = TypeVar("_Result")
 def _remove_file(path: str) -> None:
     with contextlib.suppress(FileNotFoundError):
         os.unlink(path)
+
+
+def _add_result_callback(
+    future: asyncio.Future[_Result], callback: Callable[[asyncio.Future[_Result]], None]
+) -> None:
+    """A cancellation means that the worker is shutting down."""
+    future.add_done_callback(lambda _: None if future.cancelled() else callback(future))
 
 
 class SpillDirectory:
@@ -39,7 +45,7 @@ class SpillDirectory:
         self._directory = directory.absolute()
         self._counters = counters
         self._file_numbers = itertools.count()
-        self._threads = ThreadPoolExecutor(DISK_THREAD_COUNT, "caravel-disk")
+        self.threads = DiskThreads()
         self._removals: set[Future[None]] = set()
         self._is_closed = False
         shutil.rmtree(directory, ignore_errors=True)
@@ -54,34 +60,37 @@ class SpillDirectory:
         data: bytes | memoryview | None,
         on_done: Callable[[StorageFullError | None], None],
     ) -> None:
-        def write_after_removals(removals: list[Future[None]]) -> StorageFullError | None:
+        def write_after_removals(removals: list[Future[None]]) -> None:
             assert file.path is not None
             # They were submitted earlier, so they have started, and waiting cannot deadlock.
             wait(removals)
-            try:
-                self._write_file(file.path, file.size, data)
-            except OSError as error:
-                return self.build_error(file.size, error)
-            return None
+            self._write_file(file.path, file.size, data)
 
-        def report_result(error: StorageFullError | None) -> None:
-            self._counters.spilled_bytes += 0 if error else file.size
-            on_done(error)
+        def report_result(result: asyncio.Future[None]) -> None:
+            try:
+                result.result()
+            except OSError as error:
+                on_done(self.build_error(file.size, error))
+            else:
+                self._counters.spilled_bytes += file.size
+                on_done(None)
 
         write = functools.partial(write_after_removals, list(self._removals))
-        self._call_in_thread(write, file, report_result)
+        _add_result_callback(self.run_in_thread(write, file), report_result)
 
     def read_file(
         self, file: Buffer, offset: int, size: int, on_done: Callable[[bytes | None], None]
     ) -> None:
-        def read_range() -> bytes | None:
+        def report_result(result: asyncio.Future[bytes]) -> None:
             try:
-                return file.read_range(offset, size)
+                data = result.result()
             except OSError as error:
                 logger.warning("cannot read the spill file path=%s: %s", file.path, error)
-                return None
+                data = None
+            on_done(data)
 
-        self._call_in_thread(read_range, file, on_done)
+        read = functools.partial(file.read_range, offset, size)
+        _add_result_callback(self.run_in_thread(read, file, size), report_result)
 
     def build_error(self, size: int, error: OSError) -> StorageFullError:
         return StorageFullError(
@@ -92,34 +101,24 @@ class SpillDirectory:
         )
 
     def run_in_thread(
-        self, function: Callable[[], _Result], buffer: Buffer
+        self, function: Callable[[], _Result], buffer: Buffer, size: int | None = None
     ) -> asyncio.Future[_Result]:
-        """Call `function`, and retain `buffer` until it returns even if the caller is cancelled."""
+        """Call `function`, and retain `buffer` until it returns even if the caller is cancelled.
+
+        It reads or writes `size` bytes, by default all of `buffer`, or fails with `TimeoutError`.
+        """
         if self._is_closed:
             cancelled: asyncio.Future[_Result] = asyncio.Future()
             cancelled.cancel()
             return cancelled
         buffer.retain()
-        future = asyncio.get_running_loop().run_in_executor(self._threads, function)
-        if future.done():  # Possible in Python 3.14; the caller would resume before a callback.
-            buffer.release()
-        else:
-            future.add_done_callback(lambda _: buffer.release())
-        return asyncio.shield(future)
+        return self.threads.run_operation(function, size or buffer.size, buffer.release)
 
     def close(self) -> None:
         self._is_closed = True
-        self._threads.shutdown(cancel_futures=True)
-        shutil.rmtree(self._directory, ignore_errors=True)
-
-    def _call_in_thread(
-        self, function: Callable[[], _Result], file: Buffer, on_done: Callable[[_Result], None]
-    ) -> None:
-        def handle_result(result: asyncio.Future[_Result]) -> None:
-            if not result.cancelled():
-                on_done(result.result())
-
-        self.run_in_thread(function, file).add_done_callback(handle_result)
+        self.threads.close()
+        if not self.threads.is_hung:
+            shutil.rmtree(self._directory, ignore_errors=True)
 
     def _write_file(self, path: str, size: int, data: bytes | memoryview | None) -> None:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -139,6 +138,6 @@ class SpillDirectory:
         assert buffer.path is not None
         self.size -= buffer.size
         if not self._is_closed:
-            removal = self._threads.submit(_remove_file, buffer.path)
+            removal = self.threads.submit_removal(functools.partial(_remove_file, buffer.path))
             self._removals.add(removal)
             removal.add_done_callback(self._removals.discard)

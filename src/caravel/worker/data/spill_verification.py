@@ -10,8 +10,9 @@ import xxhash
 from caravel.protocol.identifiers import is_blob_intact
 from caravel.protocol.limits import MIB
 from caravel.worker.data.buffers import Buffer
+from caravel.worker.data.disk_threads import DISK_THREAD_COUNT
 from caravel.worker.data.objects import BLOB_TASK_INDEX, ObjectKey, StoredObject
-from caravel.worker.data.spill import DISK_THREAD_COUNT, SpillDirectory
+from caravel.worker.data.spill import SpillDirectory
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +31,11 @@ async def find_corrupt_objects(
             stored = unchecked_objects.pop()
             assert isinstance(stored.content, Buffer)
             check = functools.partial(_is_file_intact, stored.key, stored.content)
-            if not await spill.run_in_thread(check, stored.content):
+            try:
+                is_intact = await spill.run_in_thread(check, stored.content)
+            except TimeoutError:
+                is_intact = False
+            if not is_intact:
                 logger.warning("discarding the corrupt spill file path=%s", stored.content.path)
                 corrupt_objects.append(stored)
 

@@ -9,21 +9,32 @@ from caravel.protocol.limits import (
     MAX_CACHED_CODE_BLOB_SIZE,
     MAX_CODE_CACHE_SIZE,
     MAX_CONCURRENT_BLOB_READS,
+    MAX_HEAP_OBJECT_SIZE,
 )
 from caravel.protocol.plan import TaskTemplate
 from caravel.protocol.tasks import TaskSpec
 from caravel.store.blobs.client import BlobClient
+from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.local_store import LocalStore
 from caravel.worker.data.objects import ObjectKey, build_blob_key
+from caravel.worker.execution.blob_faults import BlobFaultDetector
 from caravel.worker.execution.blob_retries import retry_blob_transfer
 
 _ENTRY_OVERHEAD_SIZE = 256
 
 
+class _SpillFileNeededError(Exception):
+    def __init__(self, size: int) -> None:
+        self.size = size
+
+
 class BlobCache:
     """Code stays on the heap for later runs. Literals and large code go to the object store."""
 
-    def __init__(self, blob_client: BlobClient, store: LocalStore) -> None:
+    def __init__(
+        self, blob_client: BlobClient, store: LocalStore, faults: BlobFaultDetector
+    ) -> None:
+        self._faults = faults
         self._blob_client = blob_client
         self._store = store
         self._code: OrderedDict[BlobId, bytes] = OrderedDict()
@@ -77,7 +88,7 @@ class BlobCache:
         ]
 
     async def fetch_blobs(self, spec: TaskSpec) -> None:
-        """Make the blobs of `spec` local. Raises `StorageFullError`.
+        """Make the blobs of `spec` local. Raises `StorageFullError` or `BlobFaultError`.
 
         The tasks of a run share reads, so cancel the calls for a run only all together.
         """
@@ -107,14 +118,43 @@ class BlobCache:
             del self._reads[key]
 
     async def _read_blob(self, run_id: RunId, blob_id: BlobId, is_literal: bool) -> None:
-        async def read_once(timeout_s: float) -> memoryview:
-            semaphore = self._semaphores[get_shard_index(run_id), is_literal]
-            return await self._blob_client.read_blob(
-                run_id, blob_id, timeout_s, semaphore=semaphore
-            )
+        """A large blob goes straight to an extent or a spill file, within the memory limit."""
+        max_heap_size = MAX_HEAP_OBJECT_SIZE if is_literal else MAX_CACHED_CODE_BLOB_SIZE
+        semaphore = self._semaphores[get_shard_index(run_id), is_literal]
+        buffers: list[Buffer] = []  # At most one. A corrupt copy may have had another size.
 
-        data = await retry_blob_transfer(run_id, read_once)
-        if is_literal or len(data) > MAX_CACHED_CODE_BLOB_SIZE:
-            await self._store.add_data(build_blob_key(run_id, blob_id), data, is_primary=False)
-        else:
-            self.add_code(blob_id, bytes(data))
+        def allocate_view(size: int) -> memoryview:
+            if buffers and buffers[0].size != size:
+                buffers.pop().release()
+            if size <= max_heap_size:
+                return memoryview(bytearray(size))
+            if not buffers:
+                if (extent := self._store.memory.try_allocate(size)) is None:
+                    raise _SpillFileNeededError(size)
+                buffers.append(extent)
+            return buffers[0].map_view()
+
+        async def read_once(timeout_s: float) -> memoryview:
+            while True:
+                try:
+                    return await self._blob_client.read_blob(
+                        run_id, blob_id, timeout_s, allocate_view, semaphore
+                    )
+                except _SpillFileNeededError as error:
+                    buffers.append(await self._store.allocate_buffer(error.size))
+
+        key = build_blob_key(run_id, blob_id)
+        check_fault = functools.partial(self._faults.check_read, run_id, blob_id=blob_id)
+        try:
+            data = await retry_blob_transfer(
+                run_id, read_once, self._faults.get_shard_period, check_fault
+            )
+            if buffers:
+                self._store.add_buffer(key, buffers.pop(), is_primary=False)
+            elif is_literal:
+                await self._store.add_data(key, data, is_primary=False)
+            else:
+                self.add_code(blob_id, bytes(data))
+        finally:
+            for buffer in buffers:
+                buffer.release()

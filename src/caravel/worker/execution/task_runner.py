@@ -30,6 +30,7 @@ from caravel.worker.data.arena import round_to_pages
 from caravel.worker.data.buffers import Buffer
 from caravel.worker.data.plane import DataPlane
 from caravel.worker.execution.blob_cache import BlobCache
+from caravel.worker.execution.blob_faults import BlobFaultDetector, BlobFaultError
 from caravel.worker.execution.blob_retries import retry_blob_transfer
 from caravel.worker.execution.coroutine_groups import CoroutineGroups
 from caravel.worker.execution.execution_builder import (
@@ -51,6 +52,8 @@ _MAX_SMALL_PREALLOCATION_SIZE = 4 * MIB
 
 _FetchResult = tuple[list[OutputReference], StorageFullError | None]
 
+_FetchStart = tuple[float, int | None]  # The time, and the shard's period.
+
 
 class TaskRunner:
     """Implements `Runner`. Construct it in the event loop, after the listener has started."""
@@ -70,7 +73,9 @@ class TaskRunner:
         )
         self._store = self.data_plane.store
         self._blob_client = blob_client
-        self.blobs = BlobCache(blob_client, self._store)
+        self._worker_id = worker_id
+        self._faults = BlobFaultDetector(blob_client, lambda x: self.events.get_shard_period(x))
+        self.blobs = BlobCache(blob_client, self._store, self._faults)
         self._builder = ExecutionBuilder(self._store, self.blobs)
         self._pool: ExecutorPool[PinnedExecution] = ExecutorPool(
             settings, self._store.arena.descriptor, self, self._get_loadable_code
@@ -92,7 +97,7 @@ class TaskRunner:
         self.data_plane.close()
 
     def fetch_inputs(self, spec: TaskSpec, urgency_key: float) -> bool:
-        start = time.monotonic()
+        start = time.monotonic(), self.events.get_shard_period(spec.run_id)
         self._pool.expect_task(spec)
         if not self.blobs.has_blobs(spec):
             fetch = self._start_fetch(spec.run_id, spec.inputs, urgency_key, spec.relay)
@@ -333,12 +338,15 @@ class TaskRunner:
         return fetch
 
     async def _complete_fetch(
-        self, spec: TaskSpec, fetch: asyncio.Future[_FetchResult] | None, start: float
+        self, spec: TaskSpec, fetch: asyncio.Future[_FetchResult] | None, start: _FetchStart
     ) -> None:
         try:
             await self.blobs.fetch_blobs(spec)
         except StorageFullError as error:
             self._handle_fetch_end(spec, start, [], error)
+            return
+        except BlobFaultError as error:
+            self.events.handle_task_failure(spec, error.failure)
             return
         self._pool.schedule_preparation()
         missing, fetch_error = ([], None) if fetch is None else await fetch
@@ -347,17 +355,31 @@ class TaskRunner:
     def _handle_fetch_end(
         self,
         spec: TaskSpec,
-        start: float,
+        start: _FetchStart,
         missing: list[OutputReference],
         error: StorageFullError | None,
     ) -> None:
         if error is not None:
             self.events.handle_task_failure(spec, _build_storage_failure(error))
             return
-        self._fetch_durations[spec.run_id][spec.task_index] = time.monotonic() - start
+        self._fetch_durations[spec.run_id][spec.task_index] = time.monotonic() - start[0]
         if not self.data_plane.fetcher.fetch_count:
             self.events.handle_link_idle()
-        self.events.handle_inputs_fetched(spec, missing)
+        if missing and any(reference.is_stored for reference in missing):
+            self._start_coroutine(spec, self._report_missing_blobs(spec, start[1], missing))
+        else:
+            self.events.handle_inputs_fetched(spec, missing)
+
+    async def _report_missing_blobs(
+        self, spec: TaskSpec, period: int | None, missing: list[OutputReference]
+    ) -> None:
+        blob_id = next(item for item in missing if item.is_stored).get_blob_id(spec.run_id)
+        try:
+            await self._faults.check_read(spec.run_id, period, blob_id)
+        except BlobFaultError as error:
+            self.events.handle_task_failure(spec, error.failure)
+        else:
+            self.events.handle_inputs_fetched(spec, missing)
 
     def _verify_and_submit(self, execution: PinnedExecution) -> None:
         async def verify_inputs() -> None:
@@ -411,7 +433,16 @@ class TaskRunner:
 
     async def _upload_output(self, spec: TaskSpec, output: TaskOutput) -> None:
         attempt = functools.partial(attempt_upload, self._store, self._blob_client, spec, output)
-        if await retry_blob_transfer(spec.run_id, attempt):
+        check_fault = functools.partial(self._faults.check_upload, spec, self._worker_id)
+        try:
+            is_uploaded = await retry_blob_transfer(
+                spec.run_id, attempt, self.events.get_shard_period, check_fault
+            )
+        except BlobFaultError as error:
+            self.discard_output(spec.run_id, spec.task_index, output.digest)
+            self.events.handle_task_failure(spec, error.failure)
+            return
+        if is_uploaded:
             self.events.handle_task_success(spec, output)
         else:
             self.events.handle_task_interrupted(spec)

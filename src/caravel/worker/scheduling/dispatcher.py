@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from caravel.protocol.identifiers import RunId, get_shard_index
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, FailAttempt
 from caravel.worker.scheduling.commands import CommandSender
@@ -35,6 +36,7 @@ PREFETCHED_TASKS_PER_SLOT = 0.25
 # While those fetch, a free slot goes to one of this many later tasks whose inputs are local.
 MAX_SCANNED_TASK_COUNT = 16
 MAX_BACKPRESSURE_S = 0.1
+MAX_ISOLATED_COMMIT_S = 10.0  # After this time, a stalled shard holds up no other shard's tasks.
 TIMER_MARGIN_S = 0.001  # The event loop rounds delays to milliseconds.
 
 
@@ -188,11 +190,17 @@ class Dispatcher:
                 self.inputs.mark_runnable(task)
             self._on_change()
 
+    def get_shard_period(self, run_id: RunId) -> int | None:
+        state, shard_index = self._state, get_shard_index(run_id)
+        is_suspended = shard_index in state.suspended_shard_indices
+        return None if is_suspended else state.suspension_counts[shard_index]
+
     def handle_link_idle(self) -> None:
         self._state.link_idle_at = 0.0
 
     def handle_slot_released(self, spec: TaskSpec) -> None:
-        if task := self._find_task(spec):
+        # The loss of this worker counts against an isolated task until its commit.
+        if (task := self._find_task(spec)) and not spec.is_isolated:
             self._state.set_task_state(task, UPLOADING)
             self._on_change()
 
@@ -225,7 +233,9 @@ class Dispatcher:
             task.finished_at = self._host.get_time()
         if task.state is RUNNING:
             state.record_start_delay(task.finished_at - task.started_at - output.duration_s)
-        if task.state is RUNNING and self._needs_backpressure(task):
+        if task.state is RUNNING and spec.is_isolated:
+            state.set_task_state(task, RESERVING, task.finished_at + MAX_ISOLATED_COMMIT_S)
+        elif task.state is RUNNING and self._needs_backpressure(task):
             state.set_task_state(task, RESERVING, task.finished_at + MAX_BACKPRESSURE_S)
         else:
             if task.state is RUNNING and spec.successor_probability:

@@ -198,7 +198,7 @@ class HeartbeatExchange:
                 state.remove_run(run)
                 shard.has_stale_report = True
         has_mismatch = any(list(map(self._reconcile_run, ownership.runs)))
-        shard.is_drained = (
+        shard.is_drained = (state.is_draining and not ownership.has_peers) or (
             shard.can_confirm_drain
             and not ownership.needed_outputs
             and not any(report.task_count for report in ownership.runs)

@@ -11,6 +11,9 @@ from caravel.protocol.worker_messages import InputCopy
 class RunnerListener(Protocol):
     """Receives a runner's events, never from inside a call to the runner."""
 
+    def get_shard_period(self, run_id: RunId) -> int | None:
+        """Return a number that stays equal while the run's shard answers, and else None."""
+
     def handle_link_idle(self) -> None:
         """No fetch remains, whatever the estimated link rate predicted."""
 

@@ -26,8 +26,6 @@ from caravel.worker.scheduling.placement import Placer
 from caravel.worker.scheduling.runner import Runner
 from caravel.worker.scheduling.state import WorkerState
 
-# A draining worker exits once no shard has reported another worker for this long.
-PEER_SEARCH_TIMEOUT_S = 5.0
 # A repeated hand-over goes to the peer that is already copying, for this long.
 HAND_OVER_TIMEOUT_S = 5.0
 # While tasks wait for memory, the worker asks for their runs' needs and for peers, with backoff.
@@ -56,7 +54,6 @@ class Scheduler:
         self._heartbeats = HeartbeatExchange(
             state, host, runner, commands, self.placer, self._loads
         )
-        self._peer_search_deadline = 0.0
         self._hand_overs: dict[RunId, tuple[WorkerId, float]] = {}  # The peer, and the expiry time.
         self._has_poll_timer = False
 
@@ -117,18 +114,16 @@ class Scheduler:
 
     def start_drain(self) -> None:
         self.state.is_draining = True
-        self._peer_search_deadline = self._host.get_time() + PEER_SEARCH_TIMEOUT_S
         self.handle_tick()
 
     def is_drained(self) -> bool:
         """Return whether exiting now loses nothing that another worker could take."""
         if self._commands.pending or self.state.task_counts.total():
             return False
-        return self._host.get_time() >= self._peer_search_deadline or self._heartbeats.is_drained()
+        return self._heartbeats.is_drained()
 
     def _hand_over_outputs(self, shard_index: int, ownership: Ownership) -> None:
         now = self._host.get_time()
-        self._peer_search_deadline = now + (PEER_SEARCH_TIMEOUT_S if ownership.has_peers else 0.0)
         for run_id, outputs in ownership.needed_outputs.items() if ownership.loads else ():
             peer_id, expiry_time = self._hand_overs.get(run_id, ("", -math.inf))
             if expiry_time < now:

@@ -61,6 +61,7 @@ class WorkerState:
         self.link_idle_at = 0.0  # When the requested inputs should have arrived.
         self.is_draining = False
         self.suspended_shard_indices: set[int] = set()
+        self.suspension_counts: Counter[int] = Counter()  # By shard index.
         self._sequence_numbers = itertools.count()
 
     def track_run(self, run_id: RunId) -> LocalRun:
@@ -88,6 +89,7 @@ class WorkerState:
         if is_suspended == (shard_index in self.suspended_shard_indices):
             return
         self.suspended_shard_indices ^= {shard_index}
+        self.suspension_counts[shard_index] += is_suspended
         for run in self.runs_by_shard[shard_index].values():
             self.queue.detach_run(run)
             run.is_suspended = is_suspended

@@ -1,0 +1,18 @@
+# K41: a lost output that differs when recomputed fails its run
+
+**Found by.** It was known before 0.5.0, and a model tester reproduced it.
+
+**Symptom.** `DigestMismatch`, also for deterministic functions whose bytes vary, and at once in a holder's second pause.
+
+**Cause.** Only a copy or equal bytes can keep P2 for an output that a task has read. The 12 s for the holder's return were
+counted from its first absence.
+
+**Fix.** Partial. A holder that returns resets the timeout, outputs with unverified types are [stored](bug-N133-nullable-
+dataframe-fails-after-crash.md), and a [reused task keeps its seed](bug-N125-reuse-duplicates-random-streams.md).
+
+**Remaining.** Plain data that varies, such as `os.urandom`, `numpy.empty` or a timestamp in an archive, cannot be recognized
+before the recomputation. Only storing every output would cover it. `retry` checkpoints the function.
+
+**Tests.** `test_second_absence_of_a_holder_gets_the_whole_timeout`.
+
+**Cost.** None.
