@@ -28,7 +28,7 @@ from caravel.configuration.cluster_file import (
     resolve_cluster_file,
 )
 from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, RunStatus
-from caravel.protocol.errors import InvalidArgumentError
+from caravel.protocol.errors import CaravelError, ClusterUnavailableError, InvalidArgumentError
 from caravel.protocol.identifiers import parse_run_id
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
@@ -115,6 +115,21 @@ class AsyncClient:
         return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
+        """A Dask graph's markers are removed unless a new run may need them."""
+        from caravel.graph.dask_directories import remove_markers
+
+        marker_paths = getattr(graph, "marker_paths", ())
+        try:
+            run = await self._submit_graph(graph, options)
+        except CaravelError as error:
+            if not (isinstance(error, ClusterUnavailableError) and error.run_id):
+                remove_markers(marker_paths)
+            raise
+        if run.is_repeat:
+            remove_markers(marker_paths)
+        return run
+
+    async def _submit_graph(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
         from caravel.client.submission import find_keyed_run, submit_compiled_graph
 
         self.router.bind_event_loop()

@@ -5,15 +5,17 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Any
 
+from caravel.client.append_receipts import AppendReceipts
 from caravel.client.async_client import AsyncClient
 from caravel.client.async_run import AsyncRun
+from caravel.client.dask_errors import combine_errors
 from caravel.client.deadline import Deadline
 from caravel.client.options import split_options
 from caravel.client.ordered_outputs import OrderedOutputs, OutputsReplacedError
 from caravel.client.output_nodes import OutputNodes
 from caravel.client.persisted_runs import PersistedRun, PersistedRuns
 from caravel.client.progress import ProgressCallback, open_progress_display
-from caravel.client.results import DownloadedResult, combine_errors
+from caravel.client.results import DownloadedResult
 from caravel.client.retention import RunRetention
 from caravel.client.run import CoroutineRunner
 from caravel.graph.dask_adapter import compile_dask_graph
@@ -60,7 +62,8 @@ class DaskComputation:
             with open_progress_display(progress) as self._on_progress:
                 return self._compute_once(dsk, keys)
         except RunFailedError as error:
-            raise combine_errors(error, error.__cause__) from error.__cause__
+            combined_error = combine_errors(error, cause := error.__cause__)
+            raise combined_error from (None if combined_error is cause else cause)
         finally:
             invalidate_listings(self._file_systems)
             if self._is_temporary:  # Any other run can continue, or be retried.
@@ -88,7 +91,12 @@ class DaskComputation:
             download = self._run_coroutine(self._execute_graph(_download_result))
             result = download.build_value()
         if self._is_temporary:
-            size += sum(output.size for output in download.result.outputs)
+            sizes = {output.task_index: output.size for output in download.result.outputs}
+            if size + sum(sizes.values()) <= limits.MAX_RETAINED_DASK_RUN_SIZE:
+                with contextlib.suppress(CaravelError):  # The caller has its result.
+                    tasks = self._run_coroutine(self._run.list_tasks())
+                    sizes |= {task.index: task.size or 0 for task in tasks if task.is_stored}
+            size += sum(sizes.values())
             self._run_coroutine(self._retention.add_run(self._run, size))
         return result
 
@@ -116,11 +124,20 @@ class DaskComputation:
                     yield deserialize_value(batch.pop())
             self._run_coroutine(self._finish_stream()).require_success()
 
+        def start_appends() -> bool:
+            if receipts is None:
+                return True
+            return self._run_coroutine(receipts.start_appends())
+
+        has_receipts = steps.has_appends and self._options.idempotency_key is not None
+        receipts = AppendReceipts(self._client, self._options) if has_receipts else None
         try:
             self._run_coroutine(self._start_stream(outputs))
             while True:
                 with contextlib.suppress(OutputsReplacedError):
-                    result = steps.compute_outputs(keys, iterate_inputs())
+                    result = steps.compute_outputs(keys, iterate_inputs(), start_appends)
+                    if receipts is not None:
+                        self._run_coroutine(receipts.finish_appends())
                     self._run_coroutine(outputs.take_batch())  # Waits for the end, or a retry.
                     break
             download = self._run_coroutine(self._finish_stream())

@@ -7,6 +7,7 @@ from caravel.protocol.errors import SerializationError, SharedGeneratorError
 from caravel.protocol.limits import MAX_ERROR_SIZE
 from caravel.protocol.tasks import FailureKind, TaskFailure
 from caravel.serialization.context.user_code import TASK_CALLER_NAMES
+from caravel.serialization.exceptions import make_portable
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_namespace
 from caravel.serialization.task_state.live_state import active
 from caravel.serialization.values import serialize_value
@@ -80,7 +81,15 @@ def set_arguments_text(failure: TaskFailure, text: str) -> None:
 
 def _pickle_exception(error: BaseException) -> bytes | None:
     try:
-        data = b"".join(serialize_value(error))
+        portable_error = make_portable(error, lambda part: _pickle_value(part) is not None)
+    except BaseException:
+        return None
+    return _pickle_value(portable_error)
+
+
+def _pickle_value(value: object) -> bytes | None:
+    try:
+        data = b"".join(serialize_value(value))
     except BaseException:
         return None
     return data if len(data) <= _MAX_PICKLE_SIZE else None

@@ -13,6 +13,7 @@ from dask.utils import key_split
 
 from caravel.graph.compiler import CompiledGraph, compile_outputs, pause_garbage_collection
 from caravel.graph.dask_annotations import AnnotatedGraph, convert_annotations
+from caravel.graph.dask_barriers import add_marker_barriers
 from caravel.graph.dask_client_steps import ClientSteps, extract_client_steps
 from caravel.graph.dask_concatenation import extract_concatenations
 from caravel.graph.dask_directories import create_markers, remove_markers
@@ -73,8 +74,6 @@ def compile_dask_graph(
     def convert_graph(
         source: Graph, steps: ClientSteps | None, checkpoint_keys: Iterable[Hashable] = ()
     ) -> tuple[Any, ClientSteps | None]:
-        nonlocal side_effects
-        side_effects = SideEffects()
         run_keys = steps.input_keys if steps else keys
         overrides_by_key = options_by_key | {
             key: options_by_key.get(key, {}) | {"checkpoint": True} for key in checkpoint_keys
@@ -87,6 +86,7 @@ def compile_dask_graph(
         return map_keys(converter.build_output, run_keys), steps
 
     def split_graph(tests_pickling: bool) -> tuple[Any, ClientSteps | None]:
+        nonlocal side_effects
         if not tests_pickling:
             steps = None
             if concatenates_in_client:
@@ -95,13 +95,15 @@ def compile_dask_graph(
                 conversion = convert_graph(graph, steps)
                 if not side_effects.has_writes:
                     return conversion
+        side_effects = SideEffects()
         editor, classifier = GraphEditor(graph, output_keys), OperandClassifier(tests_pickling)
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
-        read_keys = separate_updated_reads(editor, classifier)
+        checkpoint_keys = separate_updated_reads(editor, classifier)
+        checkpoint_keys |= add_marker_barriers(editor, classifier, side_effects.markers)
         steps = extract_client_steps(editor, output_keys, classifier, arrange_nodes is None)
         source = editor.build_graph(steps.input_keys if steps else output_keys)
-        return convert_graph(source, steps, read_keys)
+        return convert_graph(source, steps, checkpoint_keys)
 
     def compile_graph(tests_pickling: bool) -> CompiledDaskGraph:
         outputs, steps = split_graph(tests_pickling)

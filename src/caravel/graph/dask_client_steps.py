@@ -6,6 +6,7 @@ These use an object of the client's process, or append, which a worker could do 
 import contextlib
 import functools
 import logging
+import os
 import threading
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any
@@ -42,9 +43,16 @@ class ClientSteps:
     """Tasks that the client runs in a fixed order, on the values of `input_keys`."""
 
     def __init__(
-        self, editor: GraphEditor, tasks: Graph, output_keys: list[Hashable], has_appends: bool
+        self,
+        editor: GraphEditor,
+        tasks: Graph,
+        output_keys: list[Hashable],
+        has_appends: bool,
+        append_results: dict[Hashable, str | None] | None = None,
     ) -> None:
+        """`append_results` has the result of each task whose repeat would duplicate rows."""
         self.has_appends = has_appends
+        self._append_results = append_results or {}
         read_keys = set(output_keys).union(*(task.dependencies for task in tasks.values()))
         self._source_keys = {key: editor.resolve_key(key) for key in read_keys}
         self._tasks = self._sort_tasks(tasks)
@@ -61,8 +69,14 @@ class ClientSteps:
             elif key not in tasks:
                 self.input_keys.append(key)
 
-    def compute_outputs(self, keys: Any, inputs: Iterator[Any]) -> Any:
-        """Take each of `inputs` just before its first use, and release it after its last."""
+    def compute_outputs(
+        self, keys: Any, inputs: Iterator[Any], start_appends: Callable[[], bool] = lambda: True
+    ) -> Any:
+        """Take each of `inputs` just before its first use, and release it after its last.
+
+        `start_appends` precedes the first append, and returns False to skip all of them.
+        """
+        should_append = functools.cache(start_appends)
         values = self._literals.copy()
 
         def read_value(key: Hashable) -> Any:
@@ -71,7 +85,10 @@ class ClientSteps:
             return values[source_key]
 
         for key, task in self._tasks.items():
-            values[key] = task({item: read_value(item) for item in _sort_dependencies(task)})
+            arguments = {item: read_value(item) for item in _sort_dependencies(task)}
+            is_skipped = key in self._append_results and not should_append()
+            values[key] = self._append_results[key] if is_skipped else task(arguments)
+            del arguments
             for source_key in map(self._source_keys.get, task.dependencies):
                 if self._last_readers[source_key] == key:
                     values.pop(source_key, None)
@@ -137,7 +154,23 @@ def extract_client_steps(
             max_size,
         )
     _lock_stores(editor, tasks, classifier)
-    return ClientSteps(editor, tasks, output_keys, bool(append_keys)) if tasks else None
+    append_results = _build_append_results({key: operands[key] for key in append_keys})
+    return (
+        ClientSteps(editor, tasks, output_keys, bool(append_keys), append_results)
+        if tasks
+        else None
+    )
+
+
+def _build_append_results(operands: dict[Hashable, list[Any]]) -> dict[Hashable, str | None]:
+    """Omit the writes to a file that the graph truncates first, which may repeat."""
+    files = {key: next(filter(is_fsspec_file, items), None) for key, items in operands.items()}
+    truncated_paths = {file.path for file in files.values() if file and "w" in file.mode}
+    return {
+        key: file and os.path.normpath(file.path)
+        for key, file in files.items()
+        if file is None or file.path not in truncated_paths
+    }
 
 
 def _find_appends(

@@ -16,8 +16,11 @@ class DirectoryMarkers:
         self.check_count = 0
 
     def add_check(self, output_directory: str) -> str:
-        """Return the path of the directory's marker, which is not yet created."""
         self.check_count += 1
+        return self.get_path(output_directory)
+
+    def get_path(self, output_directory: str) -> str:
+        """Return the path of the directory's marker, which is not yet created."""
         if output_directory not in self._paths:
             name = f".caravel-{secrets.token_hex(8)}"
             self._paths[output_directory] = os.path.join(output_directory, name)
@@ -40,6 +43,14 @@ def require_marker(marker_path: str) -> None:
             f"the client's {marker_name=}; write to a directory or a bucket that the client and "
             "all workers share"
         )
+
+
+def remove_marker(marker_path: str, *_writes: object) -> None:
+    remove_markers([marker_path])
+
+
+def select_first(value: object, _barrier: object) -> object:
+    return value
 
 
 def remove_markers(marker_paths: Iterable[str]) -> None:

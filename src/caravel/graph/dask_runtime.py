@@ -3,14 +3,14 @@
 import contextlib
 import functools
 import inspect
-import itertools
 import os
 import sys
 import types
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
+from caravel.graph.dask_iterators import materialize_iterators
 from caravel.graph.dask_locations import is_zarr_array, locate_array
 from caravel.graph.dask_zarr import (
     check_zarr_write,
@@ -29,9 +29,6 @@ Step = tuple[Any, list[Any], tuple[str, ...], dict[int, int]]
 """A function, its arguments (keyword values last), the keyword names, and for each argument that is
 not a literal its index and register. Register `i` is the result of step `i`, and `~i` is input `i`.
 """
-
-_LAZY_ITERATOR_MODULES = ("builtins", "itertools", "cytoolz.itertoolz")
-_INFINITE_ITERATOR_TYPES = (itertools.count, itertools.cycle, itertools.repeat)
 
 
 class ProcessLocalTargetError(GraphError):
@@ -61,16 +58,6 @@ def _print_once(run_id: str | None, warning: TaskWarning) -> None:
     print(warning.format_line(), file=sys.stderr)
 
 
-def _materialize_iterator(value: Any) -> Any:
-    """A lazy partition, such as a generator, becomes an iterator that can be pickled."""
-    if type(value) is list and value and isinstance(value[0], Iterator):
-        return list(map(_materialize_iterator, value))
-    is_lazy = isinstance(value, Iterator) and type(value).__module__ in _LAZY_ITERATOR_MODULES
-    if not is_lazy or isinstance(value, _INFINITE_ITERATOR_TYPES):
-        return value
-    return iter(list(map(_materialize_iterator, value)))
-
-
 def _evaluate_steps(steps: list[Step], inputs: list[Any]) -> Any:
     registers = {~index: value for index, value in enumerate(inputs)}
     last_uses = {item: index for index, step in enumerate(steps) for item in step[3].values()}
@@ -84,7 +71,7 @@ def _evaluate_steps(steps: list[Step], inputs: list[Any]) -> Any:
         count = len(arguments) - len(keyword_names)
         keywords = dict(zip(keyword_names, arguments[count:], strict=True))
         registers[step_index] = function(*arguments[:count], **keywords)
-    return _materialize_iterator(registers[len(steps) - 1])
+    return materialize_iterators(registers[len(steps) - 1])
 
 
 def require_output_directory(output_directory: str) -> None:

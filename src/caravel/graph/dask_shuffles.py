@@ -1,10 +1,12 @@
 """Replaces Dask's shuffles through a local disk with ones that move their data between tasks."""
 
 import collections
+import functools
 import itertools
 import math
 import operator
 import sys
+import types
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
@@ -13,11 +15,15 @@ from dask._expr import HLGExpr, _HLGExprSequence
 from dask._task_spec import Alias, Task, TaskRef
 from dask.delayed import optimize as optimize_delayed
 from dask.highlevelgraph import MaterializedLayer
+from dask.tokenize import tokenize
+from toolz.itertoolz import getter  # type: ignore[import-untyped,unused-ignore]
 
 from caravel.graph.dask_editing import GraphEditor, flatten_keys
-from caravel.graph.dask_operands import OperandClassifier, OperandKind
+from caravel.graph.dask_operands import OperandClassifier, OperandKind, get_qualified_name
 from caravel.protocol.dask_limits import MAX_SHUFFLE_BRANCH_COUNT
+from caravel.serialization.reducers import is_installed
 
+_IDENTITY_HASH: Any = object.__hash__
 _WRITER_BUFFER_INDEX = 3  # Among the arguments of both kinds of writer.
 
 
@@ -81,8 +87,37 @@ class ShuffleBuffer:
         self.fragments.clear()
 
 
+def compute_routing_key(grouper: Any, item: object) -> object:
+    """Dask routes a bag's item by the token of its key, which must be equal in all executors."""
+    return _convert_key((grouper if callable(grouper) else getter(grouper))(item))
+
+
+def _convert_key(key: Any) -> object:
+    """Equal keys give equal results. Those of the built-in types keep the partition of Dask."""
+    if type(key) is tuple:
+        return tuple(map(_convert_key, key))
+    if isinstance(key, frozenset):
+        return tuple(sorted(tokenize(_convert_key(item)) for item in key))
+    if isinstance(key, type | types.FunctionType):
+        return key if is_installed(key) else key.__qualname__
+    if type(key).__hash__ is _IDENTITY_HASH and key is not None:
+        return type(key).__qualname__  # Its token has an address, or its mutable state.
+    return key
+
+
+def stabilize_grouper(operand: Any) -> Any:
+    """Convert the function that routes the items of `groupby(shuffle="tasks")`, and no other."""
+    is_partial = type(operand) is functools.partial
+    if not is_partial or get_qualified_name(operand) != "dask.bag.chunk.groupby_tasks_group_hash":
+        return operand
+    grouper = operand.keywords["grouper"]
+    return functools.partial(operand, grouper=functools.partial(compute_routing_key, grouper))
+
+
 def fill_buffer(write: Callable[..., object], *arguments: Any) -> ShuffleBuffer:
     buffer = ShuffleBuffer()
+    if getattr(write, "__module__", "") == "dask.bag.core":
+        arguments = functools.partial(compute_routing_key, arguments[0]), *arguments[1:]
     write(*arguments[:_WRITER_BUFFER_INDEX], buffer, *arguments[_WRITER_BUFFER_INDEX:])
     return buffer
 

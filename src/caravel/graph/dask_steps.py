@@ -12,6 +12,7 @@ from caravel.graph.dask_locations import is_zarr_array, locate_array
 from caravel.graph.dask_operands import FileWrite, OperandClassifier, OperandKind, find_file_write
 from caravel.graph.dask_partitions import PersistedPartition, remove_xarray_graphs
 from caravel.graph.dask_runtime import Step, is_process_local_store, store_chunk
+from caravel.graph.dask_shuffles import stabilize_grouper
 from caravel.graph.dask_updates import iterate_parts
 from caravel.graph.dask_zarr import ZarrWrites, is_unlocked_zarr_write
 from caravel.graph.keyed import return_value
@@ -156,7 +157,7 @@ class StepBuilder:
             elif type(value) not in _UNSHARED_TYPES:
                 if get_kind(value) in _CLIENT_KINDS:
                     raise _build_local_step_error(value)
-                values[index] = SharedValue(remove_xarray_graphs(value))
+                values[index] = SharedValue(stabilize_grouper(remove_xarray_graphs(value)))
         function = SharedValue(remove_xarray_graphs(function))
         step = function, values, keyword_names, argument_registers
         if not is_write:  # Each write is recorded by itself.

@@ -1,4 +1,3 @@
-# known-issue: N111
 # marks: slow intermittent
 """`Bag.groupby` returns one key several times, each with a part of its group.
 

@@ -1,4 +1,3 @@
-# known-issue: N114
 """Unnamed `get` runs with `checkpoint=True` occupy far more than 64 MiB of the store.
 
 The client counts only a run's final outputs. With --control, no task is checkpointed.

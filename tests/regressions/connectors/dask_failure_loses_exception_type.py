@@ -1,4 +1,3 @@
-# known-issue: N113
 """Some task exceptions reach the caller of `compute` as a plain `RunFailedError`.
 
 An `except urllib.error.HTTPError` clause, for example, no longer matches.

@@ -1,4 +1,3 @@
-# known-issue: N112
 """A repeated `compute` with one `idempotency_key` has one run, but appends its rows a second time.
 
 A repeat of a parallel write also leaves a `.caravel-*` marker in the output directory.

@@ -1,4 +1,3 @@
-# known-issue: N110
 """An iterator whose items are valid only until the next one gives wrong results between tasks.
 
 `itertools.groupby` arrives with empty groups, and a generator that refills one buffer arrives as

@@ -1,4 +1,5 @@
-# known-issue: K38
+# case: annotations known-issue: K38
+# case: zarr
 """K38: Dask annotations are ignored, and concurrent `compute` calls overwrite one Zarr chunk.
 
 With --control, the annotation is around `compute`, and the calls write separate chunks.

@@ -1,5 +1,6 @@
 """Opens files and datasets again, if they are open for reading. See `ResourceType`."""
 
+import contextlib
 import gc
 import importlib
 import io
@@ -24,6 +25,14 @@ from caravel.serialization.resource_types.base import (
 )
 
 _MAX_COPIED_MAP_SIZE = 256 * 2**20
+_GRID_OPTIONS: tuple[Settings, ...] = (
+    {},
+    {"GTIFF_POINT_GEO_IGNORE": True},
+    {"GDAL_DISABLE_READDIR_ON_OPEN": "EMPTY_DIR"},
+    {"GDAL_PAM_ENABLED": False},
+    {"GDAL_GEOREF_SOURCES": "INTERNAL"},
+    {"GDAL_GEOREF_SOURCES": "WORLDFILE,PAM,INTERNAL"},
+)
 _WRITING_REASON = "it is open for writing"
 
 
@@ -107,22 +116,31 @@ def _read_raster(dataset: Any) -> Settings:
 
 
 def _describe_grid(dataset: Any) -> str:
-    return f"shape={dataset.shape}, transform={tuple(dataset.transform)[:6]}"
+    return (
+        f"shape={dataset.shape}, transform={tuple(dataset.transform)[:6]}, "
+        f"has_crs={bool(dataset.crs)}, nodata={dataset.nodatavals}, scales={dataset.scales}, "
+        f"offsets={dataset.offsets}"
+    )
 
 
 def _open_raster(
     fp: str, file_identity: FileIdentity | None = None, grid: str | None = None, **options: Any
 ) -> Any:
+    """A dataset does not record the GDAL options of its `open`, so this tries the likely ones."""
     if file_identity is not None:
         file_identity.verify_file(fp)
-    dataset = importlib.import_module("rasterio").open(fp, **options)
-    if grid not in (None, actual_grid := _describe_grid(dataset)):
+    rasterio, grids = importlib.import_module("rasterio"), []
+    for gdal_options in _GRID_OPTIONS:
+        with rasterio.Env(**gdal_options) if gdal_options else contextlib.nullcontext():
+            dataset = rasterio.open(fp, **options)
+            grids.append(_describe_grid(dataset))
+        if grid in (None, grids[-1]):
+            return dataset
         dataset.close()
-        raise OSError(
-            f"{fp!r} has {actual_grid} here, and had {grid} on the client; it was opened with "
-            "other GDAL options or sidecar files"
-        )
-    return dataset
+    raise OSError(
+        f"{fp!r} has {grids[0]} here, and had {grid} on the client; it was opened with other GDAL "
+        "options or sidecar files"
+    )
 
 
 def _read_hdf5_file(file: Any) -> Settings:
