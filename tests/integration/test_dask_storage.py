@@ -77,7 +77,7 @@ def test_array_keeps_the_file_that_it_opened(tmp_path, source_name, change):
         assert int(old_array.sum()) == 16
 
 
-@pytest.mark.parametrize("source_name", [name for name in SOURCES if name != "unlocked-raster"])
+@pytest.mark.parametrize("source_name", SOURCES)
 def test_file_that_is_replaced_after_bind_fails_its_reader(client, tmp_path, source_name):
     write_file, open_array = SOURCES[source_name]
     path, task = tmp_path / "scene.data", caravel.task(lambda array: int(array.sum()), retries=0)

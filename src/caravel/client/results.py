@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import inspect
 import linecache
 import re
 import warnings
@@ -125,28 +124,6 @@ def build_run_failed_error(result: RunResult, failures: Sequence[RunFailure]) ->
         with contextlib.suppress(Exception), create_run_scope(metadata):
             error.__cause__ = deserialize_value(failure.failure.pickled_exception)
     return error
-
-
-def combine_errors(error: RunFailedError, cause: BaseException | None) -> RunFailedError:
-    """Return a copy of `error` with the type and attributes of `cause`, as Dask's users expect."""
-    if not isinstance(cause, Exception):
-        return error
-    methods = {
-        "__init__": BaseException.__init__,
-        "__str__": BaseException.__str__,
-        "__reduce__": lambda _: (combine_errors, (error, cause)),
-    }
-    try:
-        error_type = type(type(cause).__name__, (RunFailedError, type(cause)), methods)
-        combined_error: RunFailedError = error_type(str(error))
-    except Exception:  # Some exception classes cannot be subclassed, or combined with another.
-        return error
-    # Slots, such as `OSError.errno`, may be unset or read-only.
-    for name, _ in inspect.getmembers_static(type(cause), inspect.ismemberdescriptor):
-        with contextlib.suppress(AttributeError):
-            setattr(combined_error, name, getattr(cause, name))
-    vars(combined_error).update(vars(cause) | vars(error))
-    return combined_error
 
 
 def describe_failures(

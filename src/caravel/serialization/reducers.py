@@ -175,4 +175,5 @@ REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
 OUTPUT_REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **REDUCERS_BY_TYPE_NAME,
     "CachingFileManager": reduce_file_manager_without_id,
+    "URIManager": reduce_file_manager_without_id,
 }

@@ -173,7 +173,7 @@ STORAGE_REDUCERS: dict[str, Callable[[Any], Any]] = {
     "LocalStore": _reduce_local_store,
     "MemoryFileSystem": _reduce_memory_file_system,
     "SerializableLock": _reduce_lock,
-    "URIManager": reduce_file_manager_without_id,
+    "URIManager": _reduce_file_manager,
     "ZipFileSystem": _reduce_zip_file_system,
     "ZipStore": _reduce_zip_store,
 }
