@@ -36,8 +36,8 @@ from caravel.client.deadline import Deadline
 from caravel.client.formatting import format_time
 from caravel.client.options import SUBMIT_TIMEOUT_S
 from caravel.client.run import Run
-from caravel.configuration.cluster_file import load_cluster_config
-from caravel.protocol.client_messages import RunInfo
+from caravel.configuration.cluster_file import ClusterConfig, load_cluster_config
+from caravel.protocol.client_messages import GetReplicaStatus, ReplicaStatus, RunInfo
 from caravel.protocol.errors import RunNotFoundError, RunStateError
 
 FAILED_EXIT_CODE = 1
@@ -197,7 +197,8 @@ def delete_runs(
         raise click.BadParameter("give either run IDs or --older-than")
     if run_ids and user is not None:
         raise click.BadParameter("requires --older-than", param_hint="--user")
-    principal = load_cluster_config(cluster_file).credentials.principal
+    config = load_cluster_config(cluster_file)
+    principal = config.credentials.principal
     if user is None and principal.role == "user":
         user = principal.name
     # The client closes first, which ends the calls in flight after an error or Ctrl-C.
@@ -206,7 +207,8 @@ def delete_runs(
         open_client(cluster_file) as client,
     ):
         if older_than is not None:
-            finished_before = time.time() - parse_age(older_than, "--older-than")
+            age_s = parse_age(older_than, "--older-than")
+            finished_before = _read_earliest_clock(config) - age_s
             run_ids = _find_finished_runs(client, finished_before, user)
             list(pool.map(functools.partial(_delete_listed_run, client), run_ids))
         else:
@@ -216,6 +218,18 @@ def delete_runs(
             list(pool.map(Run.delete, runs))
             run_ids = [run.id for run in runs]
     print_report({"deleted": run_ids}, f"Deleted runs: {len(run_ids)}", as_json)
+
+
+def _read_earliest_clock(config: ClusterConfig) -> float:
+    """Return the time of this machine or of a leader, so that one fast clock ages no run."""
+    from caravel.cluster.shard_requests import call_shard, refresh_shard_map
+
+    config = refresh_shard_map(config)
+    leader_times: list[float] = [
+        call_shard(config, shard_index, GetReplicaStatus(), ReplicaStatus).current_time
+        for shard_index in range(len(config.build_shard_map().shards))
+    ]
+    return min(time.time(), *leader_times)
 
 
 def _delete_listed_run(client: Client, run_id: str) -> None:

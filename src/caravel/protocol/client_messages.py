@@ -264,6 +264,7 @@ class ReplicaStatus(Record):
     lifetime: NodeLifetime = NodeLifetime()
     shard_versions: list[ShardVersion] = []  # Of `shards`.
     bucket_conflict: str | None = None  # Why the replica deletes no blob from the bucket.
+    current_time: float = 0.0  # By the clock that, on a leader, gives runs their times.
 
     def get_shard_map(self) -> ShardMap:
         return ShardMap(self.shards, self.shard_versions)

@@ -1,5 +1,6 @@
 """A replica's client, worker and metrics channels."""
 
+import time
 from collections.abc import Callable
 from functools import partial
 from weakref import WeakSet
@@ -210,6 +211,7 @@ class ReplicaEndpoints:
             is_log_verified=raft.is_verified,
             lost_blob_count=replica.blobs.status.lost_blob_count,
             lifetime=self._lifetime,
+            current_time=time.time(),
             bucket_conflict=replica.blobs.status.bucket_conflict,
         )
 

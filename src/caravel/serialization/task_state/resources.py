@@ -7,14 +7,20 @@ import contextlib
 import functools
 import pkgutil
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, NoReturn
 
 from caravel.protocol.errors import SerializationError
+from caravel.serialization.modules.code_paths import ANY_ITEM
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.resource_types.base import Settings, UncommittedWritesError
 from caravel.serialization.resource_types.table import RESOURCE_TYPES, find_type_name
-from caravel.serialization.task_state.live_state import LiveState, get_active_state
+from caravel.serialization.task_state.live_state import (
+    ABSENT,
+    LiveState,
+    get_active_state,
+    read_value,
+)
 from caravel.serialization.task_state.snapshot import UntrackedState
 
 _SPECIAL_METHOD_NAMES = (
@@ -166,6 +172,9 @@ def _call_with_resources(
     function: Callable[..., Any], state: LiveState, /, *args: Any, **kwargs: Any
 ) -> Any:
     state.errors.clear()
+    for _, value in state.resources:
+        if type(value) is Resource:
+            _remove_absent_entry(value)
     try:
         result = function(*args, **kwargs)
     except Exception as error:
@@ -192,7 +201,38 @@ class Resource(NamedTuple):
 
 
 def resolve_resource(resource: Resource, lazy_names: frozenset[str]) -> object:
-    """The task's own code creates a global of `lazy_names` if it is None."""
-    if not resource.steps and resource.name in lazy_names:
-        return None
+    """Return what the checked top level has created, or None if the task's own code creates it."""
+    state = get_active_state()
+    value = _follow_steps(state.get_original(resource.owner, resource.name), resource.steps)
+    if value is ABSENT or value is None:
+        kind, key = resource.steps[-1] if resource.steps else ("attribute", resource.name)
+        if kind != "call" and (str(key) if kind == "attribute" else ANY_ITEM) in lazy_names:
+            if value is ABSENT and resource.steps:
+                state.resources.append((None, resource))
+            return None
+    # 0.3.0 lists the settings of an object in these parentheses.
+    elif resource.description == f"{type(value).__name__}()" and not isinstance(value, Iterator):
+        state.resources.append((None, value))
+        return value
     return refuse_resource(f"{resource.name} is from a run of Caravel 0.3; submit the run again")
+
+
+def _follow_steps(value: Any, steps: tuple[tuple[str, Any], ...]) -> Any:
+    try:
+        for kind, key in steps:
+            if kind == "call":  # The entry of a cache, whose function may have an effect.
+                return ABSENT
+            value = value[key] if kind == "item" else getattr(value, key)
+    except Exception:
+        return ABSENT
+    return value
+
+
+def _remove_absent_entry(resource: Resource) -> None:
+    """Remove an entry, such as `CONNECTIONS[url]`, that the task will create again."""
+    parent = _follow_steps(read_value(resource.owner, resource.name), resource.steps[:-1])
+    kind, key = resource.steps[-1]
+    if kind == "item" and isinstance(parent, dict):
+        parent.pop(key, None)
+    elif isinstance(parent, threading.local) or hasattr(type(parent), str(key)):
+        getattr(parent, "__dict__", {}).pop(key, None)

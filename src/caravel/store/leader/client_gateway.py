@@ -28,6 +28,7 @@ from caravel.store.leader.permissions import (
     redact_code,
     redact_worker,
     require_admin,
+    require_node,
     require_owner,
 )
 from caravel.store.leader.run_queries import RunQueries
@@ -213,7 +214,7 @@ class ClientGateway:
                     raise errors.InvalidArgumentError(f"the shard has no {replica_index=}")
                 self._raft.transfer_leadership(replica_index)
             case messages.SetShardAddresses():
-                require_admin(principal, "change the shard map")
+                require_node(principal, "change the shard map")
                 _check_shard_addresses(body)
                 await self._batcher.execute_operation(body)
             case messages.PutUser():
