@@ -152,3 +152,23 @@ def test_workers_exchange_outputs_over_ipv6(shell):
         parts = [caravel.task(bytes).bind(1_000_000 + index) for index in range(8)]
         total = caravel.task(lambda parts: sum(map(len, parts))).bind(parts)
         assert client.submit(total).result(60) == 8_000_028
+
+
+def test_template_exits_silently_after_its_socket_directory_is_removed():
+    program = """if True:
+        import shutil, socket, tempfile
+        from caravel.executor.templates import sockets, template
+
+        directory = tempfile.mkdtemp(dir="/tmp")
+        listener = sockets.open_listener(sockets.generate_socket_path(directory))
+
+        def bind_after_stop(*arguments):
+            shutil.rmtree(directory)
+            print("binding", flush=True)
+            sockets.open_listener(sockets.generate_socket_path(directory))
+
+        template._fork_on_request = bind_after_stop
+        template.run_root_template(listener, socket.socket())
+    """
+    process = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert (process.stdout, process.stderr) == ("binding\n", "")
