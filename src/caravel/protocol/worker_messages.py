@@ -247,7 +247,7 @@ class Ownership(Message):
 
 
 class Membership(Message):
-    shards: list[list[str]]
+    """Confirms `Register`. The leader has sent its `ShardMap` before it."""
 
 
 class ReadRunningTasks(Message):

@@ -232,10 +232,7 @@ class WorkerGateway:
         offer_delay_s = OVERLOAD_OFFER_DELAY_S if self._batcher.is_overloaded() else 0.0
         self.offers.repeat_due_offers(offer_delay_s, self._relay.pending_runs)
         self._directed_offers.handle_tick(offer_delay_s)
-        if self._shards != (shards := self._get_shards()):
-            self._shards = shards
-            for session in self.registry.sessions.values():
-                session.connection.send(Membership(shards))
+        self._shards = self._get_shards()
 
     def _start_session(self, connection: Connection, registration: Register) -> None:
         worker_id = registration.worker_id
@@ -288,7 +285,7 @@ class WorkerGateway:
         connection.on_message, connection.on_close = handle_message, handle_close
         connection.has_send_window = True
         connection.on_send_error = functools.partial(self._fail_unsendable_task, session)
-        connection.send(Membership(self._shards))
+        connection.send(Membership())
         if len(session.group.sessions) == 1:
             self.offers.offer_all_runs()
 
