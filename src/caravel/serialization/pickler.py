@@ -21,6 +21,7 @@ from caravel.serialization.classes import (
     resolve_global_class,
 )
 from caravel.serialization.function_values import reduce_function_value
+from caravel.serialization.instances import reduce_without_hooks
 from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
 from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.modules.setup_registry import setups
@@ -93,8 +94,9 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         reducer = REDUCERS.get(type(value)) or by_name.get(type(value).__name__)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
-        is_function = type(value) is types.FunctionType
-        if not is_function or (get_global_name(value) and value.__module__ not in SCRIPT_NAMES):
+        if type(value) is not types.FunctionType:
+            return reduce_without_hooks(value, keeps_singletons=references is None)
+        if get_global_name(value) and value.__module__ not in SCRIPT_NAMES:
             return NotImplemented
         if value.__code__ is SINGLE_DISPATCH_CODE:
             return reduce_single_dispatch(value)

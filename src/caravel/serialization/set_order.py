@@ -90,6 +90,11 @@ class _KeyPickler(CodePickler):
         self.dump(item)
         return b"".join(self._chunks)
 
+    def reducer_override(self, value: Any) -> Any:
+        """A state setter would take `value` again, which has no entry in a memo here."""
+        reduction = super().reducer_override(value)
+        return reduction[:5] if type(reduction) is tuple else reduction
+
     def persistent_id(self, value: Any) -> object:
         self._object_count += 1
         if self._object_count > _MAX_KEY_OBJECT_COUNT or id(value) in self._containers:

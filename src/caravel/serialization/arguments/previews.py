@@ -49,6 +49,12 @@ class _Stub:
             return type(re.split("[:.]", arguments[0].partition("-")[0])[-1], (_Stub,), {})
         if cls.__name__ == "resolve_global_object":
             return arguments[1]
+        if cls.__name__ == "create_object":
+            arguments = arguments[0], *arguments[1]
+        if cls.__name__ == "fill_object":
+            attributes, slots, content = arguments[1]
+            arguments[0].state = (attributes or {}) | (slots or {})
+            arguments[0].extend([item for item in content or () if type(item) in (dict, list, set)])
         if cls.__name__ == "load_nan":
             return float("nan")
         if cls.__name__ == "guard_regions":

@@ -5,13 +5,13 @@ descendants. An output has the name, a digest and the content. A reader takes it
 name if the digest is equal. Stored pickles call `load_constant`, `fill_constant`, `set_constants`.
 """
 
-import inspect
 import types
 import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
 
 from caravel.serialization.content_digests import ContentDigester, compute_function_digest
+from caravel.serialization.instances import set_raw_attributes
 from caravel.serialization.task_state.live_state import find_constant_table, get_active_state
 
 # By the digest of a graph's functions, a name in that graph, and `id`.
@@ -70,16 +70,7 @@ class ConstantTable:
     def fill_constant(self, value: object, attributes: dict[str, Any]) -> None:
         if id(value) in self._empty_ids:
             self._empty_ids.remove(id(value))
-            _set_attributes(value, attributes)
-
-
-def _set_attributes(value: object, attributes: dict[str, Any]) -> None:
-    """Call no setter but that of a slot."""
-    for name, item in attributes.items():
-        if type(inspect.getattr_static(type(value), name, None)) is types.MemberDescriptorType:
-            object.__setattr__(value, name, item)
-        else:
-            object.__getattribute__(value, "__dict__")[name] = item
+            set_raw_attributes(value, attributes)
 
 
 def load_constant(name: str, digest: bytes, is_unchanged: bool, cls: type) -> object:
@@ -89,7 +80,7 @@ def load_constant(name: str, digest: bytes, is_unchanged: bool, cls: type) -> ob
 
 def fill_constant(value: object, attributes: dict[str, Any]) -> None:
     table = find_constant_table()
-    (table.fill_constant if table else _set_attributes)(value, attributes)
+    (table.fill_constant if table else set_raw_attributes)(value, attributes)
 
 
 def set_constants(constants: dict[str, object]) -> None:

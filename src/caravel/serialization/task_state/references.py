@@ -14,6 +14,7 @@ from typing import Any
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import is_native_class, register_class
 from caravel.serialization.generators import compute_generator_key, is_generator, reduce_generator
+from caravel.serialization.instances import reduce_without_hooks
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -53,7 +54,6 @@ from caravel.serialization.values import deserialize_value, serialize_value
 Root = GlobalPath | type | str
 """A global, a class, or the name of a module that a task may import."""
 
-_HOOK_NAMES = frozenset({"__new__", "__getattr__", "__getattribute__", "__setitem__"})
 _PLAIN_BASE_CLASSES = frozenset({object, dict, abc.ABC, typing.Generic})
 
 
@@ -168,11 +168,12 @@ class ReferenceCollector:
             self.instances[id(value)] = value
         if issubclass(cls, threading.local) and (reducer := find_state_reducer(cls)):
             return reducer(value)
-        return reduce_instance(value) if self._should_bypass_hooks(cls) else reduce_proxy(value)
+        if (reduction := reduce_without_hooks(value)) is not NotImplemented:
+            return reduction
+        return reduce_instance(value) if self._should_bypass_hooks(cls) else NotImplemented
 
     def _should_bypass_hooks(self, cls: type) -> bool:
-        bases = set(cls.__mro__) - _PLAIN_BASE_CLASSES
-        return is_plain_class(cls) and not all(map(_HOOK_NAMES.isdisjoint, map(vars, bases)))
+        return False
 
 
 @functools.lru_cache

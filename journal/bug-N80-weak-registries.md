@@ -1,0 +1,8 @@
+# N80: A weak registry arrived empty
+
+- **Found by:** a model tester.
+- **Symptom:** A global `WeakValueDictionary` had no entries in the task. The same held for a `WeakSet` in arguments and outputs.
+- **Cause:** The objects that kept the items alive were not in the pickle.
+- **Fix:** The copy of a weak container holds the items that it was loaded with.
+- **Tests:** `weak_registry_is_empty_in_a_task.py`; `views_and_weak_containers` in `tests/programs/value_fidelity.txt`.
+- **Cost:** Those items stay in the copy even after the task has dropped its own references.

@@ -1,0 +1,168 @@
+"""Copies an instance without calling its class's hooks, which have already run for the original.
+
+Pickle calls `__new__`, `__init__`, `__setitem__`, `append` or `__setattr__`, depending on the base
+class, and looks up `__setstate__` on the empty instance. Stored pickles call `create_object` and
+`fill_object` by name.
+"""
+
+import collections
+import copyreg
+import datetime
+import enum
+import functools
+import inspect
+import types
+from typing import Any
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.classes import is_native_class
+from caravel.serialization.modules.locations import ModuleKind, get_module_kind
+
+PICKLING_METHOD_NAMES = frozenset(
+    {"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"}
+    | {"__getnewargs__", "__getnewargs_ex__"}
+)
+_LOOKUP_HOOK_NAMES = frozenset({"__getattr__", "__getattribute__"})
+_OBJECT_HOOK_NAMES = _LOOKUP_HOOK_NAMES | {"__new__", "__setattr__", "__hash__"}
+_CONTAINER_HOOK_NAMES = _OBJECT_HOOK_NAMES | {
+    *("__init__", "__iter__", "__setitem__", "append", "extend", "items")
+}
+_IMMUTABLE_BASES = bytes, complex, float, int, str, tuple
+_MAPPING_BASES = dict, collections.OrderedDict, collections.defaultdict
+_SEQUENCE_BASES = list, set, bytearray, collections.deque
+_BASES = frozenset({object, frozenset, *_IMMUTABLE_BASES, *_MAPPING_BASES, *_SEQUENCE_BASES})
+_SCALAR_TYPES = frozenset({type(None), bool, bytes, float, int, str, datetime.date})
+_DEFAULT_FACTORY = vars(collections.defaultdict)["default_factory"]
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _inspect_class(cls: type) -> tuple[Any, frozenset[str]]:
+    """Return the native base class, and the hooks to bypass unless `cls` has its own pickle."""
+    base = next(filter(is_native_class, cls.__mro__))
+    is_exception = issubclass(base, BaseException) and base.__module__ == "builtins"
+    names: set[str] = set()
+    for item in cls.__mro__:
+        if is_native_class(item):
+            if not issubclass(base, item):
+                return base, frozenset()
+        elif item is collections.Counter or {"_fields", "_make"} <= vars(item).keys():
+            names |= vars(item).keys() & _LOOKUP_HOOK_NAMES  # Their own methods are no hooks.
+        else:
+            names |= {name for name, value in vars(item).items() if value is not None}
+    if not names.isdisjoint(PICKLING_METHOD_NAMES) or issubclass(base, BaseExceptionGroup):
+        return base, frozenset()
+    if is_exception:
+        return base, frozenset(names & {"__init__", *_OBJECT_HOOK_NAMES})
+    if base not in _BASES or base is cls:
+        return base, frozenset()
+    if get_module_kind(cls.__module__) is ModuleKind.INSTALLED:  # Its load may rely on the others.
+        return base, frozenset(names & {"__getattr__"} if base in (object, dict) else ())
+    if issubclass(cls, collections.defaultdict | collections.Counter):
+        return base, frozenset({"__init__"})  # Their pickles omit the attributes.
+    return base, frozenset(
+        names & (_OBJECT_HOOK_NAMES if base is object else _CONTAINER_HOOK_NAMES)
+    )
+
+
+def reduce_without_hooks(value: Any, keeps_singletons: bool = False) -> Any:
+    """Return `NotImplemented` if pickle's own reduction calls no hook, or is the class's choice."""
+    cls: Any = type(value)
+    base, hook_names = _inspect_class(cls)
+    if not hook_names or cls in copyreg.dispatch_table:
+        return NotImplemented
+    if keeps_singletons and hook_names == {"__new__"} and base is object and _is_singleton(value):
+        return NotImplemented
+    state: Any = object.__getstate__(value)
+    attributes, slots = state if type(state) is tuple else (state, {})
+    hashed_attributes = None
+    if "__hash__" in hook_names:  # A set inside its attributes may hash it before they are set.
+        all_attributes = (attributes or {}) | slots
+        hashed_attributes = {k: item for k, item in all_attributes.items() if _is_plain(item)}
+        if len(hashed_attributes) == len(all_attributes):
+            if hook_names <= {"__hash__", "__setattr__"} and not slots:
+                return NotImplemented
+            hashed_attributes = None
+    if attributes:  # Another object may refer to the dict itself.
+        attributes = object.__getattribute__(value, "__dict__")
+    arguments, content = _split_content(value, base)
+    state = attributes, slots or None, content
+    return create_object, (cls, arguments, hashed_attributes), state, None, None, fill_object
+
+
+def _is_plain(value: Any) -> bool:
+    if type(value) is tuple or type(value) is frozenset:
+        return all(map(_is_plain, value))
+    return type(value) in _SCALAR_TYPES or issubclass(type(value), enum.Enum)
+
+
+def _is_singleton(value: object) -> bool:
+    """Return whether `__new__`, called without arguments, returns the reader's own such object."""
+    cls = type(value)
+    holders = (item for base in cls.__mro__[:-1] for item in vars(base).values())
+    items = (item.get(cls) if type(item) is dict else item for item in holders)
+    parameters = list(inspect.signature(cls.__new__).parameters.values())[1:]
+    is_variadic = all(item.kind in (item.VAR_POSITIONAL, item.VAR_KEYWORD) for item in parameters)
+    return not parameters or (is_variadic and any(item is value for item in items))
+
+
+def _split_content(value: Any, base: Any) -> tuple[tuple[Any, ...], Any]:
+    """Return the arguments of `base.__new__`, and the `content` of `fill_object`."""
+    if base in _IMMUTABLE_BASES:
+        return base.__getnewargs__(value), None
+    if base is frozenset:
+        return (frozenset(base.__iter__(value)),), None
+    if base in _MAPPING_BASES:
+        factory = _DEFAULT_FACTORY.__get__(value) if base is collections.defaultdict else None
+        return (), (factory, dict(list(base.items(value))))
+    if base is collections.deque:
+        return (), (list(base.__iter__(value)), base.maxlen.__get__(value))
+    if base in _SEQUENCE_BASES:
+        return (), (base(base.__iter__(value)),)
+    if base is object:
+        return (), None
+    fields = {name: getattr(base, name).__get__(value) for name in _list_exception_fields(base)}
+    return (), {name: item for name, item in fields.items() if item is not None}
+
+
+@functools.cache
+def _list_exception_fields(base: type) -> list[str]:
+    """Like pickle, omit the `obj` of an `AttributeError`, and the traceback, cause and context."""
+    names = [name for name, _ in inspect.getmembers(base, inspect.ismemberdescriptor)]
+    return ["args", *(name for name in names if name != "obj" and not name.startswith("_"))]
+
+
+def create_object(cls: type, arguments: tuple[Any, ...], attributes: dict[str, Any] | None) -> Any:
+    base: Any = next(filter(is_native_class, cls.__mro__))
+    value = base.__new__(cls, *arguments)
+    set_raw_attributes(value, attributes or {})
+    return value
+
+
+def fill_object(value: Any, state: tuple[Any, Any, Any]) -> None:
+    attributes, slots, content = state
+    base: Any = next(filter(is_native_class, type(value).__mro__))
+    if attributes and not copyreg._slotnames(type(value)):  # type: ignore[attr-defined]
+        base.__setattr__(value, "__dict__", attributes)
+    else:  # The copy of a class may have a `__dict__` where the original has slots.
+        set_raw_attributes(value, attributes or {})
+    set_raw_attributes(value, slots or {})
+    if base in _MAPPING_BASES:
+        for key, item in content[1].items():
+            base.__setitem__(value, key, item)
+        if base is collections.defaultdict:
+            _DEFAULT_FACTORY.__set__(value, content[0])
+    elif base in _SEQUENCE_BASES:
+        base.__init__(value, *content)
+    elif content:
+        for name, item in content.items():
+            getattr(base, name).__set__(value, item)
+
+
+def set_raw_attributes(value: object, attributes: dict[str, Any]) -> None:
+    """Call no setter but that of a slot."""
+    for name, item in attributes.items():
+        descriptor = next((vars(x)[name] for x in type(value).__mro__ if name in vars(x)), None)
+        if type(descriptor) is types.MemberDescriptorType:
+            descriptor.__set__(value, item)
+        else:
+            object.__getattribute__(value, "__dict__")[name] = item
