@@ -16,6 +16,7 @@ from caravel.protocol.lifetimes import NodeLifetime
 from caravel.store.blobs.process.parent import BlobProcess
 from caravel.store.endpoints import ReplicaEndpoints
 from caravel.store.replica import Replica
+from caravel.store.snapshot_files import HISTORY_FILE_NAME
 from caravel.transport.listener import Listener
 
 # Run state has no reference cycles, and each collection traverses its per-task lists.
@@ -66,3 +67,6 @@ def run_store_node(
         stopped_replica = uvloop.run(run_node())
     # Open connections can read the history for as long as the event loop runs.
     stopped_replica.state.history.close()
+    # A backup that is copied over this directory must also replace a later write-ahead log.
+    with contextlib.suppress(OSError):
+        (directory / f"{HISTORY_FILE_NAME}-wal").touch()

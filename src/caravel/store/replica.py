@@ -60,6 +60,7 @@ class Replica:
         ledger = BlobLedger(len(addresses))
         self.state = ShardState(RunHistory(directory / HISTORY_FILE_NAME), ledger)
         self._empty_snapshot = ShardSnapshot(ledger.encode_snapshot())
+        self._has_just_loaded_state = True
         self._last_snapshot_indices = (0, 0)  # Its log index and its change index.
         identity = build_shard_identity(config, shard_index)
         self.raft: RaftNode = RaftNode(
@@ -140,6 +141,11 @@ class Replica:
 
     def apply_membership(self, nonces: dict[int, int], replica_count: int) -> None:
         self.state.ledger.apply_membership(nonces, replica_count)
+        # After `force-verify` or a restore, the log can lack entries that the history has. Its new
+        # entries then start with a nonce or a membership, and the history must not skip them.
+        if not self._has_just_loaded_state:
+            self.state.history.roll_back(self.state.change_index)
+        self._has_just_loaded_state = False
 
     def find_published_addresses(self, payloads: list[bytes]) -> list[str] | None:
         tag = SetShardAddresses.__name__.encode()
@@ -175,6 +181,7 @@ class Replica:
 
     def load_snapshot(self, directory: Path) -> None:
         self.state.restore_snapshot(read_snapshot(directory, self.state.history))
+        self._has_just_loaded_state = True
         self.blobs.send_event(SnapshotLoaded())
 
     def reset(self) -> None:

@@ -46,6 +46,8 @@ MAX_COUNTED_ARCHIVE_SIZE = 512 * KIB
 # A transaction needs its size in free disk space, for SQLite's write-ahead log.
 MAX_TRANSACTION_SIZE = 4 * MIB
 MAX_TRANSACTION_CHANGE_COUNT = 256
+# The change index of an event that `roll_back_changes` has undone, and that may never recur.
+NEVER_INDEX = 1 << 62
 
 _UNCOUNTED_RUNS = "FROM runs INDEXED BY runs_uncounted WHERE stored_size IS NULL"
 
@@ -228,24 +230,20 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
         "tombstones": [(run_id, *indices) for run_id, indices in changes.tombstones.items()],
         "idempotency_keys": [(*key, *value) for key, value in changes.keys.items()],
     }
-    deleted_run_ids = [(run_id,) for run_id in changes.tombstones]
     with connection:
+        counted_ids = _remove_undone_tombstones(connection, changes)
         for table, rows in rows_by_table.items():
             execute_with_rows(connection, f"INSERT INTO {table} VALUES %s", rows)
-        usage_tables.add_runs(connection, [(row.info, row.usage) for _, row in runs])
-        if changes.tombstones:
-            uncounted_ids = _select_uncounted_runs(connection, changes.tombstones)
-            _count_archives(connection, uncounted_ids, math.inf)
-            usage_tables.subtract_stored_sizes(connection, changes.tombstones)
+        new_runs = [(row.info, row.usage) for run_id, row in runs if run_id not in counted_ids]
+        usage_tables.add_runs(connection, new_runs)
+        usage_tables.add_stored_sizes(connection, counted_ids, sign=1)
         execute_with_rows(
             connection,
             "INSERT INTO released_references SELECT blob_id, deleted_index, finished_index "
             "FROM tombstones NATURAL JOIN blob_references WHERE run_id IN (VALUES %s)",
-            deleted_run_ids,
+            [(run_id,) for run_id in changes.tombstones],
         )
-        for table in ("runs", "run_details", "blob_references"):
-            statement = f"DELETE FROM {table} WHERE run_id IN (VALUES %s)"
-            execute_with_rows(connection, statement, deleted_run_ids)
+        _delete_runs(connection, list(changes.tombstones))
         if changes.min_replay_index:
             for statement in (
                 "DELETE FROM released_references WHERE deleted_index <= ?",
@@ -253,6 +251,69 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
             ):
                 connection.execute(statement, (changes.min_replay_index,))
         connection.execute("UPDATE progress SET written_index = ?", (changes.last_index,))
+
+
+def _delete_runs(connection: sqlite3.Connection, run_ids: list[RunId]) -> None:
+    if not run_ids:
+        return
+    _count_archives(connection, _select_uncounted_runs(connection, run_ids), math.inf)
+    usage_tables.add_stored_sizes(connection, run_ids, sign=-1)
+    for table in ("runs", "run_details", "blob_references"):
+        statement = f"DELETE FROM {table} WHERE run_id IN (VALUES %s)"
+        execute_with_rows(connection, statement, [(run_id,) for run_id in run_ids])
+
+
+def roll_back_changes(connection: sqlite3.Connection, change_index: int) -> None:
+    """Make every lookup answer as if no change after `change_index` had been written.
+
+    A later run becomes a tombstone that has never finished, which records that its usage is
+    counted. An earlier run that was deleted later keeps its state and its references, though not
+    its result.
+    """
+    parameters = {"index": change_index, "never": NEVER_INDEX}
+    with connection:
+        connection.execute("UPDATE progress SET written_index = :index", parameters)
+        statement = "SELECT run_id FROM runs INDEXED BY runs_mirror WHERE finished_index > :index"
+        run_ids = [run_id for (run_id,) in connection.execute(statement, parameters)]
+        _delete_runs(connection, run_ids)
+        rows = [(run_id, NEVER_INDEX, NEVER_INDEX) for run_id in run_ids]
+        execute_with_rows(connection, "INSERT INTO tombstones VALUES %s", rows)
+        for statement in (
+            "UPDATE tombstones SET deleted_index = :never, finished_index = "
+            "CASE WHEN finished_index > :index THEN :never ELSE finished_index END "
+            "WHERE deleted_index > :index",
+            "DELETE FROM released_references WHERE finished_index > :index",
+            "UPDATE released_references SET deleted_index = :never WHERE deleted_index > :index",
+            "DELETE FROM idempotency_keys WHERE change_index > :index",
+        ):
+            connection.execute(statement, parameters)
+
+
+def _remove_undone_tombstones(connection: sqlite3.Connection, changes: ChangeSet) -> set[RunId]:
+    """Prepare for changes that recur after a rollback. Return the added runs that had finished."""
+    statement = (
+        "SELECT run_id FROM json_each(?) CROSS JOIN tombstones ON run_id = value "
+        f"WHERE deleted_index = {NEVER_INDEX}"
+    )
+    changed_ids = json.dumps(list(changes.runs.keys() | changes.tombstones.keys()))
+    run_ids = {run_id for (run_id,) in connection.execute(statement, (changed_ids,))}
+    rows = [(run_id,) for run_id in run_ids]
+    execute_with_rows(connection, "DELETE FROM tombstones WHERE run_id IN (VALUES %s)", rows)
+    if indices := [changes.tombstones[run_id] for run_id in run_ids - changes.runs.keys()]:
+        deleted_indices = dict(indices)  # By finished index, which identifies the run.
+        statement = (
+            "SELECT blob_id, finished_index FROM released_references WHERE deleted_index = ?"
+        )
+        connection.executemany(
+            "UPDATE released_references SET deleted_index = ? "
+            f"WHERE blob_id = ? AND deleted_index = {NEVER_INDEX} AND finished_index = ?",
+            [
+                (deleted_indices[index], blob_id, index)
+                for blob_id, index in connection.execute(statement, (NEVER_INDEX,)).fetchall()
+                if index in deleted_indices
+            ],
+        )
+    return run_ids & changes.runs.keys()
 
 
 def erase_details(connection: sqlite3.Connection, run_id: RunId) -> None:

@@ -68,7 +68,7 @@ class RunHistory:
 
     After a restart the file is ahead of the entries being replayed. Lookups that decide the
     outcome of an entry therefore take the current `change_index`, and changes that the file
-    already holds are skipped.
+    already holds are skipped. Where the log may have lost those entries, `roll_back` ends that.
     """
 
     def __init__(self, path: Path) -> None:
@@ -241,8 +241,23 @@ class RunHistory:
     def delete_run(self, change_index: int, run_id: RunId) -> None:
         """Replace a finished run by a tombstone."""
         indices = self._get_run_indices(run_id)
-        if indices is not None and indices[1] is None:
+        if indices is not None and indices[1] in (None, database.NEVER_INDEX):
             self._get_change_set(change_index).tombstones[run_id] = (indices[0], change_index)
+
+    def roll_back(self, change_index: int) -> None:
+        """Undo the file's changes after `change_index`. The log repeats those that it still has."""
+        if change_index >= self._written_index:
+            return
+        logger.info("rolling %s back from %d to %d", self._path, self._written_index, change_index)
+        try:
+            with self._abort_on_corruption():
+                self._writer.submit(
+                    database.roll_back_changes, self._write_connection, change_index
+                ).result()
+        except sqlite3.OperationalError as error:
+            abort_process(OSError(errno.EIO, f"cannot write {self._path}: {error}"))
+        self._written_index, self._needs_shrinking = change_index, True
+        self._has_changes.set()
 
     def prune_references(self, min_replay_index: int) -> None:
         """With the next write, delete what only a replay from before `min_replay_index` reads."""

@@ -49,10 +49,10 @@ def add_runs(connection: sqlite3.Connection, runs: Iterable[tuple[RunInfo, RunUs
     execute_with_rows(connection, "INSERT INTO slot_loads VALUES %s", load_rows)
 
 
-def subtract_stored_sizes(connection: sqlite3.Connection, run_ids: Iterable[RunId]) -> None:
-    """Call this before the rows of `run_ids` are deleted from `runs`."""
+def add_stored_sizes(connection: sqlite3.Connection, run_ids: Iterable[RunId], sign: int) -> None:
+    """Add or subtract the sizes of `run_ids`, which must have their rows in `runs`."""
     statement = _ADD_USAGE % (
-        "SELECT finished_us, user, 0, 0, 0, 0, -stored_size FROM runs "
+        f"SELECT finished_us, user, 0, 0, 0, 0, {sign} * stored_size FROM runs "
         "WHERE run_id IN (VALUES %s) AND stored_size"
     )
     execute_with_rows(connection, statement, [(run_id,) for run_id in run_ids])
