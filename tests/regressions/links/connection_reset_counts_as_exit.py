@@ -10,9 +10,10 @@ import os
 import sys
 import time
 
-import caravel
 from _common import IS_CONTROL, describe_outcome, report_outcome, wait_until
 from _machines import REMOTE_HOST, run_command, start_machines
+
+import caravel
 
 
 @caravel.task
