@@ -80,6 +80,8 @@ def _may_overlap_unlinked(value: Any, capture: FunctionCapture) -> bool:
 
 
 def _is_linked(value: object, index: int, capture: FunctionCapture) -> bool:
+    if isinstance(value, np.ndarray) and type(value) is not np.ndarray:
+        return False  # Only an exact array loads as a view of a global.
     view = get_view(value, index)
     global_arrays = capture.arrays_by_owner.get(id(find_memory_owner(view)), ())
     return reduce_global_view(view, global_arrays, capture) is not None
