@@ -28,4 +28,4 @@ The script above, and `tests/integration/test_stored_secrets.py`.
 
 ## Cost
 
-Two substring searches over the submitted bytes, in a thread. They took 63 ms for 100 MiB of random bytes on a busy machine.
+Two substring searches over the submitted bytes. A first version used a thread, which broke `submit` in an exit handler. They took 63 ms for 100 MiB of random bytes on a busy machine.

@@ -36,7 +36,7 @@ async def test_machine_name_on_loopback_binds_every_interface(
     credentials = add_certificates(create_node_credentials(), tmp_path)
     with contextlib.closing(Listener(credentials)) as listener:
         await listener.start(f"{host}:7400")
-    bind_socket.assert_called_once_with(f"{expected_host}:7400")
+    bind_socket.assert_called_once_with(f"{expected_host}:7400", False)
     assert listener.address.startswith(f"{host}:")
 
 
