@@ -51,7 +51,7 @@ wait_option = click.option("--wait", is_flag=True, help="Wait; exit with 1 if th
 @click.argument("target", metavar="FILE.py:FUNCTION")
 @click.argument("arguments", nargs=-1, metavar="[ARG]...")
 @click.option("--name", help="Default: the function's name.")
-@click.option("--priority", type=int, default=0, help="From -100 to 100; higher starts sooner.")
+@click.option("--priority", type=int, default=0, help="From -100 to 100; orders your own runs.")
 @key_option
 @click.option(
     "--env",
