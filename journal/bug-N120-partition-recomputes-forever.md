@@ -14,4 +14,4 @@ cannot run the producer, and a holder that cannot serve its copy.
 **Tests.** `worker_partition_recomputes_large_task_forever.py`, and
 `test_second_restore_is_stored_if_its_reader_cannot_reach_a_live_holder`.
 
-**Cost.** One upload of such an output, which then stays until its run is deleted. It is a transition of version 4.
+**Cost.** One upload of such an output, which then stays until its run completes. It is a transition of version 4.

@@ -17,4 +17,4 @@ xarray, Arrow, Shapely, SciPy's sparse arrays and PyTorch. No output's bytes cha
 and a used one. PyTorch is not among its cases.
 
 **Cost.** Each output above 512 bytes with another type, such as a scikit-learn model or a GeoDataFrame, is uploaded before it
-commits, and stays until its run is deleted. Not measured. It is a transition of version 4.
+commits, and stays until its run completes, within [an allowance](bug-N253-intermediates-fill-store.md). Not measured. It is a transition of version 4.

@@ -86,6 +86,9 @@ class RunnerHarness:
     def get_shard_period(self, run_id):
         return None
 
+    def reserve_upload(self, run_id, size):
+        return False
+
     def handle_link_idle(self):
         pass
 

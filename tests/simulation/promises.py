@@ -29,6 +29,7 @@ class PromiseChecker:
         self._read_digests = {}
         self._graphs = {}
         self._blob_ids = {}  # By run ID, as is `_failures`.
+        self._temporary_blob_ids = {}  # Likewise. A completed run has none.
         self._failures = {}
 
     def is_finished(self, run_id):
@@ -66,6 +67,9 @@ class PromiseChecker:
                 assert awaited and awaited.keys() <= record.assignments.keys(), (
                     "P1: a restore is blocked by no other restore"
                 )
+        self._temporary_blob_ids[workload.run_id] = {
+            record.outputs[index].get_blob_id(workload.run_id) for index in record.temporary_indices
+        }
         for task_index, task in enumerate(graph.tasks):
             key, output = (workload.run_id, task_index), record.outputs[task_index]
             digest, ready_index = output and output.digest, record.ready_indices[task_index]
@@ -86,7 +90,7 @@ class PromiseChecker:
                 self._read_digests.setdefault(
                     (workload.run_id, index), record.outputs[index].digest
                 )
-            if output and output.is_stored:
+            if output and output.is_stored and task_index not in record.temporary_indices:
                 blob_ids.add(build_output_blob_id(workload.run_id, digest))
             if is_ready and output is None and not (record.failure or workload.is_limited(task)):
                 assert task_index in record.assignments, "P1: a ready task has no ownership record"
@@ -167,6 +171,7 @@ class PromiseChecker:
             *(replica.disk.blob_ids for replica in self._system.shard.list_member_machines())
         )
         for run_id, blob_ids in self._blob_ids.items():
+            blob_ids = blob_ids | self._temporary_blob_ids[run_id]
             assert run_id in self.deleted_run_ids or blob_ids <= stored_ids, "P4: a blob is lost"
 
     def check_execution(self, spec):

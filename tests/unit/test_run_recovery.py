@@ -1,6 +1,7 @@
 import pytest
 
 from caravel.protocol import limits
+from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.worker_messages import AdoptOutputs, OutputsConsumed
 from tests.run_driver import RunDriver
 from tests.unit.test_run_expansions import commit_graph
@@ -378,3 +379,16 @@ def test_second_absence_of_a_holder_gets_the_whole_timeout():
         run.apply_command(AdoptOutputs, "holder", [(0, run.record.outputs[0].generation)])
         run.context.now += 100
     assert not run.record.status.is_final
+
+
+@pytest.mark.parametrize("is_completed", [False, True])
+def test_uploaded_intermediate_output_is_stored_until_its_run_completes(is_completed):
+    run = RunDriver([[], [0]])
+    run.commit_task("holder", 0, receipts=[BlobReceipt(0, 0, 0)])
+    assert run.record.outputs[0].is_stored and run.record.temporary_size
+    if is_completed:
+        run.commit_task("holder", 1, b"result")
+    else:
+        run.fail_attempt("holder", 1, "serialization")
+    assert run.record.outputs[0].is_stored != is_completed
+    assert run.context.dropped_blob_ids == run.context.new_blob_ids[1:2] * is_completed

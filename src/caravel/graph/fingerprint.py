@@ -26,6 +26,7 @@ from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.classes import describe_class_layout
 from caravel.serialization.identity.captured_literals import hash_captured_literals, is_library_lock
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.open_datasets import FileIdentity, VerifyingOpener
 from caravel.serialization.pickler import is_class_pickled_by_value
 from caravel.serialization.reducers import (
     CACHED_FUNCTION_TYPE,
@@ -33,6 +34,8 @@ from caravel.serialization.reducers import (
     get_global_name,
     reduce_cell,
 )
+from caravel.serialization.release_0_4 import library_objects
+from caravel.serialization.storage_objects import STORAGE_REDUCERS
 from caravel.serialization.task_state.class_state import select_attributes
 from caravel.serialization.task_state.resources import describe_resource
 from caravel.serialization.task_state.state_reducers import find_state_reducer
@@ -54,7 +57,8 @@ def matches_earlier_fingerprint(outputs: object, fingerprint: bytes) -> bool:
     """Return whether a release before 0.5.0 may have stored `fingerprint` for `outputs`."""
     if fingerprint.startswith(_FINGERPRINT_PREFIX):
         return False
-    return not fingerprint or _BaseHasher().hash_graph(outputs) == fingerprint
+    hashers = _BaseHasher(), _FlatteningHasher()
+    return not fingerprint or any(item.hash_graph(outputs) == fingerprint for item in hashers)
 
 
 def _sort_nodes(outputs: object) -> dict[Node[Any], list[Node[Any]]]:
@@ -111,6 +115,11 @@ class _BaseHasher:
             return hashlib.sha256(marshal.dumps(value, _MARSHAL_VERSION)).digest()
         if type(value) is SharedValue:
             return self.hash_value(value.value)
+        # These describe the storage on this machine, and not the graph.
+        if type(value) is FileIdentity:
+            return self.hash_value(None)
+        if type(value) is VerifyingOpener:
+            return self.hash_value(value.opener)
         if id(value) not in self._digests:
             self._digests[id(value)] = bytes(32), value  # The digest of a cyclic reference.
             self._digests[id(value)] = self._hash_object(value), value
@@ -126,6 +135,9 @@ class _BaseHasher:
             return self.hash_value(copy[value.key] if type(value.key) is int else copy)
         if isinstance(value, Node) and value.task.function is run_steps:
             return self._hash_steps(*value.arguments)
+        if type(value).__name__ == "VerifiedStorePath":  # A load wraps the path of a Zarr node.
+            constructor, arguments = value.__reduce__()
+            return self.hash_value(constructor(*arguments))
         digest = hashlib.sha256(type(value).__qualname__.encode() + b"\0")
         digest.update(self._encode_content(value))
         return digest.digest()
@@ -163,6 +175,17 @@ class _BaseHasher:
 
         hashed_steps = [(functools.partial(hash_call, step[0]), *step[1:]) for step in steps]
         return bytes(run_steps(hashed_steps, input_nodes))
+
+
+class _FlatteningHasher(_BaseHasher):
+    """0.4.0 loaded an argument's strided array in C order, and its `memoryview` as `bytes`."""
+
+    def _hash_object(self, value: Any) -> bytes:
+        if type(value) is memoryview:
+            return self.hash_value(value.tobytes())
+        if type(value).__name__ == "ndarray" and not value.flags.forc:
+            return self.hash_value(value.copy())
+        return super()._hash_object(value)
 
 
 class _GraphHasher(_BaseHasher):
@@ -289,7 +312,10 @@ def _list_components(value: Any) -> object:
 
 def _reduce_object(value: Any) -> object:
     cls = type(value)
-    reducer = OUTPUT_REDUCERS_BY_TYPE_NAME.get(cls.__name__) or copyreg.dispatch_table.get(cls)
+    reducers = library_objects.STORAGE_REDUCERS
+    if cls.__name__ not in STORAGE_REDUCERS:
+        reducers = OUTPUT_REDUCERS_BY_TYPE_NAME
+    reducer = reducers.get(cls.__name__) or copyreg.dispatch_table.get(cls)
     reduction = NotImplemented if reducer is None else reducer(value)
     if reduction is NotImplemented:
         reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)

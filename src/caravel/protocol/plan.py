@@ -8,6 +8,7 @@ from caravel.protocol.structs import FrozenRecord, Record
 
 USER_KEY_SIZE = 8  # A prefix of `client_key` that depends only on the user.
 RANDOM_SEEDS_SIZE = 24
+GENERATOR_SEED_SIZE = 8
 
 
 class ConcurrencyLimit(FrozenRecord, frozen=True):
@@ -75,6 +76,14 @@ class ReturnedGraph(Record):
 
 def build_task_seed(plan_seeds: bytes, position: int) -> bytes:
     return plan_seeds and plan_seeds + position.to_bytes(4, "little")
+
+
+def list_seed_streams(task_seed: bytes) -> list[tuple[int, bytes]]:
+    """Return the offset and the seed of each generator. A program may seed only one of them."""
+    return [
+        (offset, task_seed[offset : offset + GENERATOR_SEED_SIZE] + task_seed[RANDOM_SEEDS_SIZE:])
+        for offset in range(0, RANDOM_SEEDS_SIZE, GENERATOR_SEED_SIZE)
+    ]
 
 
 def pack_indices(values: Iterable[int]) -> bytes:

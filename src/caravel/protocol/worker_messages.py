@@ -244,6 +244,8 @@ class Ownership(Message):
     needed_outputs: dict[RunId, list[OutputReference]]
     loads: list[Load] = []
     has_peers: bool = True  # For a draining worker: another could take its tasks and outputs.
+    # The bytes of unverified outputs that the worker may store until the next reply.
+    upload_allowance: int = 0
 
 
 class Membership(Message):

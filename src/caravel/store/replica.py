@@ -192,7 +192,12 @@ class Replica:
     def handle_leadership(self, is_leader: bool) -> None:
         if is_leader:
             self.leader = LeaderService(
-                self.shard_index, self.directory, self.state, self.raft, self.get_shards
+                self.shard_index,
+                self.directory,
+                self.state,
+                self.raft,
+                self.get_shards,
+                uses_bucket=self._config.object_storage is not None,
             )
             self.leader.batcher.pause_reads = self.worker_reader.pause_reads
             self.on_leadership_gain()

@@ -170,18 +170,26 @@ class ShardState:
             blob_counts.update(context.new_blob_ids)
             self._effects.referenced_blob_ids += context.new_blob_ids
             context.new_blob_ids.clear()
+        if context.dropped_blob_ids:
+            self._remove_references(context.dropped_blob_ids)
+            self._effects.released_blob_ids += context.dropped_blob_ids
+            context.dropped_blob_ids.clear()
         for record in context.finished_records:
             result = build_run_result(record, context.rules.max_reported_function_count)
             blob_ids = list_blob_ids(record)
             archive = encode_record(record)
             self.history.add_run(self._advance_change_index(), result, archive, set(blob_ids))
-            for blob_id in blob_ids:
-                blob_counts[blob_id] -= 1
-                if not blob_counts[blob_id]:
-                    del blob_counts[blob_id]
+            self._remove_references(blob_ids)
             self._effects.final_results.append(result)
             self._cache_finished_run(result.info.id)
         context.finished_records.clear()
+
+    def _remove_references(self, blob_ids: list[BlobId]) -> None:
+        blob_counts = self._active_blob_counts
+        for blob_id in blob_ids:
+            blob_counts[blob_id] -= 1
+            if not blob_counts[blob_id]:
+                del blob_counts[blob_id]
 
     def _cache_finished_run(self, run_id: RunId) -> None:
         finish_times, now = self._recently_finished, self._context.now

@@ -54,6 +54,9 @@ def hash_captured_literals(capture: FunctionCapture, hash_class: Callable[[type]
         if (node := pending_nodes.pop()) in indices:
             digest.update(b"%d," % indices[node])
             continue
+        if node.opcode == "NEWOBJ" and get_function_name(node) == "VerifyingOpener":
+            pending_nodes.append(node.children[1].children[0])
+            continue
         label, children = _select_content(node, setters.get(node, []), hash_class)
         if isinstance(label, bytes | bytearray | memoryview):
             label = hash_bytes(memoryview(label))
@@ -74,7 +77,7 @@ def _select_content(
         return node.value, node.children + state
     name, arguments = get_function_name(node), node.children[1].children
     module_name = str(node.children[0].children[0].value) if name else ""
-    if _is_library_lock_name(module_name, name):
+    if _is_library_lock_name(module_name, name) or name == "FileIdentity":
         return name, []
     if name in _FILE_MANAGER_NAMES and len(node.children) > 2:  # Its state ends in a random ID.
         return name, node.children[2].children[:-1]

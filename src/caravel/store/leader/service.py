@@ -13,6 +13,7 @@ from caravel.store.leader.client_gateway import ClientGateway
 from caravel.store.leader.output_imports import OutputCopier
 from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.submissions import RunSubmissions
+from caravel.store.leader.upload_allowances import UploadAllowances
 from caravel.store.leader.worker_gateway import TICK_INTERVAL_S, WorkerGateway
 from caravel.store.state import BatchEffects, ShardState
 
@@ -29,6 +30,7 @@ class LeaderService:
         state: ShardState,
         raft: RaftNode,
         get_shards: Callable[[], list[list[str]]],
+        uses_bucket: bool,
     ) -> None:
         self.batcher = CommandBatcher(raft, state.count_ready_tasks)
         self.workers = WorkerGateway(state, self.batcher, get_shards)
@@ -42,6 +44,8 @@ class LeaderService:
         self.admission = AdmissionControl(directory, lambda: state.history.unwritten_size)
         self.admission.on_disk_full = self._transfer_leadership
         self.workers.describe_excess = self.admission.describe_excess
+        allowances = UploadAllowances(state.table, None if uses_bucket else directory)
+        self.workers.compute_upload_allowance = allowances.compute_allowance
         self._raft = raft
         self._next_transfer_time = time.monotonic() + FULL_DISK_TRANSFER_INTERVAL_S
         for run_id, run in state.table.runs.items():

@@ -100,6 +100,7 @@ class WorkerGateway:
         self.suspicion_count = 0
         self.describe_excess: Callable[[RunId, Plan], str | None] = lambda run_id, plan: None
         self.on_activity: Callable[[], None] = lambda: None
+        self.compute_upload_allowance: Callable[[int], int] = lambda worker_count: 0
         self._state = state
         self._batcher = batcher
         self._writes = DeferredWrites(batcher.queued_commands)
@@ -325,6 +326,7 @@ class WorkerGateway:
             session.connection.defer_message(message)
         ownership = build_ownership(self._state, self.hints, session)
         ownership.has_peers = bool(session.group.sessions or self.registry.previous_worker_count)
+        ownership.upload_allowance = self.compute_upload_allowance(len(self.registry.sessions))
         self._writes.send_ownership(session, ownership)
 
     def _close_silent_connections(self) -> None:

@@ -22,6 +22,7 @@ class ApplyContext:
     outbox: list[tuple[WorkerId, StoreToWorker]] = field(default_factory=list)
     finished_records: list[RunRecord] = field(default_factory=list)
     new_blob_ids: list[BlobId] = field(default_factory=list)
+    dropped_blob_ids: list[BlobId] = field(default_factory=list)  # One item per reference.
     run_growths: list[tuple[RunId, int, int]] = field(default_factory=list)  # Tasks and plan size.
     directed_tasks: list[tuple[RunId, int]] = field(default_factory=list)
     # The worker and the error of each failed attempt whose task then succeeded on another worker.

@@ -11,6 +11,7 @@ from caravel.store.runs.attempts import abandon_task
 from caravel.store.runs.record import AddedTask, Expansion
 from caravel.store.runs.reuse import reuse_returned_tasks
 from caravel.store.runs.run import ActiveRun
+from caravel.store.runs.seeds import assign_reuse_seeds
 from caravel.store.runs.task_graph import TaskGraph
 
 
@@ -40,6 +41,8 @@ def commit_expansion(run: ActiveRun, command: CommitTask, graph: ReturnedGraph) 
     run.record_commit(command, empty_output)
     if record.reuse is not None and parent_index in record.reuse.reusing_indices:
         reuse_returned_tasks(run, record.reuse, graph, run_indices)
+    elif record.reuse is not None:
+        assign_reuse_seeds(run, {}, task_indices, is_returned=True)
     if is_result_reused := record.outputs[-1] is not None:
         task_indices += run.get_successors(task_indices[-1])
     ready_indices = [index for index in task_indices if not record.pending_input_counts[index]]

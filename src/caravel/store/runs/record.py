@@ -156,6 +156,9 @@ class RunRecord(Record):
     uncommitted_slot_s: float = 0.0  # Of the attempts that failed or were cancelled.
     # Reused outputs that a task will need. Each already counts as a reader of its inputs.
     expected_restore_indices: dict[int, None] = {}
+    # Stored outputs that are neither checkpoints nor the run's. Its completion releases them.
+    temporary_indices: dict[int, None] = {}
+    temporary_size: int = 0
 
 
 def create_record(header: RunHeader, plan: Plan, now: float) -> RunRecord:

@@ -113,7 +113,7 @@ def commit_restore(
     if result.digest == output.digest or is_replaceable:
         is_uploaded = result.receipts is not None and not result.returned_graph
         if is_uploaded and run.context.rules.version >= 4:
-            if not run.add_output_blob(result):
+            if not run.add_output_blob(task_index, result):
                 return None
             output = replace(output, is_stored=True, source_run_id=None)
         faults.restore_count += 1

@@ -73,6 +73,7 @@ def reuse_returned_tasks(
         run,
         {run_indices[index]: item for index, item in reused_outputs.items()},
         map(run_indices.__getitem__, new_indices),
+        is_returned=True,
     )
     for index, item in sorted(reused_outputs.items()):
         _import_output(run, run_indices[index], item)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from caravel.protocol import limits
 from caravel.protocol.client_messages import RunFailure, RunStatus, TaskLog
 from caravel.protocol.identifiers import BlobId, WorkerId, build_output_blob_id, get_cpu_type
-from caravel.protocol.plan import TaskTemplate
+from caravel.protocol.plan import TaskTemplate, list_seed_streams
 from caravel.protocol.tasks import OutputReference, TaskFailure, TaskOutput, TaskSpec
 from caravel.protocol.worker_messages import ClaimTasks, CommandResult, CommitTask, OutputsConsumed
 from caravel.store.runs.concurrency import ConcurrencyLimiter
@@ -49,6 +49,12 @@ class ActiveRun:
     @functools.cached_property
     def stored_blob_ids(self) -> set[BlobId]:
         return set(self.record.plan.stored_blob_ids)
+
+    @functools.cached_property
+    def reuse_table_streams(self) -> set[tuple[int, bytes]]:
+        table = self.record.reuse.table if self.record.reuse else {}
+        seeds = (output.random_seed for outputs in table.values() for output in outputs)
+        return set(itertools.chain.from_iterable(map(list_seed_streams, seeds)))
 
     def get_declining_workers(self, task_index: int) -> Collection[WorkerId]:
         decline = self.record.declines.get(self.get_template_index(task_index))
@@ -185,7 +191,7 @@ class ActiveRun:
             or graph.get_template(task_index).is_checkpoint
             or (output.receipts is not None and context.rules.version >= 4)
         )
-        if is_stored and not self.add_output_blob(output):
+        if is_stored and not self.add_output_blob(task_index, output):
             return CommandResult(command.request_id, [], [], are_receipts_stale=True)
         reference = OutputReference(
             task_index,
@@ -208,12 +214,17 @@ class ActiveRun:
             self._add_tasks(result, ready_indices, command.spec_count)
         return result
 
-    def add_output_blob(self, output: TaskOutput) -> bool:
+    def add_output_blob(self, task_index: int, output: TaskOutput) -> bool:
         """Reference the blob of an uploaded `output`, or return False if its receipts are stale."""
         blob_id = build_output_blob_id(self.run_id, output.digest)
-        if is_current := self.context.are_receipts_current(output.receipts or [], [blob_id]):
-            self.context.new_blob_ids.append(blob_id)
-        return is_current
+        if not self.context.are_receipts_current(output.receipts or [], [blob_id]):
+            return False
+        self.context.new_blob_ids.append(blob_id)
+        is_checkpoint = self.get_template(task_index).is_checkpoint
+        if not (is_checkpoint or task_index in self.graph.durable_indices):
+            self.record.temporary_indices[task_index] = None
+            self.record.temporary_size += output.size
+        return True
 
     def count_run_output(self, task_index: int) -> None:
         self.record.pending_output_count -= 1
@@ -328,3 +339,13 @@ class ActiveRun:
     def finish(self, status: RunStatus) -> None:
         self.record.status = status
         self.record.finished_at = self.context.now
+        if status is RunStatus.COMPLETED:  # A retry would need them.
+            self._release_temporary_outputs()
+
+    def _release_temporary_outputs(self) -> None:
+        record = self.record
+        for task_index in record.temporary_indices:
+            if (output := record.outputs[task_index]) and output.is_stored:
+                self.context.dropped_blob_ids.append(output.get_blob_id(self.run_id))
+                record.outputs[task_index] = replace(output, is_stored=False)
+        record.temporary_indices, record.temporary_size = {}, 0

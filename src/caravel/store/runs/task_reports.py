@@ -80,6 +80,8 @@ def _export_output(
 ) -> ImportedOutput | None:
     if (reference := record.outputs[result_index]) is None:
         return None
+    if result_index in record.temporary_indices and not record.status.is_final:
+        reference = replace(reference, is_stored=False)  # It may be released before its import.
     output = ImportedOutput(record.header.run_id, replace(reference, holder=None))
     if reference.is_stored:
         blob_id = reference.get_blob_id(output.run_id)

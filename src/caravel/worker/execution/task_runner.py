@@ -263,7 +263,8 @@ class TaskRunner:
             output.inline_data = data
             self.events.handle_task_success(spec, output)
             return
-        spec.is_durable |= not reply.is_stable
+        if not (reply.is_stable or reply.is_graph or spec.is_durable):
+            spec.is_durable = self.events.reserve_upload(spec.run_id, reply.size)
         key = (spec.run_id, spec.task_index, reply.digest)
         # Once it is uploaded, the local copy of a durable output is only a cache.
         is_primary = not _needs_upload(spec, output)

@@ -195,6 +195,12 @@ class Dispatcher:
         is_suspended = shard_index in state.suspended_shard_indices
         return None if is_suspended else state.suspension_counts[shard_index]
 
+    def reserve_upload(self, run_id: RunId, size: int) -> bool:
+        allowances, shard_index = self._state.upload_allowances, get_shard_index(run_id)
+        if has_room := size <= allowances[shard_index]:
+            allowances[shard_index] -= size
+        return has_room
+
     def handle_link_idle(self) -> None:
         self._state.link_idle_at = 0.0
 

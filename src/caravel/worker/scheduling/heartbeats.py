@@ -192,6 +192,7 @@ class HeartbeatExchange:
     def handle_ownership(self, shard_index: int, ownership: Ownership) -> None:
         state, shard = self._state, self._shards[shard_index]
         shard.is_awaiting_reply = shard.is_new_connection = False
+        state.upload_allowances[shard_index] = ownership.upload_allowance
         for run_id in ownership.finished_run_ids:
             if run := state.runs.get(run_id):
                 self._runner.release_run(run_id)

@@ -14,6 +14,9 @@ class RunnerListener(Protocol):
     def get_shard_period(self, run_id: RunId) -> int | None:
         """Return a number that stays equal while the run's shard answers, and else None."""
 
+    def reserve_upload(self, run_id: RunId, size: int) -> bool:
+        """Return whether the run's shard has room for an output that need not be durable."""
+
     def handle_link_idle(self) -> None:
         """No fetch remains, whatever the estimated link rate predicted."""
 

@@ -62,6 +62,7 @@ class WorkerState:
         self.is_draining = False
         self.suspended_shard_indices: set[int] = set()
         self.suspension_counts: Counter[int] = Counter()  # By shard index.
+        self.upload_allowances: Counter[int] = Counter()  # Likewise. See `Ownership`.
         self._sequence_numbers = itertools.count()
 
     def track_run(self, run_id: RunId) -> LocalRun:
