@@ -89,6 +89,9 @@ class RunnerHarness:
     def reserve_upload(self, run_id, size):
         return False
 
+    def confirm_run(self, run_id, on_confirmed):
+        on_confirmed()
+
     def handle_link_idle(self):
         pass
 

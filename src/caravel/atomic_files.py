@@ -10,6 +10,7 @@ from pathlib import Path
 
 from caravel.file_system import sync_path
 from caravel.protocol.errors import InvalidArgumentError
+from caravel.task_hooks import task_hooks
 
 # Files that readers apply to a data file, and that would describe the old contents after a rename.
 _NAME_SUFFIXES = (
@@ -58,6 +59,7 @@ def write_atomically(path: str | os.PathLike[str]) -> Iterator[Path]:
         renames = {item: target_path.with_name(item.name) for item in paths}
         for source_path, new_path in renames.items():
             _prepare_file(source_path, new_path)
+        _wait_for_confirmation(target_path)
         _replace_files(renames, stale_paths)
 
 
@@ -68,6 +70,19 @@ def _find_sidecar_files(data_paths: set[Path]) -> Iterator[Path]:
             for suffix in *suffixes, *map(str.upper, suffixes):
                 if os.path.isfile(sidecar_path := path.with_name(prefix + suffix)):
                     yield sidecar_path
+
+
+def _wait_for_confirmation(target_path: Path) -> None:
+    """An execution that resumes after its run has ended must not replace a later run's file."""
+    version = None
+    while task_hooks.confirm_run and version != (version := _read_version(target_path)):
+        task_hooks.confirm_run()
+
+
+def _read_version(path: Path) -> tuple[int, int] | None:
+    with contextlib.suppress(FileNotFoundError):
+        return (status := path.stat()).st_ino, status.st_mtime_ns
+    return None
 
 
 def _prepare_file(source_path: Path, target_path: Path) -> None:

@@ -1,6 +1,7 @@
 """A file that a task leaves open has the task's data when the task commits."""
 
 import bz2
+import concurrent.futures
 import gzip
 import io
 import lzma
@@ -172,3 +173,19 @@ def test_failed_flush_fails_the_task(client, tmp_path):
 
     with pytest.raises(caravel.RunFailedError, match=r"cannot flush a file.*File too large"):
         client.submit(exceed_size_limit.bind()).result(TIMEOUT_S)
+
+
+def test_threads_of_short_tasks_replace_files_atomically(client, tmp_path):
+    def replace_file(path):
+        for text in "old", "new":
+            with caravel.write_atomically(path) as temporary_path:
+                temporary_path.write_text(text)
+
+    @caravel.task(retries=0)
+    def replace_files(index):
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            list(pool.map(replace_file, [tmp_path / f"{index}-{name}" for name in "ab"]))
+        return bytes(100_000 * (index % 2))
+
+    client.submit(replace_files.map(range(10))).result(TIMEOUT_S)
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["new"] * 20

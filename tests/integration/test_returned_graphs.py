@@ -296,7 +296,7 @@ def test_invalid_argument_in_a_returned_graph_fails_its_task(client):
         run.result(timeout=60)
 
 
-def test_status_explains_tasks_that_wait_for_their_own_submissions(tmp_path):
+def test_tasks_that_wait_for_their_own_submissions_release_their_slots(tmp_path):
     @caravel.task
     def wait_for_submission(cluster_file, release_path):
         wait_for_file(release_path)
@@ -316,8 +316,6 @@ def test_status_explains_tasks_that_wait_for_their_own_submissions(tmp_path):
         # A run that is submitted while a slot is still free would complete.
         wait_until(lambda: len(run.list_running_tasks()) == 2)
         (tmp_path / "release").touch()
-        wait_until(lambda: "return the graph" in (run.get_info().stall_reason or ""))
-        cluster.add_worker()
         assert run.result(timeout=60) == [9, 9]
 
 

@@ -13,6 +13,7 @@ from caravel.client.progress import ProgressCallback, open_progress_display
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.listing_caches import invalidate_listings
 from caravel.protocol.client_messages import (
+    DEADLOCK_REASON,
     CancelRun,
     DeleteRun,
     FailurePage,
@@ -42,6 +43,7 @@ from caravel.protocol.pages import is_page_full
 from caravel.protocol.run_data_limits import MAX_DESCRIBED_FAILURE_COUNT
 from caravel.protocol.run_data_messages import FollowLogs, ListFailures, WatchOutputs
 from caravel.protocol.tasks import OutputReference
+from caravel.task_hooks import task_hooks
 
 if TYPE_CHECKING:
     from caravel.client.output_nodes import OutputNodes
@@ -55,6 +57,7 @@ if TYPE_CHECKING:
 
 WATCH_DURATION_S = 30.0
 PROGRESS_INTERVAL_S = 0.25
+NESTED_WATCH_DURATION_S = 1.0  # Inside a task, which may have the slot that the run needs.
 # Time for the reply to a watch that ends at the caller's deadline, so that `timeout=0` works.
 WATCH_REPLY_TIME_S = 1.0
 TASK_PAGE_SIZE = 2000
@@ -243,6 +246,8 @@ class AsyncRun:
         on_progress: ProgressCallback | None,
     ) -> RunResult:
         interval_s = WATCH_DURATION_S if on_progress is None else PROGRESS_INTERVAL_S
+        if task_hooks.release_slot is not None:
+            interval_s = min(interval_s, NESTED_WATCH_DURATION_S)
         while True:
             remaining_s = deadline.remaining_s
             request = build_request(min(remaining_s, interval_s))
@@ -261,6 +266,8 @@ class AsyncRun:
             if info.status.is_final or result.outputs:
                 invalidate_listings()  # The tasks may have written files.
                 return result
+            if info.stall_reason == DEADLOCK_REASON and task_hooks.release_slot is not None:
+                task_hooks.release_slot()
             if deadline.is_expired:
                 detail = info.stall_reason or f"{info.committed_count}/{info.task_count} tasks"
                 raise self._build_timeout_error(deadline, f"is {info.status} ({detail})")

@@ -26,7 +26,9 @@ _flush = operator.methodcaller("flush")
 _FLUSHED_TYPES = (
     _WriterType("h5py", "HLObject", lambda x: x and x.file.mode != "r", lambda x: x.file.flush()),
     _WriterType("tables", "File", lambda file: file.isopen and file.mode != "r", _flush),
-    _WriterType("netCDF4", "Dataset", lambda dataset: dataset.isopen(), lambda x: x.sync()),
+    _WriterType(
+        "netCDF4", "Dataset", lambda x: x.isopen() and "://" not in x.filepath(), lambda x: x.sync()
+    ),
 )
 # Their files are unreadable until `close` writes a trailer. A type precedes those that it can wrap.
 _CLOSED_TYPES = (

@@ -24,6 +24,7 @@ from caravel.executor.open_writers import flush_writers
 from caravel.executor.outputs import OutputWriter
 from caravel.executor.process_state import ProcessState
 from caravel.executor.secret_exposure import SecretExposure
+from caravel.executor.task_requests import TaskRequests
 from caravel.listing_caches import invalidate_listings
 from caravel.protocol.errors import GraphError, PermissionDeniedError
 from caravel.protocol.executor_messages import (
@@ -76,6 +77,7 @@ class Executor:
         self.batch_descriptor = -1  # Set after the fork.
         self.heap = HeapMonitor(memory_share)
         self._channel = WorkerChannel(connection)
+        self._requests = TaskRequests(self._channel)
         self._reader = InputReader(arena_descriptor)
         self._writer = OutputWriter(arena_descriptor)
         self.functions = FunctionCache(self._reader.copy_data)
@@ -236,7 +238,11 @@ class Executor:
             if task.should_report_start:
                 self._channel.send_reply(FunctionStarted())
             started_at, start = time(), monotonic()
-            result = call_task_function(function, args, kwargs)
+            self._requests.start_task(self.pid)
+            try:
+                result = call_task_function(function, args, kwargs)
+            finally:
+                self._requests.end_task()
             duration_s = self._last_duration_s = monotonic() - start
             if not is_pure and getpid() != self.pid:
                 print(f"a fork of the task, pid={getpid()}, returned, and exits", file=sys.stderr)

@@ -25,6 +25,12 @@ from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, RunUsage
 
 CLIENT_CHANNEL = "client"
 
+DEADLOCK_REASON = (
+    "every slot is busy, and runs that tasks submitted are waiting for one; a task that waits for "
+    "its own submission keeps its slot until then, so return the graph from the task instead "
+    "(docs/dynamic-graphs.md)"
+)
+
 
 class RunStatus(enum.StrEnum):
     PENDING = "pending"

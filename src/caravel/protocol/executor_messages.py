@@ -119,8 +119,28 @@ class TaskFailed(Message):
     should_retire: bool = False
 
 
-ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated | LoadFunction
-ExecutorReply = FunctionStarted | ExecutorChanged | AllocateOutput | TaskSucceeded | TaskFailed
+class ConfirmRun(Message):
+    """The task waits for `RunConfirmed`. If its run has ended, it is killed instead."""
+
+
+class RunConfirmed(Message):
+    """Since `ConfirmRun`, the run's shard has reported it as unfinished."""
+
+
+class ReleaseSlot(Message):
+    """The task waits for a run that it has submitted, and that has no slot."""
+
+
+ExecutorRequest = ExecuteTask | ExecuteBatch | OutputAllocated | LoadFunction | RunConfirmed
+ExecutorReply = (
+    FunctionStarted
+    | ExecutorChanged
+    | AllocateOutput
+    | TaskSucceeded
+    | TaskFailed
+    | ConfirmRun
+    | ReleaseSlot
+)
 
 
 def encode_frame(*messages: Message) -> bytearray:

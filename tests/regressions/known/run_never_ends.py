@@ -1,7 +1,7 @@
-# case: K48 known-issue: K48
-# case: K49 known-issue: K49
+# case: K48
+# case: K49
 # case: K50
-# marks: slow intermittent
+# marks: slow
 """K48, K49 and K50: runs that neither complete nor fail. Each case has its own cluster.
 
 With --control, each case omits its trigger.

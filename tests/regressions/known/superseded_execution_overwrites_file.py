@@ -1,4 +1,5 @@
-# known-issue: K8
+# case: atomic
+# case: direct append known-issue: K8
 # marks: slow intermittent
 """K8: an execution on a paused worker resumes after its run has completed, and changes its file.
 
@@ -7,6 +8,7 @@ With --control, the worker is killed instead of paused.
 
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -30,7 +32,7 @@ def write_map(directory, mode, text):
         file.write(text)
 
 
-MODES = ["direct", "atomic", "append"]
+MODES = [name for name in sys.argv[1:] if name[0] != "-"] or ["direct", "atomic", "append"]
 with start_cluster(slots=3) as (cluster, directory), cluster.connect() as client:
     run = client.submit([write_map.bind(str(directory), mode, "monday") for mode in MODES])
     assert wait_until(lambda: len(list(directory.glob("*.pid"))) == len(MODES))

@@ -7,7 +7,7 @@ import time
 
 import msgspec
 
-from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, WatchRun
+from caravel.protocol.client_messages import DEADLOCK_REASON, ListRuns, RunInfo, RunResult, WatchRun
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_LISTED_RUN_COUNT
@@ -19,7 +19,6 @@ from caravel.store.leader.running_tasks import RunningTaskReader
 from caravel.store.leader.sessions import WorkerRegistry
 from caravel.store.leader.slot_waits import SLOT_WAIT_REASON, SlotWaitDetector
 from caravel.store.leader.stalls import (
-    DEADLOCK_REASON,
     MIN_STALL_AGE_S,
     describe_stall,
     find_deadlocked_pools,

@@ -16,11 +16,6 @@ from caravel.store.runs.task_graph import TaskGraph
 MIN_STALL_AGE_S = 1.0
 MAX_INSPECTED_TASK_COUNT = 256
 MIN_NESTED_RUNS_PER_SLOT = 0.25
-DEADLOCK_REASON = (
-    "every slot is busy, and runs that tasks submitted are waiting for one; a task that waits for "
-    "its own submission keeps its slot, so return the graph from the task instead "
-    "(docs/dynamic-graphs.md)"
-)
 
 
 def _fits_any_capacity(template: TaskTemplate, capacities: Iterable[tuple[int, int]]) -> bool:

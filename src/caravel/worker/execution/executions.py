@@ -1,6 +1,6 @@
 """One execution of a task in an executor, and the events that it causes."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -54,6 +54,12 @@ class ExecutionListener(Protocol[ExecutionT_contra]):
 
     def allocate_output(self, execution: ExecutionT_contra, size: int) -> None:
         """Answer, now or later, with `send_destination` or `abort_execution`."""
+
+    def confirm_run(self, execution: ExecutionT_contra, on_confirmed: Callable[[], None]) -> None:
+        """See `RunnerListener.confirm_run`."""
+
+    def release_slot(self, execution: ExecutionT_contra) -> None:
+        """The task waits for a run that has no slot."""
 
     def handle_batch_end(self, last_execution: ExecutionT_contra) -> None:
         """The batch's executor continues with `last_execution`. The others' events follow."""

@@ -20,6 +20,7 @@ from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.limits import MIN_EXECUTOR_SIZE
 from caravel.transport.framing import FrameDecoder, FrameError
 from caravel.worker.execution.batch_channel import BatchChannel
+from caravel.worker.execution.fork_deadlocks import ForkDeadlockDetector
 from caravel.worker.execution.task_log import TaskLog
 
 _BACKLOG_RETRY_DELAY_S = 0.05
@@ -56,6 +57,7 @@ class ExecutorConnection(asyncio.Protocol):
         self.has_threads = False
         # The state of `ExecutorMonitor`.
         self.pause_detector = PauseDetector(self.pid)
+        self.fork_deadlock_detector = ForkDeadlockDetector(self.pid)
         self.was_checked = False
         self.cpu_s = 0.0
         # Mirrors the executor's cache, least recently used first. False if a load may have failed.

@@ -13,6 +13,7 @@ from caravel.configuration.worker_settings import WorkerSettings
 from caravel.executor.process_status import read_process_status
 from caravel.protocol.executor_messages import (
     AllocateOutput,
+    ConfirmRun,
     ExecuteBatch,
     ExecuteTask,
     ExecutorChanged,
@@ -22,6 +23,8 @@ from caravel.protocol.executor_messages import (
     FunctionStarted,
     Leaks,
     OutputAllocated,
+    ReleaseSlot,
+    RunConfirmed,
     TaskSucceeded,
 )
 from caravel.protocol.identifiers import RunId
@@ -74,7 +77,7 @@ class ExecutorPool(Generic[ExecutionT]):
         self._supply = ExecutorSupply(
             settings, arena_descriptor, self.upcoming_tasks, self._handle_spawn
         )
-        self._monitor = ExecutorMonitor(self._supply, self._handle_pause)
+        self._monitor = ExecutorMonitor(self._supply, self._handle_pause, self._handle_deadlock)
         self._listener = listener
         self._executions: dict[ExecutorConnection, ExecutionT] = {}
         self._batches: dict[ExecutorConnection, tuple[list[ExecutionT], asyncio.TimerHandle]] = {}
@@ -302,6 +305,12 @@ class ExecutorPool(Generic[ExecutionT]):
             assert execution.spec.template.timeout_s is not None
             self._start_timer(execution, execution.spec.template.timeout_s, "the task")
             return
+        if isinstance(reply, ConfirmRun):
+            self._listener.confirm_run(execution, lambda: executor.send(RunConfirmed()))
+            return
+        if isinstance(reply, ReleaseSlot):
+            self._listener.release_slot(execution)
+            return
         if isinstance(reply, AllocateOutput):
             # The function has returned, and a wait for memory is not its fault.
             if execution.timer is not None:
@@ -381,6 +390,14 @@ class ExecutorPool(Generic[ExecutionT]):
             self._end_batch(executor)
         if execution := self._executions.get(executor):
             message = "the task's executor process was stopped by a signal or a debugger"
+            self.abort_execution(execution, TaskFailure("crash", "ExecutorCrash", message))
+
+    def _handle_deadlock(self, executor: ExecutorConnection) -> None:
+        if execution := self._executions.get(executor):
+            message = (
+                "the task's forks waited for threads that an earlier task's library had started, "
+                "such as those of Polars or OpenMP; use the spawn start method"
+            )
             self.abort_execution(execution, TaskFailure("crash", "ExecutorCrash", message))
 
     def _handle_close(self, executor: ExecutorConnection) -> None:

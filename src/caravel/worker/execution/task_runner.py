@@ -5,7 +5,7 @@ import functools
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from caravel.configuration.worker_settings import WorkerSettings
@@ -169,6 +169,12 @@ class TaskRunner:
                 yield execution
 
         return self._pool.submit_batch(build_executions())
+
+    def confirm_run(self, execution: PinnedExecution, on_confirmed: Callable[[], None]) -> None:
+        self.events.confirm_run(execution.spec.run_id, on_confirmed)
+
+    def release_slot(self, execution: PinnedExecution) -> None:
+        self.events.handle_slot_released(execution.spec)
 
     def handle_batch_end(self, last_execution: PinnedExecution) -> None:
         self.events.handle_slot_transferred(last_execution.spec)

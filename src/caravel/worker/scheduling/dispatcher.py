@@ -43,6 +43,8 @@ TIMER_MARGIN_S = 0.001  # The event loop rounds delays to milliseconds.
 class Dispatcher:
     """Implements `RunnerListener`. It calls `on_change` after each event of the runner."""
 
+    confirm_run: Callable[[RunId, Callable[[], None]], None]  # The scheduler sets it.
+
     def __init__(
         self,
         state: WorkerState,
@@ -206,7 +208,7 @@ class Dispatcher:
 
     def handle_slot_released(self, spec: TaskSpec) -> None:
         # The loss of this worker counts against an isolated task until its commit.
-        if (task := self._find_task(spec)) and not spec.is_isolated:
+        if (task := self._find_task(spec)) and not spec.is_isolated and task.state is not UPLOADING:
             self._state.set_task_state(task, UPLOADING)
             self._on_change()
 

@@ -3,9 +3,10 @@
 import functools
 import itertools
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
-from caravel.protocol.identifiers import RunId
+from caravel.protocol.identifiers import RunId, get_shard_index
 from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import TaskHandle
 from caravel.protocol.worker_messages import Heartbeat, Ownership, RequestOffer, RunOwnership
@@ -43,6 +44,7 @@ class _ShardState:
     has_stale_report: bool = False  # Of resources. It is corrected once the worker has no run.
     has_extra_heartbeat: bool = False
     is_drained: bool = False
+    sent_count: int = 0  # Of the heartbeats to all shards, up to this shard's last.
 
 
 class HeartbeatExchange:
@@ -63,6 +65,9 @@ class HeartbeatExchange:
         self._placer = placer
         self._loads = loads
         self._shards: dict[int, _ShardState] = {}
+        # Each has the number of heartbeats that had been sent before it was requested.
+        self._confirmations: list[tuple[int, RunId, Callable[[], None]]] = []
+        self._sent_count = 0
         self._resumed_at = -math.inf
         self._is_starved = False
         commands.on_send = self._append_due_heartbeat
@@ -77,6 +82,25 @@ class HeartbeatExchange:
         """The caller sends the connection's first heartbeat, after all repeated commands."""
         self._state.set_shard_suspended(shard_index, True)
         self._shards[shard_index] = _ShardState()
+
+    def confirm_run(self, run_id: RunId, on_confirmed: Callable[[], None]) -> None:
+        self._confirmations.append((self._sent_count, run_id, on_confirmed))
+        if (shard_index := get_shard_index(run_id)) in self._shards:
+            self.send_heartbeat(shard_index)
+
+    def _resolve_confirmations(self, shard: _ShardState, ownership: Ownership) -> bool:
+        """Return whether one was requested after the heartbeat of `ownership`."""
+        needs_heartbeat = False
+        run_ids = {report.summary.run_id for report in ownership.runs}
+        confirmations, self._confirmations = self._confirmations, []
+        for confirmation in confirmations:
+            earlier_count, run_id, on_confirmed = confirmation
+            if run_id in run_ids and earlier_count < shard.sent_count:
+                on_confirmed()
+            elif run_id in self._state.runs:
+                self._confirmations.append(confirmation)
+                needs_heartbeat |= run_id in run_ids
+        return needs_heartbeat
 
     def handle_pause(self) -> None:
         """Start no task until its shard confirms that it has not gone to another worker."""
@@ -137,6 +161,7 @@ class HeartbeatExchange:
             return
         shard.last_sent_at, shard.has_stale_report = self._host.get_time(), False
         shard.is_awaiting_reply, shard.due_at = True, math.inf
+        shard.sent_count = self._sent_count = self._sent_count + 1
         # The reply can overtake a pending command, and so omit the outputs that it adopts.
         shard.can_confirm_drain = state.is_draining and not self._commands.pending
         is_complete = shard.is_new_connection or state.is_draining
@@ -198,6 +223,7 @@ class HeartbeatExchange:
                 self._runner.release_run(run_id)
                 state.remove_run(run)
                 shard.has_stale_report = True
+        is_unconfirmed = bool(self._confirmations) and self._resolve_confirmations(shard, ownership)
         has_mismatch = any(list(map(self._reconcile_run, ownership.runs)))
         shard.is_drained = (state.is_draining and not ownership.has_peers) or (
             shard.can_confirm_drain
@@ -207,7 +233,11 @@ class HeartbeatExchange:
         is_outdated = shard.last_sent_at < self._resumed_at
         if not is_outdated:
             state.set_shard_suspended(shard_index, False)
-        if is_outdated or len(ownership.finished_run_ids) >= MAX_HEARTBEAT_RUN_COUNT // 2:
+        if (
+            is_outdated
+            or is_unconfirmed
+            or len(ownership.finished_run_ids) >= MAX_HEARTBEAT_RUN_COUNT // 2
+        ):
             self.send_heartbeat(shard_index)
         elif (has_mismatch or state.is_draining) and not shard.has_extra_heartbeat:
             shard.has_extra_heartbeat = True

@@ -1,6 +1,6 @@
 """The boundary between the scheduler and the code that moves data and executes functions."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from caravel.protocol.identifiers import RunId, WorkerId
@@ -17,6 +17,9 @@ class RunnerListener(Protocol):
     def reserve_upload(self, run_id: RunId, size: int) -> bool:
         """Return whether the run's shard has room for an output that need not be durable."""
 
+    def confirm_run(self, run_id: RunId, on_confirmed: Callable[[], None]) -> None:
+        """Call `on_confirmed` if the reply to a later heartbeat reports the run as unfinished."""
+
     def handle_link_idle(self) -> None:
         """No fetch remains, whatever the estimated link rate predicted."""
 
@@ -24,7 +27,7 @@ class RunnerListener(Protocol):
         """The fetch ended. No holder or copy supplied the inputs in `missing`."""
 
     def handle_slot_released(self, spec: TaskSpec) -> None:
-        """The function returned, and the upload of its durable output began."""
+        """The function returned, and its durable output's upload began. Or it waits for a run."""
 
     def handle_slot_transferred(self, spec: TaskSpec) -> None:
         """`spec` is the last task of its batch that starts, so it has the batch's slot."""

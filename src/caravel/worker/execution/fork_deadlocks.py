@@ -1,0 +1,50 @@
+"""Detects a task whose forks wait for threads that an earlier task started, and that they lack."""
+
+import contextlib
+from pathlib import Path
+
+import psutil
+
+_MIN_BLOCKED_CHECK_COUNT = 10
+# Parts of the kernel's function names in /proc/PID/wchan. A sleep or a socket has another one.
+_WAIT_NAMES = "futex", "pipe_read", "pipe_wait", "do_wait"
+
+
+class ForkDeadlockDetector:
+    def __init__(self, pid: int) -> None:
+        self._pid = pid
+        self._progress: object = None
+        self._check_count = 0
+
+    def reset(self) -> None:
+        self._progress, self._check_count = None, 0
+
+    def check_process(self) -> bool:
+        """Return whether the executor and its forks have only waited for each other, repeatedly."""
+        progress = None
+        with contextlib.suppress(OSError, psutil.Error):
+            progress = self._read_progress()
+        is_blocked = progress is not None and progress == self._progress
+        self._progress, self._check_count = progress, self._check_count + 1 if is_blocked else 0
+        return self._check_count >= _MIN_BLOCKED_CHECK_COUNT
+
+    def _read_progress(self) -> object:
+        """Return None unless all of them are waiting."""
+        directory = Path(f"/proc/{self._pid}")
+        if not _is_waiting(directory):
+            return None
+        # The kernel lists a child under the thread that forked it.
+        paths = directory.glob("task/*/children")
+        children = [psutil.Process(int(x)) for path in paths for x in path.read_text().split()]
+        executor = psutil.Process(self._pid)
+        if not children or any(child.cmdline() != executor.cmdline() for child in children):
+            return None
+        threads = [path for child in children for path in Path(f"/proc/{child.pid}/task").iterdir()]
+        if not all(map(_is_waiting, threads)):
+            return None
+        return [(item.pid, item.num_ctx_switches()) for item in (executor, *children)]
+
+
+def _is_waiting(thread_directory: Path) -> bool:
+    name = (thread_directory / "wchan").read_text()
+    return any(part in name for part in _WAIT_NAMES)
