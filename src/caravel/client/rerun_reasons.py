@@ -27,6 +27,7 @@ class Call(NamedTuple):
     input_indices: Collection[int]
     key: bytes
     has_output: bool = False
+    is_reseeded: bool = False  # It drew random numbers, and the new run has another seed.
 
 
 class RerunAnalysis:
@@ -81,6 +82,8 @@ class RerunAnalysis:
                     return Difference("input", self._new_calls[index].name)
             if self._positions[call.key] > len(equal_calls):
                 return Difference("new")
+            if any(item.is_reseeded for item in equal_calls):
+                return Difference("context", "the random seed")
             has_outputs = all(item.has_output for item in equal_calls)
             return Difference("input" if has_outputs else "unfinished")
         if call.name not in self._first_calls:

@@ -13,10 +13,17 @@ from caravel.graph.compiler import CompiledGraph, pause_garbage_collection
 from caravel.protocol.client_messages import RerunReason
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.identifiers import BlobId, compute_content_blob_id, is_content_blob
-from caravel.protocol.plan import Plan, pack_indices, unpack_indices
+from caravel.protocol.plan import (
+    RANDOM_SEEDS_SIZE,
+    Plan,
+    list_seed_streams,
+    pack_indices,
+    unpack_indices,
+)
 from caravel.protocol.run_data_messages import ImportedOutput, ReuseTable, RunImports
 from caravel.serialization.identity.calls import CallHasher
 from caravel.serialization.identity.differences import Difference
+from caravel.serialization.reseeding import reseeding_log
 from caravel.store.runs.matching import compute_signature, match_tasks, select_reused_outputs
 from caravel.store.runs.task_graph import TaskGraph
 
@@ -87,7 +94,11 @@ def _select_imports(
     graph: CompiledGraph, source: StoredTasks, signatures: _SourceSignatures
 ) -> _ReusePlan:
     table: ReuseTable = {}
+    reseeded_indices = _list_reseeded_tasks(source, graph.plan.random_seeds)
     for task_index, signature in sorted(signatures.by_task_index.items()):
+        if task_index in reseeded_indices:
+            signatures.calls[task_index] = signatures.calls[task_index]._replace(is_reseeded=True)
+            continue
         table.setdefault(signature, []).append(source.tasks[task_index].output)  # type: ignore[arg-type]
     task_graph, task_indices = TaskGraph(graph.plan), range(graph.plan.task_count)
     digests = {index: item.reference.digest for index, item in graph.referenced_outputs.items()}
@@ -142,6 +153,24 @@ def _select_imports(
         graph = graph.recompile(copied_indices, bool(imports.reuse_table))
         _mark_checkpoints(graph.plan, copied_indices)  # A later run then finds them durable.
     return graph, imports, reasons
+
+
+def _list_reseeded_tasks(source: StoredTasks, plan_seeds: bytes) -> set[int]:
+    """Return the tasks that drew from a generator which the program has now given another seed."""
+    tasks, task_indices = source.tasks, set[int]()
+    if not any(task.output and task.output.drawn_mask for task in tasks.values()):
+        return task_indices
+    seeded_mask, changed_masks = reseeding_log.find_seeded_mask(plan_seeds), dict[int, int]()
+    for index, task in sorted(tasks.items()) if seeded_mask else ():
+        if task.parent_index is None:
+            old_seeds = task.random_seed[:RANDOM_SEEDS_SIZE]
+            pairs = zip(list_seed_streams(old_seeds), list_seed_streams(plan_seeds), strict=True)
+            changed_masks[index] = sum((old != new) << bit for bit, (old, new) in enumerate(pairs))
+        else:
+            changed_masks[index] = changed_masks[task.parent_index]
+        if task.output and task.output.drawn_mask & changed_masks[index] & seeded_mask:
+            task_indices.add(index)
+    return task_indices
 
 
 def _list_covered_tasks(source: StoredTasks, reused_outputs: Iterable[ImportedOutput]) -> set[int]:

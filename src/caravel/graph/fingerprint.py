@@ -57,7 +57,7 @@ def matches_earlier_fingerprint(outputs: object, fingerprint: bytes) -> bool:
     """Return whether a release before 0.5.0 may have stored `fingerprint` for `outputs`."""
     if fingerprint.startswith(_FINGERPRINT_PREFIX):
         return False
-    hashers = _BaseHasher(), _FlatteningHasher()
+    hashers = _BaseHasher(), _FlatteningHasher("FORC"), _FlatteningHasher("C")
     return not fingerprint or any(item.hash_graph(outputs) == fingerprint for item in hashers)
 
 
@@ -138,6 +138,8 @@ class _BaseHasher:
         if type(value).__name__ == "VerifiedStorePath":  # A load wraps the path of a Zarr node.
             constructor, arguments = value.__reduce__()
             return self.hash_value(constructor(*arguments))
+        if type(value).__name__ == "VerifiedGroup":
+            return self.hash_value(type(value).__base__(*value.__reduce__()[1]))  # type: ignore[misc]
         digest = hashlib.sha256(type(value).__qualname__.encode() + b"\0")
         digest.update(self._encode_content(value))
         return digest.digest()
@@ -180,10 +182,15 @@ class _BaseHasher:
 class _FlatteningHasher(_BaseHasher):
     """0.4.0 loaded an argument's strided array in C order, and its `memoryview` as `bytes`."""
 
+    def __init__(self, kept_layout: str) -> None:
+        """`kept_layout` is the flag of the arrays that are taken as they are."""
+        super().__init__()
+        self._kept_layout = kept_layout
+
     def _hash_object(self, value: Any) -> bytes:
         if type(value) is memoryview:
             return self.hash_value(value.tobytes())
-        if type(value).__name__ == "ndarray" and not value.flags.forc:
+        if type(value).__name__ == "ndarray" and not value.flags[self._kept_layout]:
             return self.hash_value(value.copy())
         return super()._hash_object(value)
 

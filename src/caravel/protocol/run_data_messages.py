@@ -16,6 +16,7 @@ class ImportedOutput(Record):
     duration_s: float = 0.0
     # Of the task that computed it. Of another user's task, only the position at its end.
     random_seed: bytes = b""
+    drawn_mask: int = 0  # See `TaskOutput`.
 
 
 ReuseTable = dict[bytes, list[ImportedOutput]]

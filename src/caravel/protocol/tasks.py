@@ -128,6 +128,7 @@ class TaskOutput(Record):
     fetch_s: float = 0.0
     returned_graph: ReturnedGraph | None = None  # Then `receipts` are those of its stored blobs.
     package_versions: str = ""  # The worker's, of the packages that the run had not pinned.
+    drawn_mask: int = 0  # A bit for each global generator that it drew from, in the seeds' order.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

@@ -17,6 +17,7 @@ from types import ModuleType
 from typing import Any
 
 from caravel.protocol.plan import RANDOM_SEEDS_SIZE, build_task_seed
+from caravel.serialization.reseeding import reseeding_log
 
 _SEED_SIZE = 8
 _TWISTER_WORD_COUNT = 624
@@ -42,10 +43,14 @@ class _StandardGenerator:
         self._generator = generator
         # CPython's struct has the index, and then the words.
         self._memory = _view_twister(id(generator) + object.__basicsize__)
+        self._seeded_state = b""
 
     def set_seed(self, module: Any, seed: bytes) -> None:
-        self._memory[:] = _TWISTER_INDEX + _build_twister_words(seed)
+        self._memory[:] = self._seeded_state = _TWISTER_INDEX + _build_twister_words(seed)
         self._generator.gauss_next = None
+
+    def has_drawn(self, module: Any) -> bool:
+        return not self._seeded_state.startswith(self._memory)
 
     def draw_seed(self, module: Any) -> bytes:
         return bytes(self._generator.randbytes(_SEED_SIZE))
@@ -62,9 +67,12 @@ class _NumpyGenerator:
         self._memory = memoryview(b"")
         self._seeded_state = b""
 
-    def set_seed(self, module: Any, seed: bytes) -> None:
+    def has_drawn(self, module: Any) -> bool:
         is_known = module.get_bit_generator() is self._bit_generator
-        if not (is_known and self._seeded_state.startswith(self._memory)):
+        return not (is_known and self._seeded_state.startswith(self._memory))
+
+    def set_seed(self, module: Any, seed: bytes) -> None:
+        if self.has_drawn(module):
             if type(module.get_bit_generator()) is not module.MT19937:
                 module.set_bit_generator(module.MT19937(0))
             module.seed(0)  # Discards the second value of a normal draw.
@@ -82,10 +90,16 @@ class _NumpyGenerator:
 
 class _TorchGenerator:
     module_name = "torch"
+    _seeded_state: Any = None
 
     def set_seed(self, module: Any, seed: bytes) -> None:
         # It uses 32 bits of its seed, so a sum, unlike a hash, is distinct within a plan.
         module.default_generator.manual_seed(sum(struct.unpack("<QI", seed)) % 2**32)
+        self._seeded_state = module.default_generator.get_state()
+
+    def has_drawn(self, module: Any) -> bool:
+        state = module.default_generator.get_state()
+        return self._seeded_state is None or not state.equal(self._seeded_state)
 
     def draw_seed(self, module: Any) -> bytes:
         return int(module.randint(2**63 - 1, (), device="cpu")).to_bytes(_SEED_SIZE, "little")
@@ -124,7 +138,17 @@ class TaskSeeder:
     def draw_seeds(self) -> bytes:
         """Return the seeds of a new plan. This advances each global generator."""
         self._draw_count += 1
-        return b"".join(map(self._draw_seed, _GENERATORS))
+        seeds = b"".join(map(self._draw_seed, _GENERATORS))
+        reseeding_log.record_plan(seeds)
+        return seeds
+
+    def find_drawn_mask(self) -> int:
+        """Return a bit for each generator that the task, or a graph that it built, draws from."""
+        mask = 0b111 if self._draw_count else 0
+        for name, offset in _OFFSETS.items():
+            if (module := sys.modules.get(name)) is not None:
+                mask |= _GENERATORS[offset].has_drawn(module) << offset // _SEED_SIZE
+        return mask
 
     def _draw_seed(self, offset: int) -> bytes:
         generator = _GENERATORS[offset]

@@ -59,6 +59,7 @@ class Commit(Record):
     started_at: float
     duration_s: float
     fetch_s: float
+    drawn_mask: int = 0  # See `TaskOutput`.
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

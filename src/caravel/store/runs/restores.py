@@ -120,7 +120,13 @@ def commit_restore(
         if result.digest != output.digest:
             output = replace(output, digest=result.digest, size=result.size)
             run.record.commits[task_index] = Commit(
-                worker_id, 0, 0.0, result.started_at, result.duration_s, result.fetch_s
+                worker_id,
+                0,
+                0.0,
+                result.started_at,
+                result.duration_s,
+                result.fetch_s,
+                result.drawn_mask,
             )
         ready_indices = _end_restore(run, move_output(run, output, worker_id), worker_id)
         mark_chained_restores(run, ready_indices)

@@ -92,7 +92,9 @@ def _import_output(run: ActiveRun, task_index: int, output: ImportedOutput) -> N
     )
     if reference.is_stored:
         reference.source_run_id = reference.source_run_id or output.run_id
-    commit = Commit(output.producer_id, log_index, now, now, output.duration_s, 0.0)
+    commit = Commit(
+        output.producer_id, log_index, now, now, output.duration_s, 0.0, output.drawn_mask
+    )
     _commit_reused_output(run, reference, commit)
     run.record.ready_indices[task_index] = log_index
 

@@ -241,6 +241,7 @@ class ActiveRun:
             output.started_at,
             output.duration_s,
             output.fetch_s,
+            output.drawn_mask,
         )
         record.template_commit_counts[self.get_template_index(task_index)] += 1
         self.remaining_task_count -= 1

@@ -90,6 +90,8 @@ def _export_output(
         output.reference.size = 0  # See `OutputReference.is_readable`.
     if commit := record.commits[result_index]:
         output.producer_id, output.duration_s = commit.worker_id, commit.duration_s
+    if commit := record.commits[task_index]:
+        output.drawn_mask = commit.drawn_mask
     return output
 
 
