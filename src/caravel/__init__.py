@@ -4,6 +4,7 @@ Public names are imported on first use, so that executors and workers do not loa
 """
 
 import importlib
+import sys
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -145,3 +146,7 @@ if not TYPE_CHECKING:
             importlib.import_module("caravel.client.preload")
         value = globals()[name] = getattr(module, name)
         return value
+
+
+if sys.flags.interactive or hasattr(sys, "ps1"):  # The prompt's statements must be recorded now.
+    importlib.import_module("caravel.serialization.context.executed_code")

@@ -84,7 +84,8 @@ class AsyncClient:
         shared: bool = False,
         reuse: RunHandle | str | None = None,
     ) -> AsyncRun:
-        from caravel.graph.dask_collections import compile_submission
+        from caravel.graph.dask_collections import compile_submission, has_collections
+        from caravel.serialization.random_seeds import task_seeder
 
         options = SubmitOptions(
             name,
@@ -97,7 +98,15 @@ class AsyncClient:
             shared=shared,
             reuse=reuse,
         )
-        graph, nodes = await asyncio.to_thread(compile_submission, outputs, environment_variables)
+        # Other coroutines may change the globals and the generators at the first `await`.
+        if has_collections(outputs):
+            graph, nodes = compile_submission(outputs, environment_variables)
+        else:  # `bind` has captured the state of each node.
+            seeds = task_seeder.draw_seeds()
+            arguments = outputs, environment_variables
+            graph, nodes = await asyncio.to_thread(compile_submission, *arguments)
+            graph.plan.random_seeds = seeds
+        graph.plan.random_seeds = graph.plan.random_seeds or task_seeder.draw_seeds()
         if idempotency_key is not None:
             await asyncio.to_thread(options.bind_key, lambda: nodes)
         return await self.submit_compiled(graph, options)
@@ -107,11 +116,9 @@ class AsyncClient:
         from caravel.graph.keyed import convert_keyed_graph
 
         run_options, compile_options = split_options(options)
-        compiled = await asyncio.to_thread(compile_keyed_graph, graph, keys, **compile_options)
-        if run_options.idempotency_key is not None:
-            await asyncio.to_thread(
-                run_options.bind_key, lambda: convert_keyed_graph(graph, keys, {})
-            )
+        # These read the caller's globals and thread-local options, so they precede any `await`.
+        compiled = compile_keyed_graph(graph, keys, **compile_options)
+        run_options.bind_key(lambda: convert_keyed_graph(graph, keys, {}))
         return await self.submit_compiled(compiled, run_options)
 
     async def submit_compiled(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
@@ -131,10 +138,12 @@ class AsyncClient:
 
     async def _submit_graph(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
         from caravel.client.submission import find_keyed_run, submit_compiled_graph
+        from caravel.serialization.random_seeds import task_seeder
 
         self.router.bind_event_loop()
         deadline = Deadline(options.timeout)
-        await asyncio.to_thread(refuse_own_secret, graph, self.router.credentials)
+        seeds = graph.plan.random_seeds or task_seeder.draw_seeds()
+        refuse_own_secret(graph, self.router.credentials)
         if keyed_run_id := await find_keyed_run(self.router, options, deadline):
             return AsyncRun(self.router, keyed_run_id, is_repeat=True)
         imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
@@ -151,6 +160,7 @@ class AsyncClient:
             # Readers come first: an active run may replace an output until one has read it.
             await source.read_tasks(range(info.task_count)[::-1])
             graph, imports, reasons = await plan_reuse(graph, source)
+        graph.plan.random_seeds = seeds
         run_id, is_repeat = await submit_compiled_graph(
             self.router, graph, options, imports, deadline, reasons
         )

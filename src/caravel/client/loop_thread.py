@@ -8,6 +8,7 @@ import queue
 import threading
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Generic, TypeVar
 
 from caravel.protocol.errors import ClusterUnavailableError
@@ -61,6 +62,8 @@ class LoopThread:
         self._on_stop = on_stop
         self._pid = os.getpid()
         self._loop = new_event_loop()
+        # `bind` tells these threads from the user's by their names.
+        self._loop.set_default_executor(ThreadPoolExecutor(thread_name_prefix="caravel-client"))
         self._stop_event = asyncio.Event()
         # Orders scheduling against `request_stop`, so that every scheduled coroutine is answered.
         # Reentrant because the garbage collector may call `request_stop` at any allocation.

@@ -28,7 +28,6 @@ from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.distributions import describe_used_versions
-from caravel.serialization.random_seeds import task_seeder
 from caravel.store.connection import get_new_run_id
 from caravel.store.runs.reports import list_stored_imports
 
@@ -72,7 +71,6 @@ async def submit_compiled_graph(
 ) -> tuple[RunId, bool]:
     """Return the run's ID, and whether an earlier submission with the same key created it."""
     deadline = deadline or Deadline(options.timeout)
-    graph.plan.random_seeds = task_seeder.draw_seeds()
     fixed_index = _select_fixed_shard(options, imports)
     shard_index, receipts = await _prepare_shard(router, graph, fixed_index, deadline)
     # From here on the request may reach a leader, so only a refusal changes the shard or the ID.

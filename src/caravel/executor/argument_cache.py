@@ -75,6 +75,8 @@ class ArgumentCache:
         generators = list(generator_tracker.loaded_generators)
         generator_tracker.loaded_generators += other_generators
         snapshot = StateSnapshot([value])
+        for lock in snapshot.locks:
+            snapshot.add_fingerprint(lock.__repr__)
         snapshot.is_current()  # The first comparison starts the write tracking.
         start_time = time.thread_time()
         # A snapshot omits memoized results, and a class of the scope lasts for one task.

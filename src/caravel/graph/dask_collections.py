@@ -11,14 +11,21 @@ from caravel.graph.dask_version import require_supported_dask
 from caravel.graph.metadata import list_leaves, map_leaves
 
 
+def _list_collections(outputs: Any) -> list[Any]:
+    with contextlib.suppress(RecursionError):  # `compile_outputs` reports it.
+        return list(filter(_is_collection, list_leaves(outputs))) if "dask" in sys.modules else []
+    return []
+
+
+def has_collections(outputs: Any) -> bool:
+    return bool(_list_collections(outputs))
+
+
 def compile_submission(
     outputs: Any, environment_variables: Mapping[str, str] | None
 ) -> tuple[CompiledGraph, Any]:
     """Return the graph, and `outputs` with a node in place of each collection."""
-    collections = []
-    if dask := sys.modules.get("dask"):
-        with contextlib.suppress(RecursionError):  # `compile_outputs` reports it.
-            collections = list(filter(_is_collection, list_leaves(outputs)))
+    dask, collections = sys.modules.get("dask"), _list_collections(outputs)
     if not dask or not collections:
         return compile_outputs(outputs, environment_variables), outputs
     require_supported_dask()

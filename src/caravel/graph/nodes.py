@@ -13,6 +13,8 @@ from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Any, Generic, NoReturn, ParamSpec, Protocol, Self, TypeVar, Unpack, overload
 
 from caravel.graph.autoreload import register_autoreload_rule
+from caravel.graph.node_text import NODE_TEXT_SUFFIX as NODE_TEXT_SUFFIX
+from caravel.graph.node_text import NodeText
 from caravel.graph.options import DEFAULT_OPTIONS, TaskOptionOverrides, TaskOptions
 from caravel.graph.signatures import check_signature
 from caravel.protocol.errors import GraphError
@@ -26,12 +28,13 @@ from caravel.serialization.arguments.snapshots import (
     ArgumentSnapshot,
     snapshot_argument,
 )
-from caravel.serialization.context.capture import capture_context
+from caravel.serialization.context.capture import capture_context, get_extended_context
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.modules.locations import SCRIPT_NAMES
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.reducers import get_global_name, is_installed
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, capture_function
+from caravel.serialization.task_state.live_state import exclude_isolated_state, excluded_threads
 from caravel.serialization.task_state.snapshot import UntrackedState
 
 P = ParamSpec("P")
@@ -39,7 +42,6 @@ R = TypeVar("R")
 R_co = TypeVar("R_co", covariant=True)
 
 _DATA_TYPES = (numbers.Number, Collection, enum.Enum, datetime.date, pathlib.PurePath)
-NODE_TEXT_SUFFIX = ", not computed yet>"
 _BRANCH_REMEDY = "its output is not computed yet, so test it inside a task that takes the node"
 
 
@@ -86,15 +88,18 @@ class Node(Dependency, Generic[R_co]):
     def __str__(self) -> str:
         """`print` needs a result, so `submit` finds a path or another value that contains it."""
         Node.was_converted_to_str = True
-        return f"{repr(self)[:-1]}{NODE_TEXT_SUFFIX}"
+        return NodeText(f"{repr(self)[:-1]}{NODE_TEXT_SUFFIX}")
 
     def __getitem__(self, key: Any) -> "Node[Any]":
         """Return a node for that item of this call's output. `key` may be a node."""
+        node = _get_item.bind(self, key)
         if type(key) not in (int, str):
-            return _get_item.bind(self, key)
+            return node
         # With one node for each item, a run knows whether several tasks hold that item.
-        if (node := _item_nodes.get((id(self), key))) is None:
-            node = _item_nodes[id(self), key] = _get_item.bind(self, key)
+        earlier_node = _item_nodes.get((id(self), key))
+        if earlier_node is not None and _are_equivalent(earlier_node.binding, node.binding):
+            return earlier_node
+        _item_nodes[id(self), key] = node
         return node
 
     __iter__ = None  # Iteration through `__getitem__` would never end.
@@ -212,9 +217,11 @@ class Task(Generic[P, R_co]):
         def link_shared_arguments(binding: Binding) -> tuple[tuple[Any, ...], Binding]:
             return _link_copies(shared_values, shared_copies.copy(), binding)
 
-        nodes = []
+        nodes: list[Node[R_co]] = []
         for items in zip(*iterables, strict=False):
             copies, root_sets = _capture_arguments(items, dict.fromkeys(shared_roots))
+            if not (nodes or is_current):
+                self.create_binding(root_sets)  # Its imports would make the capture stale.
             binding = create_binding(root_sets)
             if ArgumentSnapshot in map(type, copies) or list in map(type, copies):
                 try:
@@ -236,6 +243,12 @@ class Task(Generic[P, R_co]):
 
     def create_binding(self, root_sets: tuple[RootSet, ...]) -> Binding:
         """Capture the context, and the state that the function and `root_sets` can reach."""
+        if excluded_threads:
+            with exclude_isolated_state():
+                return self._capture_binding(root_sets)
+        return self._capture_binding(root_sets)
+
+    def _capture_binding(self, root_sets: tuple[RootSet, ...]) -> Binding:
         binding = self._cache.binding
         if binding and binding.capture.root_sets == root_sets and binding.capture.is_current():
             capture = binding.capture
@@ -372,6 +385,16 @@ def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:
     return snapshot
 
 
+def _are_equivalent(first: Binding | None, second: Binding | None) -> bool:
+    """An import between two binds gives a new capture and context, with the same effect."""
+    return first is second or (
+        first is not None
+        and second is not None
+        and first.capture.data == second.capture.data
+        and get_extended_context(first.context) == get_extended_context(second.context)
+    )
+
+
 def _unwrap_partial(function: Any) -> Any:
     while isinstance(function, functools.partial):
         function = function.func
@@ -380,7 +403,8 @@ def _unwrap_partial(function: Any) -> Any:
 
 def _get_function_name(function: Any) -> str:
     function = _unwrap_partial(function)
-    return str(getattr(function, "__name__", type(function).__name__))[:MAX_NAME_LENGTH]
+    name = str(getattr(function, "__name__", type(function).__name__))
+    return name.encode(errors="backslashreplace").decode()[:MAX_NAME_LENGTH]
 
 
 _get_item: Task[..., Any] = task(operator.getitem, retries=0)

@@ -26,12 +26,21 @@ from caravel.serialization.random_seeds import task_seeder
 from caravel.serialization.shared_state import isolate_shared_state
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.constants import ConstantTable
-from caravel.serialization.task_state.live_state import isolate_state
+from caravel.serialization.task_state.live_state import (
+    excluded_threads,
+    get_active_state,
+    isolate_state,
+)
 from caravel.serialization.task_state.private_function import PrivateFunction
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.values import deserialize_value
 
 R = TypeVar("R")
+
+_DYNAMIC_STORE_NAMES = frozenset(
+    {"__dict__", "__globals__", "delattr", "exec", "f_globals", "globals", "patch", "reload"}
+    | {"setattr", "vars"}
+)
 
 
 @overload
@@ -116,6 +125,8 @@ class _SequentialGraph(OrderedGraph):
         capture = self._functions.bindings[task_index].capture
         with isolate_state():
             function = create_function(self._functions.data[capture], capture).prepare_call()
+            if excluded_threads and not self._references.has_code:
+                get_active_state().stored_names = _collect_stored_names(capture)
             inputs = self._load_inputs(task_index)  # They may refer to the function's state.
             value = _call_task(node, function, self.arguments[task_index], inputs, literals)
             with contextlib.suppress(GraphError):  # A node refuses to be pickled.
@@ -138,6 +149,14 @@ def _require_bound_setup_values(captures: Collection[FunctionCapture]) -> None:
                 f"{key[1]} changed between binds, and run_sequential no longer has the value that "
                 "its setup function assigned; assign a copy of it before the first bind"
             )
+
+
+def _collect_stored_names(capture: FunctionCapture) -> set[str] | None:
+    """Return the globals that the task's code may assign, or None if it may assign any."""
+    programs = capture.collector.code_paths
+    if any(not _DYNAMIC_STORE_NAMES.isdisjoint(item.names) for item in programs):
+        return None
+    return set[str]().union(*(item.stored_names | item.stored_globals for item in programs))
 
 
 def _create_function(data: bytes, capture: FunctionCapture) -> PrivateFunction:

@@ -3,7 +3,7 @@
 Their text form is "numpy==2.4.6#b01f3a9c2 pandas==3.1.*". A digest of the installed files follows
 "#"; it starts with "p" if it is portable, meaning equal on all platforms. A version such as "3.1.*"
 is not pinned: no connected worker had the package at submission. The first commit of a worker that
-has it then pins it.
+has it then pins it. A digest of edited files follows the first one, after "x" or "y".
 """
 
 import functools
@@ -16,6 +16,7 @@ from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 
 _WILDCARD_SUFFIX = ".*"
 _DIGEST = re.compile(r"#\w+")
+_EDIT_DIGEST = re.compile(r"#[pb][0-9a-f]+([xy][0-9a-f]+)$")
 
 
 def format_package_versions(versions: Mapping[str, str]) -> str:
@@ -31,6 +32,15 @@ def append_digest(version: str, digest: bytes, is_portable: bool) -> str:
     return f"{version}#{'p' if is_portable else 'b'}{digest[:6].hex()}"
 
 
+def append_edit_digest(version: str, digest: bytes, has_data_edits: bool) -> str:
+    """`digest` covers the files that differ from their installation, on any platform."""
+    return f"{version}{'y' if has_data_edits else 'x'}{digest[:6].hex()}"
+
+
+def _get_edit_digest(version: str) -> str:
+    return match[1] if (match := _EDIT_DIGEST.search(version)) else ""
+
+
 def remove_digests(text: str) -> str:
     return _DIGEST.sub("", text)
 
@@ -43,8 +53,12 @@ def satisfies_version(version: str | None, required_version: str) -> bool:
     """`version` is None for a package that is not installed."""
     if not is_pinned(required_version):
         return version is None or _convert_to_wildcard(version) == required_version
-    # Runs of releases before 0.4.0 have no digests.
-    return version is not None and required_version in (version, remove_digests(version))
+    if version is None:
+        return False
+    # Runs before 0.4.0 have no digests. In 0.4.0, the first digest alone covers edits of sources.
+    edit_digest = _get_edit_digest(version)
+    short_version = version.removesuffix(edit_digest) if edit_digest.startswith("x") else version
+    return required_version in (version, short_version, remove_digests(version))
 
 
 def select_package_versions(
@@ -112,6 +126,8 @@ def _describe_mismatch(name: str, version: str, client_version: str) -> str:
 
 
 def _is_compatible(version: str, client_version: str) -> bool:
+    if _get_edit_digest(client_version) not in ("", _get_edit_digest(version)):
+        return False
     release, _, digest = version.partition("#p")
     client_release, _, client_digest = client_version.partition("#p")
     if digest and client_digest and release == client_release:

@@ -1,5 +1,6 @@
 """Reducers for type annotations, which Python evaluates lazily since 3.12 and 3.14."""
 
+import contextlib
 import functools
 import sys
 import types
@@ -24,6 +25,21 @@ def get_annotations(definition: Any) -> dict[str, Any]:
     if isinstance(definition, type):  # Reading the attribute would add it to the class.
         return dict(vars(definition).get("__annotations__", {}))
     return dict(definition.__annotations__)
+
+
+def set_annotations(function: Any, annotations: dict[str, Any]) -> None:
+    """From Python 3.14 on, `functools.wraps` and `singledispatch` read only `__annotate__`."""
+    if sys.version_info >= (3, 14) and annotations:
+        function.__annotate__ = functools.partial(_format_annotations, annotations)
+        function.__annotations__  # noqa: B018  # The first read changes the function.
+    else:
+        function.__annotations__ = annotations
+
+
+def _format_annotations(annotations: dict[str, Any], requested_format: int) -> dict[str, Any]:
+    if sys.version_info >= (3, 14) and requested_format == annotationlib.Format.STRING:
+        return annotationlib.annotations_to_string(annotations)
+    return dict(annotations)
 
 
 def evaluate_annotations(function: types.FunctionType) -> types.FunctionType:
@@ -69,10 +85,41 @@ def set_alias_value(alias: object, state: tuple[list[Any], Any]) -> None:
 
 def reduce_type_parameter(value: Any) -> Any:
     """Pickle would name it, and cloudpickle would add a random ID."""
+    if value.__module__ == "typing" and sys.version_info >= (3, 12):
+        return _reduce_declared_parameter(value)
     options = {name: getattr(value, f"__{name}__", None) for name in _TYPE_PARAMETER_OPTIONS}
     cls: Any = type(value)
     constructor = functools.partial(cls, **{k: v for k, v in options.items() if v})
     return constructor, (value.__name__, *getattr(value, "__constraints__", ()))
+
+
+def _reduce_declared_parameter(value: Any) -> Any:
+    """Reduce the `T` of `def f[T: Bound = Default]`, whose expressions may refer to `T` itself."""
+    prefixes: dict[object, str] = {typing.TypeVarTuple: "*", typing.ParamSpec: "**"}
+    declaration = prefixes.get(type(value), "") + value.__name__
+    items: list[object] = []
+
+    def add_item(item: object) -> str:
+        items.append(item)
+        return f"__holder__[0][{len(items) - 1}]"
+
+    with contextlib.suppress(NameError):  # It uses an import under `TYPE_CHECKING`.
+        if constraints := getattr(value, "__constraints__", ()):
+            declaration += f": ({', '.join(map(add_item, constraints))},)"
+        elif (bound := getattr(value, "__bound__", None)) is not None:
+            declaration += f": {add_item(bound)}"
+    with contextlib.suppress(NameError):
+        if hasattr(value, "has_default") and value.has_default():
+            declaration += f" = {add_item(value.__default__)}"
+    holder: list[Any] = []
+    arguments = declaration, holder
+    return create_type_parameter, arguments, (holder, items), None, None, set_alias_value
+
+
+def create_type_parameter(declaration: str, holder: list[Any]) -> Any:
+    namespace: dict[str, Any] = {"__holder__": holder}
+    exec(f"def function[{declaration}](): pass", namespace)
+    return namespace["function"].__type_params__[0]
 
 
 def _reduce_forward_reference(reference: Any) -> Any:

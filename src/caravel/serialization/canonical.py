@@ -15,7 +15,7 @@ import pickle
 import sys
 import types
 from collections.abc import Hashable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import xxhash
 
@@ -41,6 +41,7 @@ from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
 from caravel.serialization.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
+from caravel.serialization.tensors import TensorReducer, is_torch_type
 
 SCALAR_TYPES = NUMBER_TYPES | {complex, str, bytes}
 
@@ -170,6 +171,15 @@ class CanonicalPickler(CodePickler):
         return reduction and self._intern_reduction(*reduction)
 
 
+class _Aliases(NamedTuple):
+    table: Any  # An `AliasTable` or None.
+    storage_keys: frozenset[int]
+    storage_holder: object  # Keeps those keys in use.
+
+    def find_reduction(self, array: object) -> Any:
+        return self.table and self.table.find_reduction(array)
+
+
 class ValuePickler(CanonicalPickler):
     """Also stores large collections as columns, and stabilizes the objects of some libraries."""
 
@@ -187,13 +197,21 @@ class ValuePickler(CanonicalPickler):
         self.definitions: list[object] = []  # The classes and functions among them.
         self._block_separator = BlockSeparator()
 
-    def find_aliases(self) -> Any:
-        """Return an `AliasTable` if the value must be pickled again with it."""
-        if len(self.arrays) < 2 or self.aliases:
-            return None
-        from caravel.serialization.array_memory import AliasTable
+    @functools.cached_property
+    def _tensor_reducer(self) -> TensorReducer:
+        return TensorReducer(self.aliases.storage_keys if self.aliases else ())
 
-        return AliasTable(self.arrays, self.pandas_objects) or None
+    def find_aliases(self) -> "_Aliases | None":
+        """Return the shared memory, if the value must be pickled again with it."""
+        if self.aliases:
+            return None
+        table, tensor_reducer = None, vars(self).get("_tensor_reducer")
+        if len(self.arrays) > 1:
+            from caravel.serialization.array_memory import AliasTable
+
+            table = AliasTable(self.arrays, self.pandas_objects) or None
+        keys = frozenset(tensor_reducer.list_overlapping_keys() if tensor_reducer else ())
+        return _Aliases(table, keys, tensor_reducer) if table or keys else None
 
     def persistent_id(self, value: Any) -> object:
         value_type = type(value)
@@ -229,7 +247,8 @@ class ValuePickler(CanonicalPickler):
                 return reduction
         elif id(value) in shared_state.generators:
             return reduce_generator(value, SHARED_GENERATOR_KEY)
-        reducer = find_stable_reducer(value_type)
+        is_torch = is_torch_type(value_type)
+        reducer = self._tensor_reducer.reduce_value if is_torch else find_stable_reducer(value_type)
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         return super().reducer_override(value)

@@ -29,6 +29,7 @@ _BASE_CLASSES = frozenset(
         ("random", "Random"),
         *(("numpy", name) for name in ("Generator", "BitGenerator", "RandomState")),
         ("numpy", "SeedSequence"),
+        ("torch", "Generator"),
     }
 )
 _HOLDER_TYPES = dict, list, tuple, types.SimpleNamespace

@@ -5,7 +5,6 @@ Pickles refer to `load_storage` and `set_attributes` by name, so they are part o
 
 import functools
 import importlib
-import pickle
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -18,13 +17,6 @@ from caravel.serialization.pickler import PICKLE_PROTOCOL
 # the pointers less and greater, and the indices from which a load recomputes those pointers.
 _TREE_NODE_FIELD_COUNT = 9
 _PICKLING_METHOD_NAMES = "__reduce__", "__reduce_ex__", "__setstate__"
-
-
-def _reduce_storage(storage: Any) -> Any:
-    """PyTorch writes the address of a storage into its pickle, as a key."""
-    untyped_storage = getattr(storage, "_untyped_storage", storage)
-    data = pickle.PickleBuffer(_view_storage(untyped_storage.cpu()))
-    return load_storage, (data, getattr(storage, "dtype", None), str(untyped_storage.device))
 
 
 def load_storage(data: Any, dtype: Any, device: str) -> Any:
@@ -46,17 +38,6 @@ def _view_storage(storage: Any) -> memoryview:
     array: Any = (ctypes.c_ubyte * storage.nbytes()).from_address(storage.data_ptr())
     array.owner = storage
     return memoryview(array).cast("B")
-
-
-def _reduce_tensor(tensor: Any) -> Any:
-    """A slice would be stored with all of its base, which is no part of its value."""
-    torch = sys.modules["torch"]
-    if type(tensor) is not torch.Tensor or tensor.layout != torch.strided or vars(tensor):
-        return NotImplemented
-    if tensor.is_nested or tensor.untyped_storage().nbytes() <= tensor.nbytes:
-        return NotImplemented
-    compact_tensor = tensor.detach().clone().requires_grad_(tensor.requires_grad)
-    return compact_tensor.__reduce_ex__(PICKLE_PROTOCOL)
 
 
 def _reduce_kd_tree(tree: Any) -> Any:
@@ -114,9 +95,6 @@ def set_attributes(value: object, attributes: dict[str, Any]) -> None:
 
 
 _REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
-    ("torch", "Tensor"): _reduce_tensor,
-    ("torch.storage", "TypedStorage"): _reduce_storage,
-    ("torch.storage", "UntypedStorage"): _reduce_storage,
     ("scipy.spatial._ckdtree", "cKDTree"): _reduce_kd_tree,
     ("pandas.core.generic", "NDFrame"): _reduce_data_frame,
     ("geopandas.base", "GeoPandasBase"): _reduce_data_frame,

@@ -15,7 +15,12 @@ import cloudpickle
 from caravel.serialization.annotations import ANNOTATION_REDUCERS
 from caravel.serialization.container_views import CONTAINER_REDUCERS
 from caravel.serialization.enum_classes import create_enum, list_member_rows
-from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
+from caravel.serialization.modules.locations import (
+    SCRIPT_NAMES,
+    USER_KINDS,
+    ModuleKind,
+    get_module_kind,
+)
 from caravel.serialization.storage_objects import STORAGE_REDUCERS, reduce_file_manager_without_id
 
 # By type name, the objects of which each process has its own. `from random import random` and
@@ -23,11 +28,13 @@ from caravel.serialization.storage_objects import STORAGE_REDUCERS, reduce_file_
 _PROCESS_SINGLETONS = {
     "Random": ("random", "random.__self__"),
     "RandomState": ("numpy.random", "rand.__self__"),
+    "Generator": ("torch", "default_generator"),
     "_MISSING_TYPE": ("dataclasses", "MISSING"),
 }
 _DISPATCH_NAMES = "register", "dispatch", "registry", "_clear_cache"
-# Receives each `functools.cache` function that is loaded, and returns the one to use.
-cached_function_hook = contextvars.ContextVar[Callable[[Any], Any]]("cached_function_hook")
+# Creates each `functools.cache` function that is loaded, from its function and parameters.
+cached_function_hook = contextvars.ContextVar[Callable[[Any, Any], Any]]("cached_function_hook")
+_MAX_WRAPPER_DEPTH = 8
 
 
 def _reduce_process_singleton(value: object) -> Any:
@@ -127,9 +134,8 @@ def collect_cache_attributes(function: Any) -> dict[str, Any]:
 
 
 def _create_cached_function(function: Callable[..., Any], parameters: dict[str, Any]) -> Any:
-    cached_function = functools.lru_cache(**parameters)(function)
     hook = cached_function_hook.get(None)
-    return cached_function if hook is None else hook(cached_function)
+    return hook(function, parameters) if hook else functools.lru_cache(**parameters)(function)
 
 
 def get_global_name(definition: Any) -> tuple[str, str] | None:
@@ -142,7 +148,25 @@ def get_global_name(definition: Any) -> tuple[str, str] | None:
         attribute = operator.attrgetter(name)(sys.modules[module_name])
     except Exception:
         return None
-    return (module_name, name) if attribute is definition else None
+    if attribute is not definition or _is_user_wrapper(definition, module_name):
+        return None
+    return module_name, name
+
+
+def _is_user_wrapper(definition: Any, module_name: str) -> bool:
+    """`functools.wraps` gives the user's patch the name of the installed function under it."""
+    if issubclass(type(definition), type) or get_module_kind(module_name) in USER_KINDS:
+        return False
+    for _ in range(_MAX_WRAPPER_DEPTH):
+        cls = type(definition)
+        is_function = cls is types.FunctionType
+        owner_name = definition.__globals__.get("__name__") if is_function else cls.__module__
+        if get_module_kind(owner_name) in USER_KINDS:
+            return True
+        if not (is_function or cls is CACHED_FUNCTION_TYPE):
+            return False
+        definition = vars(definition).get("__wrapped__")
+    return False
 
 
 def is_installed(definition: Any) -> bool:
@@ -164,6 +188,8 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
     types.CodeType: _reduce_code,
     CACHED_FUNCTION_TYPE: _reduce_cached_function,
     functools.cached_property: _reduce_cached_property,
+    # From Python 3.14 on, its `__new__` requires the function.
+    functools.partialmethod: lambda value: (functools.partialmethod, (value.func,), vars(value)),
 }
 # For the types of packages that may not be imported.
 REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {

@@ -72,5 +72,7 @@ def call_with_checks(
     return result
 
 
-def serialize_generator_state(generator: object) -> bytes:
+def serialize_generator_state(generator: Any) -> bytes:
+    if type(generator).__module__ == "torch._C":  # The pickle of its state has an address.
+        return bytes(generator.get_state().tolist())
     return pickle.dumps(generator.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:])

@@ -1,4 +1,3 @@
-# known-issue: N73
 # marks: slow intermittent
 """A global lock that one task leaves held is still held in the next task, which hangs (VAL3).
 

@@ -1,4 +1,3 @@
-# known-issue: K24
 """K24: after an edit of an installed package, tasks run the old code and `reuse` takes old outputs.
 
 With --control, a `.py` file of a pure-Python package is edited, which is refused. Needs pip.

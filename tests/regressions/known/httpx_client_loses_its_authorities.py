@@ -1,4 +1,3 @@
-# known-issue: K35
 """K35: a rebuilt `httpx.Client` trusts the default certificate authorities instead of its own.
 
 One server has a certificate that only the client's own context trusts. The other has one that only

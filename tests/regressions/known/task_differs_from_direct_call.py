@@ -1,11 +1,11 @@
 # case: K20 known-issue: K20
-# case: K21_unlisted_name known-issue: K21
-# case: K21_variable known-issue: K21
-# case: K21_callback known-issue: K21
+# case: K21_unlisted_name
+# case: K21_variable
+# case: K21_callback
 # case: K22 known-issue: K22
-# case: K23 known-issue: K23
+# case: K23
 # case: K29 known-issue: K29
-# case: K31 known-issue: K31
+# case: K31
 # case: K32 known-issue: K32
 # case: K33 known-issue: K33
 # case: K79 known-issue: K79

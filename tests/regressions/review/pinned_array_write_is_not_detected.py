@@ -1,5 +1,3 @@
-# known-issue: N72
-# marks: intermittent
 """A write through pinned pages bypasses userfaultfd, so the next `bind` sends the old array.
 
 The script pins the array as a registered buffer of io_uring, and reads a file into it.

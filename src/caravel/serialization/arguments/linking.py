@@ -43,6 +43,8 @@ def link_arguments(
     try:
         _link_to_capture(values, arguments, capture, is_current)
     except MissingPathError:
+        if not (is_current or "indexed_capture" in vars(capture) or _is_unchanged(capture)):
+            raise StaleCaptureError from None
         _link_to_capture(values, arguments, capture := capture.indexed_capture, is_current)
     return capture
 
@@ -77,7 +79,7 @@ def _link_to_capture(
                         holders[id(value)] = value, argument, groups
         elif type(argument) is list:
             copies[id(values[index])] = values[index], argument, [{id(values[index]): argument}]
-    if holders and not (is_current or capture.is_current()):
+    if holders and not (is_current or _has_same_objects(capture)):
         raise StaleCaptureError
     has_state |= has_buffers or bool(capture.buffers)
     joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
@@ -227,3 +229,13 @@ def _link_state(
 
 def _dereference(references: Sequence[weakref.ref[Any]]) -> list[Any]:
     return [item for item in map(operator.call, references) if item is not None]
+
+
+def _has_same_objects(capture: FunctionCapture) -> bool:
+    """Return whether at most names were bound again, which leaves the captured paths valid."""
+    monitor = capture.monitor
+    return _is_unchanged(capture) or bool(monitor and monitor.snapshot.build_successor())
+
+
+def _is_unchanged(capture: FunctionCapture) -> bool:
+    return capture.monitor is not None and capture.monitor.is_current()

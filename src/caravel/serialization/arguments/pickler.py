@@ -11,11 +11,13 @@ from typing import Any
 from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
+from caravel.serialization.columns import Reduction
 from caravel.serialization.nan_objects import NanTable
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.state_reducers import Call
+from caravel.serialization.tensors import TensorReducer, is_torch_type
 
 MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
@@ -49,6 +51,7 @@ class ArgumentPickler(CodePickler):
         self._parts: list[Any] = []
         self._part_indices: dict[int, int] = {}
         self._aliases: Any = None
+        self._tensor_reducer: TensorReducer | None = None
         self._nans: NanTable | None = None
         self._replacements: dict[int, Call | None] = {}
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
@@ -94,6 +97,13 @@ class ArgumentPickler(CodePickler):
         return bool(self._aliases) and self._aliases.has_aliases(self.list_arrays(part))
 
     def reducer_override(self, value: Any) -> Any:
+        cls: type = type(value)
+        if cls is Reduction:
+            return value.reduction
+        if is_torch_type(cls):
+            self._tensor_reducer = self._tensor_reducer or TensorReducer(None)
+            if (reduction := self._tensor_reducer.reduce_value(value)) is not NotImplemented:
+                return reduction
         if not (self._aliases and is_array(value)):
             return super().reducer_override(value)
         from caravel.serialization.arrays import reduce_masked_array
@@ -108,7 +118,7 @@ class ArgumentPickler(CodePickler):
         self.memo: dict[int, object] = {}
         self._chunks.clear()
         self._part_indices.clear()
-        self._parts = []
+        self._parts, self._tensor_reducer = [], None
         return result
 
     def persistent_id(self, value: Any) -> object:

@@ -9,6 +9,7 @@ import sys
 import msgspec
 
 from caravel.serialization.context.library_options import OptionSnapshot, TaskOptions
+from caravel.serialization.context.option_table import FIGURE_MODULE_NAME
 from caravel.serialization.context.record import ClientContext
 from caravel.serialization.context.task_variables import TaskVariables
 from caravel.serialization.context.time_zone import apply_time_zone
@@ -97,6 +98,8 @@ class ActiveContext:
         """
         if self._is_captured:
             self._options.snapshot.add_library("logging", logging)
+            if (module := sys.modules.get(FIGURE_MODULE_NAME)) is not None:
+                self._options.snapshot.add_library(FIGURE_MODULE_NAME, module)
             self.prepare_task()
         else:
             self._variables.keep_changes()

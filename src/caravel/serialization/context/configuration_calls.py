@@ -16,12 +16,13 @@ from caravel.serialization.context.distributions import list_required_packages
 from caravel.serialization.context.imported_modules import IMPORT_STATEMENT
 from caravel.serialization.context.listed_calls import is_listed_call
 from caravel.serialization.context.user_code import is_user_file, iterate_frames
-from caravel.serialization.context.user_sources import (
-    UserSource,
-    iterate_user_sources,
-    parse_source,
+from caravel.serialization.context.user_sources import UserSource, iterate_user_sources
+from caravel.serialization.modules.locations import (
+    SCRIPT_NAMES,
+    ModuleKind,
+    get_module_kind,
+    get_namespace,
 )
-from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.modules.setup_registry import setups
 
 _CONFIGURATION_NAME = re.compile(r"(?i:config|option|register|enable)|(?<![a-zA-Z])set_")
@@ -96,7 +97,7 @@ def _is_moved(call: _Call, source: UserSource, sources: list[UserSource]) -> boo
         item.name == call.name
         for cell in sources[sources.index(source) + 1 :]
         for scope in (_list_scopes(cell) if cell.is_cell else ())
-        if scope.name in _collect_wrapped_names(cell.text)
+        if scope.name in _collect_wrapped_names(cell)
         for item in scope.calls
     )
 
@@ -109,7 +110,7 @@ def _iterate_client_calls(
     pending: list[tuple[UserSource, _Scope, int]] = []
     running_lines = _collect_running_lines()
     for source in sources:
-        task_names |= _collect_wrapped_names(source.text)
+        task_names |= _collect_wrapped_names(source)
         for scope in _list_scopes(source):
             line_number = running_lines.get(_get_frame_key(source, scope.node))
             if line_number is not None or not scope.name:
@@ -148,9 +149,9 @@ def _find_last_line(node: ast.AST, line_number: int | None) -> int:
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
-def _collect_wrapped_names(text: str) -> set[str]:
+def _collect_wrapped_names(source: UserSource) -> set[str]:
     names = set()
-    for node in ast.walk(parse_source(text)):
+    for node in ast.walk(source.parse_tree()):
         if isinstance(node, _Function) and any(map(_is_wrapper, node.decorator_list)):
             names.add(node.name)
         elif isinstance(node, ast.Call) and _is_wrapper(node):
@@ -171,7 +172,7 @@ def _list_scopes(source: UserSource) -> list[_Scope]:
     # The cells of a notebook share their imports, and a cell is read once, after earlier ones.
     aliases = _cell_aliases if source.is_cell else {}
     visitor = _CallVisitor(aliases, is_script=source.module_name in SCRIPT_NAMES)
-    visitor.visit(parse_source(source.text))
+    visitor.visit(source.parse_tree())
     return visitor.scopes
 
 
@@ -255,7 +256,24 @@ class _CallVisitor(ast.NodeVisitor):
 
     def visit_Call(self, node: ast.Call) -> None:
         self._add_call(node.func, node in self._effect_nodes)
+        if isinstance(node.func, ast.Name) and node.func.id == "map":
+            self._add_references(node.args[:1])
         self.generic_visit(node)
+
+    def visit_List(self, node: ast.List | ast.Tuple) -> None:
+        self._add_references(node.elts)
+        self.generic_visit(node)
+
+    def visit_Tuple(self, node: ast.Tuple) -> None:
+        self.visit_List(node)
+
+    def _add_references(self, nodes: list[ast.expr]) -> None:
+        """A function in a list, or a callback, is called under another name."""
+        for node in nodes:
+            if (name := self._resolve_name(node)) and _COMMAND_NAME.search(name):
+                module_name, _, attribute_name = name.rpartition(".")
+                if callable(get_namespace(sys.modules.get(module_name)).get(attribute_name)):
+                    self._add_call(node, has_effect=False)
 
     def _add_call(self, function: ast.expr, has_effect: bool) -> None:
         name = self._resolve_name(function)

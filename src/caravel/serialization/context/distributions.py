@@ -15,7 +15,11 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
-from caravel.protocol.package_versions import append_digest, format_package_versions
+from caravel.protocol.package_versions import (
+    append_digest,
+    append_edit_digest,
+    format_package_versions,
+)
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 _METADATA_DIRECTORY_NAME = re.compile(r"([\w.]+)-(\d[\w.!+]*)(?:-py[\d.]+)?\.(?:dist|egg)-info")
@@ -27,7 +31,7 @@ _COMPUTATION_NAMES = frozenset(
     | {"torch", "xarray"}
 )
 _NATIVE_FILE = re.compile(r"\.(so|pyd|dylib|dll)\b")
-_SOURCE_ENTRY = re.compile(r"^(?![^,]*/tests/)([^,]+\.py),sha256=([\w-]+)", re.M)
+_HASHED_ENTRY = re.compile(r"^(?![^,]*/tests/)([^,\n]+),sha256=([\w-]+)", re.M)
 _WHEEL_INSTALLERS = frozenset({"pip", "uv"})  # Conda and system packages are other builds.
 _ARRAY_MODULE_NAME = "caravel.serialization.arrays"  # An array's pickle names it, not NumPy.
 
@@ -86,10 +90,20 @@ def _describe_build(distribution: _Distribution, installed_at_ns: int, *cache_ke
         if entry.endswith(",,"):  # The installer recorded no hash of this file.
             hasher.update(_read_metadata(directory, entry[:-2]).encode())
     is_from_wheel = _is_installed_from_wheel(distribution)
-    for name, recorded_hash in _SOURCE_ENTRY.findall(listing) if is_from_wheel else ():
-        hasher.update(_hash_edited_file(f"{directory}/{name}", recorded_hash, installed_at_ns))
+    edits = {
+        name: file_hash
+        for name, recorded_hash in (_HASHED_ENTRY.findall(listing) if is_from_wheel else ())
+        if not _NATIVE_FILE.search(name)  # An image's build may strip it.
+        and (file_hash := _hash_edited_file(f"{directory}/{name}", recorded_hash, installed_at_ns))
+    }
+    source_hashes = [file_hash for name, file_hash in edits.items() if name.endswith(".py")]
+    hasher.update(b"".join(source_hashes))
     is_portable = is_from_wheel and not _NATIVE_FILE.search(listing)
-    return append_digest(distribution.version, hasher.digest(), is_portable)
+    version = append_digest(distribution.version, hasher.digest(), is_portable)
+    if not edits:
+        return version
+    digest = hashlib.sha256(repr(edits).encode()).digest()
+    return append_edit_digest(version, digest, has_data_edits=len(edits) > len(source_hashes))
 
 
 def _hash_edited_file(path: str, recorded_hash: str, installed_at_ns: int) -> bytes:

@@ -15,7 +15,7 @@ from caravel.serialization.context.user_code import (
     is_user_file,
     iterate_frames,
 )
-from caravel.serialization.context.user_sources import read_source
+from caravel.serialization.context.user_sources import iterate_sources, read_source
 from caravel.serialization.modules.locations import get_namespace
 
 IMPORT_STATEMENT = re.compile(
@@ -52,6 +52,8 @@ class ImportedModules:
             if is_user_file(frame.f_code.co_filename):
                 self._root_names.add(frame.f_globals.get("__name__") or "")
         pending_names = list(self._root_names)
+        for source in iterate_sources(["__main__"]):
+            pending_names += _parse_imported_names(source.text, "")
         visited_names = {""}
         installed_names = set()
         while pending_names:
@@ -75,8 +77,6 @@ class ImportedModules:
                 yield get_namespace(value).get("__name__", "")
             elif issubclass(type(value), type | FunctionType):
                 yield str(value.__module__).partition(".")[0]
-        for cell in namespace.get("_ih", ()):  # IPython's input history.
-            yield from _parse_imported_names(cell, "")
         if path := namespace.get("__file__"):
             if path not in self._names_by_file:
                 source = read_source(path, id(namespace.get("__spec__")))

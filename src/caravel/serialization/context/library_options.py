@@ -25,6 +25,8 @@ class OptionSnapshot:
         self.is_complete = True  # False if a library was still being imported.
         self._options: dict[str, Any] = {}
         self._entries: list[tuple[str, Callable[[Any], Any], ModuleType, Any]] = []
+        # By library, the callbacks whose pickles have globals, each with its pickle.
+        self._callbacks: dict[str, list[tuple[object, bytes]]] = {}
         for name in OPTION_TABLE:
             if name == excluded_name or (module := sys.modules.get(name)) is None:
                 continue
@@ -49,7 +51,9 @@ class OptionSnapshot:
         changed_libraries = []
         for name, probe_state, module, state in self._entries:
             try:
-                if probe_state(module) == state:
+                if probe_state(module) == state and (
+                    name not in self._callbacks or all(map(_is_current, self._callbacks[name]))
+                ):
                     continue
             except (AttributeError, ValueError):  # A new thread, or an array as an option.
                 pass
@@ -83,7 +87,10 @@ class OptionSnapshot:
                 options = access.export(module)
             # None is a value of `PIL.Image.MAX_IMAGE_PIXELS`.
             if options != access.default or (options is None and access.export is None):
-                options = _prepare_value(options, name, private_names)
+                callbacks: list[tuple[object, bytes]] = []
+                options = _prepare_value(options, name, private_names, callbacks)
+                if callbacks and only_name is None:
+                    self._callbacks[name] = callbacks
                 items.append((name, cloudpickle.dumps(options)))
         return items
 
@@ -171,10 +178,21 @@ def _copy_containers(value: Any) -> Any:
     return value.copy() if type(value).__name__ == "SignalDict" else value  # `decimal`'s traps.
 
 
-def _prepare_value(value: Any, option_name: str, private_names: Collection[bytes]) -> Any:
+def _is_current(callback: tuple[object, bytes]) -> bool:
+    with contextlib.suppress(Exception):  # The next serialization reports the error.
+        return bool(cloudpickle.dumps(callback[0]) == callback[1])
+    return False
+
+
+def _prepare_value(
+    value: Any,
+    option_name: str,
+    private_names: Collection[bytes],
+    callbacks: list[tuple[object, bytes]],
+) -> Any:
     if type(value) is dict:
         return {
-            key: _prepare_value(item, f"{option_name}.{key}", private_names)
+            key: _prepare_value(item, f"{option_name}.{key}", private_names, callbacks)
             for key, item in value.items()
             if not is_private_option(f"{option_name}.{key}", item, private_names)
         }
@@ -186,6 +204,8 @@ def _prepare_value(value: Any, option_name: str, private_names: Collection[bytes
         raise SerializationError(
             f"cannot serialize the library option {option_name}: {error}; set it inside the task"
         ) from error
+    if callable(value) and b"cloudpickle" in data:
+        callbacks.append((value, data))
     if isinstance(value, FunctionType | MethodType):
         # A formatter or a callback can be in a local module, which is loaded later or not at all.
         return functools.partial(_call_pickled_function, data)

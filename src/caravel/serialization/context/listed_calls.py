@@ -37,6 +37,7 @@ _HARMLESS_CALLS = {
     ),
     "asyncio": r"set_event_loop\w*",
     "boto3": r"set_stream_logger",
+    "dask": r"array\.ma\.set_fill_value",
     "matplotlib": r"(pyplot\.)?set_loglevel",
     "multiprocessing": r"set_start_method",
     "numba": r"set_num_threads",
@@ -45,7 +46,7 @@ _HARMLESS_CALLS = {
     "polars": r"enable_string_cache",
     "pyarrow": r"set_(cpu|io_thread)_count",
     "shapely": r"set_\w+",
-    "numpy": r"show_config",
+    "numpy": r"show_config|ma\.set_fill_value",
     "torch": r"set_num_(interop_)?threads",
 }
 

@@ -11,8 +11,12 @@ from typing import Any, NamedTuple
 from caravel.serialization.context.gdal_options import read_gdal_options, write_gdal_options
 from caravel.serialization.context.observed_environ import get_process_variables
 from caravel.serialization.context.option_credentials import add_credentials
+from caravel.serialization.context.torch_options import read_torch_options, write_torch_options
 
 Options = dict[str, Any]
+
+FIGURE_MODULE_NAME = "matplotlib._pylab_helpers"
+_INLINE_BACKEND = "module://caravel.serialization.context.inline_backend"
 
 
 class OptionAccess(NamedTuple):
@@ -159,6 +163,16 @@ def _write_fsspec_config(config: Any, options: Options) -> None:
     _replace_items(config.conf, add_credentials(options, variable_options))
 
 
+def _write_zarr_config(module: Any, options: Options) -> None:
+    module.config.refresh()  # An update alone would keep the keys that a task has added.
+    module.config.update(options)
+
+
+def _close_other_figures(module: Any, numbers: list[int]) -> None:
+    for number in module.Gcf.figs.keys() - numbers:
+        module.Gcf.destroy(number)
+
+
 def _replace_items(target: Options, options: Options) -> None:
     target.clear()
     target.update(options)
@@ -167,6 +181,8 @@ def _replace_items(target: Options, options: Options) -> None:
 def _get_file_backend(options: Options) -> str | None:
     """A worker has no display, so Agg stands in for all other backends."""
     backend = str(dict.get(options, "backend")).lower()
+    if backend.endswith(("inline", "inline_backend")):
+        return _INLINE_BACKEND
     return backend if backend in ("cairo", "pdf", "pgf", "ps", "svg") else None
 
 
@@ -202,14 +218,6 @@ def _export_time_zone_path(zoneinfo: Any) -> object:
 def _write_time_zone_path(zoneinfo: Any, directories: tuple[str, ...]) -> None:
     zoneinfo.reset_tzpath(directories)
     zoneinfo.ZoneInfo.clear_cache()
-
-
-def _write_torch_options(torch: Any, options: tuple[Any, bool, bool]) -> None:
-    default_dtype, is_grad_enabled, is_deterministic = options
-    torch.set_default_dtype(default_dtype)
-    torch.set_grad_enabled(is_grad_enabled)
-    if is_deterministic != torch.are_deterministic_algorithms_enabled():
-        torch.use_deterministic_algorithms(is_deterministic)  # This imports the compiler.
 
 
 # These select the devices and the directories of a machine.
@@ -308,14 +316,16 @@ OPTION_TABLE: dict[str, OptionAccess] = {
         probe=operator.attrgetter("_config._threadlocal.global_config"),
     ),
     "fsspec.config": OptionAccess(lambda config: config.conf, _write_fsspec_config, default={}),
-    "zarr.core.config": OptionAccess(
-        lambda module: module.config.config, lambda module, options: module.config.update(options)
-    ),
+    "zarr.core.config": OptionAccess(lambda module: module.config.config, _write_zarr_config),
     "matplotlib": OptionAccess(
         lambda matplotlib: dict(dict.items(matplotlib.rcParams)),
         _write_plot_options,
         export_plot_options,
         probe=lambda matplotlib: list(dict.values(matplotlib.rcParams)),
+    ),
+    # Nothing is sent. An executor closes the figures that a task has left open in `pyplot`.
+    FIGURE_MODULE_NAME: OptionAccess(
+        lambda module: sorted(module.Gcf.figs), _close_other_figures, lambda _: None
     ),
     "matplotlib.colors": OptionAccess(  # Seaborn's themes redefine these codes.
         lambda colors: {code: colors.get_named_colors_mapping()[code] for code in "bgrmyck"},
@@ -329,14 +339,7 @@ OPTION_TABLE: dict[str, OptionAccess] = {
     ),
     "PIL.Image": _access_attribute("MAX_IMAGE_PIXELS"),
     "PIL.ImageFile": _access_attribute("LOAD_TRUNCATED_IMAGES"),
-    "torch": OptionAccess(
-        lambda torch: (
-            torch.get_default_dtype(),
-            torch.is_grad_enabled(),
-            torch.are_deterministic_algorithms_enabled(),
-        ),
-        _write_torch_options,
-    ),
+    "torch": OptionAccess(read_torch_options, write_torch_options),
     "warnings": OptionAccess(
         lambda module: module.filters, _write_warning_filters, _export_warning_filters
     ),

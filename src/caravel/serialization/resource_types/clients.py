@@ -3,7 +3,6 @@
 A `requests.Session` and a `ThreadPoolExecutor` need no entry, as they are pickled.
 """
 
-import ctypes
 import functools
 import importlib
 import itertools
@@ -19,6 +18,7 @@ from caravel.serialization.resource_types.base import (
     is_user_callback,
     require_state,
 )
+from caravel.serialization.resource_types.tls_contexts import create_context, read_verification
 
 # botocore finds these credentials on the machine. They are never sent, and a worker finds its own.
 _AMBIENT_METHODS = "env", "iam-role", "container-role", "assume-role-with-web-identity"
@@ -26,23 +26,6 @@ _PROFILE_METHODS = "shared-credentials-file", "config-file"
 _HTTPX_ATTRIBUTE_NAMES = (
     *("auth", "base_url", "follow_redirects", "max_redirects", "params", "timeout", "trust_env"),
 )
-
-
-@functools.cache
-def _load_certificate_getter() -> Any:
-    """Return OpenSSL's `SSL_CTX_get0_certificate`, or None if this Python does not export it."""
-    library = ctypes.PyDLL(getattr(importlib.import_module("_ssl"), "__file__", None))
-    if (getter := getattr(library, "SSL_CTX_get0_certificate", None)) is not None:
-        getter.argtypes, getter.restype = [ctypes.c_void_p], ctypes.c_void_p
-    return getter
-
-
-def _has_certificate(context: object) -> bool:
-    """`ssl` has no accessor for it. The first field of an `SSLContext` is its `SSL_CTX` pointer."""
-    getter = _load_certificate_getter()
-    if getter is None or not issubclass(type(context), importlib.import_module("ssl").SSLContext):
-        return False
-    return bool(getter(ctypes.c_void_p.from_address(id(context) + object.__basicsize__)))
 
 
 def _read_httpx_client(client: Any) -> Settings:
@@ -57,8 +40,7 @@ def _read_httpx_client(client: Any) -> Settings:
     settings["event_hooks"] = {name: list(hooks) for name, hooks in client.event_hooks.items()}
     if type(client._transport).__name__ == "HTTPTransport":
         pool = client._transport._pool
-        require_state(not _has_certificate(pool._ssl_context), "it has a client certificate")
-        settings |= {"verify": bool(pool._ssl_context.verify_mode), "http2": pool._http2}
+        settings |= {"verify": read_verification(pool._ssl_context), "http2": pool._http2}
     else:
         settings["transport"] = client._transport
     return {"options": settings, "cookies": list(client.cookies.jar)}
@@ -72,6 +54,8 @@ def _select_httpx_configuration(settings: Settings) -> Settings:
 
 
 def _create_httpx_client(options: Settings, cookies: list[object]) -> Any:
+    if type(verification := options.get("verify")) is dict:
+        options = options | {"verify": create_context(**verification)}
     client = importlib.import_module("httpx").Client(**options)
     for cookie in cookies:
         client.cookies.jar.set_cookie(cookie)

@@ -28,6 +28,7 @@ class ArrayMonitor:
     def __init__(self, array: Any) -> None:
         self._array = array
         self._digest = b""
+        self._memory = _describe_memory(array)  # `resize` frees it, also under `_edges`.
         self._range: ProtectedRange | None = None
         self._edges: list[memoryview] = []  # They share their pages with other objects.
         self._edge_copies: list[bytes] = []
@@ -36,9 +37,13 @@ class ArrayMonitor:
     def _is_trackable(self) -> bool:
         return _is_private(self._array)
 
+    def has_same_memory(self) -> bool:
+        return _describe_memory(self._array) == self._memory
+
     def compute_digest(self) -> bytes:
         if (
             self._range is not None
+            and self.has_same_memory()
             and not self._range.may_be_written()
             and all(map(bytes.startswith, self._edge_copies, self._edges))
         ):
@@ -48,7 +53,7 @@ class ArrayMonitor:
         protected_range = None
         # An array that is read only once is not worth the protection.
         if self._digest and array.nbytes >= MIN_TRACKED_SIZE and self._is_trackable:
-            address = array.ctypes.data
+            address, _ = self._memory = _describe_memory(array)
             start = -address % mmap.PAGESIZE
             stop = array.nbytes - (address + array.nbytes) % mmap.PAGESIZE
             protected_range = protect_range(address + start, address + stop)
@@ -97,7 +102,14 @@ def get_array_monitor(array: Any) -> ArrayMonitor:
     array = sys.modules["numpy"].asarray(array)
     if array.nbytes < MIN_TRACKED_SIZE or not array.flags.forc:
         return ArrayMonitor(array)
-    return _monitors.setdefault((array.ctypes.data, array.nbytes), ArrayMonitor(array))
+    key = _describe_memory(array)
+    if (monitor := _monitors.get(key)) is None or not monitor.has_same_memory():
+        monitor = _monitors[key] = ArrayMonitor(array)
+    return monitor
+
+
+def _describe_memory(array: Any) -> tuple[int, int]:
+    return array.ctypes.data, array.nbytes
 
 
 def copy_buffer(buffer: memoryview) -> BufferCopy:

@@ -27,6 +27,7 @@ from caravel.serialization.task_state.collector import StateCollector
 from caravel.serialization.task_state.global_paths import GlobalPaths, ObjectPath
 from caravel.serialization.task_state.large_collections import CollectionCopy, StatePickler
 from caravel.serialization.task_state.live_state import ABSENT
+from caravel.serialization.task_state.other_threads import list_other_threads
 from caravel.serialization.task_state.pickle_template import (
     MAX_TEMPLATE_SIZE,
     PickleTemplate,
@@ -100,6 +101,7 @@ class FunctionCapture:
         self._shares_collections = not indexed_ids
         self._copies: list[CollectionCopy] = []
         self._is_shallow = False
+        self._is_reusable = True  # Whether `monitor` has the state that was pickled.
         self._class_scope = ""
         self._placeholders = placeholders or {}
         self._template: PickleTemplate | None = None
@@ -142,11 +144,11 @@ class FunctionCapture:
         )
 
     def is_current(self) -> bool:
-        return self.monitor is not None and self.monitor.is_current()
+        return self._is_reusable and self.monitor is not None and self.monitor.is_current()
 
     def derive_capture(self) -> "FunctionCapture | None":
         """Return a current capture, if only numbers in globals have changed. It has equal bytes."""
-        if self.monitor is None or not self._allows_template():
+        if self.monitor is None or not (self._is_reusable and self._allows_template()):
             return None
         if (successor := self.monitor.snapshot.build_successor()) is None:
             return None
@@ -176,7 +178,11 @@ class FunctionCapture:
         capture.monitor = ChangeMonitor(successor[0])
         vars(capture).pop("indexed_capture", None)
         vars(capture).pop("blob_id", None)
-        return capture if len(capture.data) <= MAX_TEMPLATE_SIZE else None
+        # Another thread may have assigned a number between the comparison and its read.
+        is_valid = len(capture.data) <= MAX_TEMPLATE_SIZE and (
+            not list_other_threads() or capture.is_current()
+        )
+        return capture if is_valid else None
 
     def _allows_template(self) -> bool:
         """False if anything but a global's own assignment may depend on its number."""
@@ -203,14 +209,28 @@ class FunctionCapture:
         if self.monitor is not None:
             self.monitor.warn_if_slow()
 
-    def _serialize_state(self) -> None:
+    def _read_state(self) -> tuple[ResourceSearch, StatePickler, StateSnapshot]:
         search = ResourceSearch()
         try:
             pickler = self._pickle_state(None)
         except Exception:
             pickler = self._pickle_state(search)
-        collector, self._copies = self.collector, pickler.copies
-        snapshot = self._take_snapshot(search)
+        self._copies = pickler.copies
+        return search, pickler, self._take_snapshot(search)
+
+    def _serialize_state(self) -> None:
+        has_other_threads = bool(list_other_threads())
+        search, pickler, snapshot = self._read_state()
+        if has_other_threads:
+            # The snapshot follows the pickle, so it has a change that the pickle may lack. It does
+            # describe a second pickle, if it is still current after that one.
+            first_snapshot, first_values = snapshot, self.collector.global_values
+            search, pickler, snapshot = self._read_state()
+            self._is_reusable = first_snapshot.is_current() and all(
+                first_values.get(key) is value
+                for key, value in self.collector.global_values.items()
+            )
+        collector = self.collector
         if self._copies and pickler.has_split_aliases(snapshot):
             self._shares_collections = False
             return self._serialize_state()
@@ -267,7 +287,7 @@ class FunctionCapture:
         self.collector.placeholders = self._placeholders
         self.collector.class_scope = self._class_scope
         pickler = StatePickler(self.collector, self._shares_collections, self._indexed_ids)
-        pickler.aliases = aliases
+        pickler.aliases, pickler.find_link = aliases, self.collector.find_link
         try:
             pickler.dump(self.collector.build_payload(self.function))
         except (RecursionError, pickle.PicklingError) as error:
@@ -321,7 +341,7 @@ class FunctionCapture:
         for value in search.resources:
             snapshot.add_fingerprint(functools.partial(describe_resource, value))
         for copy in self._copies:
-            snapshot.add_fingerprint(copy.monitor.is_current)
+            snapshot.add_condition(copy.monitor.is_current)
         snapshot.record_references()
         return snapshot
 

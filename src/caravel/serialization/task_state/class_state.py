@@ -1,9 +1,11 @@
 """The attributes of the user's classes. Stored pickles call these functions by name."""
 
+import collections
 import contextlib
 import enum
 import itertools
 import operator
+import re
 import sys
 import types
 import typing
@@ -20,6 +22,7 @@ from caravel.serialization.classes import (
     is_copied_class,
 )
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_registered_name
+from caravel.serialization.reducers import CACHED_FUNCTION_TYPE
 from caravel.serialization.task_state.live_state import (
     get_active_state,
     remove_other_names,
@@ -29,6 +32,9 @@ from caravel.serialization.task_state.live_state import (
 _NATIVE_DESCRIPTOR_TYPES = types.MemberDescriptorType, types.GetSetDescriptorType
 _METHOD_PACKAGE_NAMES = frozenset({"builtins", "functools", "caravel", "abc"})
 _FIELD_SETTING_NAMES = "default", "alias", "validation_alias", "serialization_alias"
+_DERIVED_NAME = re.compile(
+    r"annotat|^__(attrs_attrs|attrs_props|dataclass_\w+|orig_\w+|\w*proto\w*|pydantic_\w+|slot\w*)__$"
+)
 _CONSTRUCTOR_NAMES = "__init__", "__new__"
 
 
@@ -62,7 +68,11 @@ def select_attributes(cls: type) -> dict[str, Any]:
         if name.startswith(("_abc_", "_sa_")) or name in members:
             continue
         if name[:1] == name[-1:] == "_":
-            is_selected = is_user_function(get_plain_function(value)) and "annotate" not in name
+            is_selected = not _DERIVED_NAME.search(name) and (
+                is_user_function(get_plain_function(value))
+                or type(value) is CACHED_FUNCTION_TYPE
+                or (framework_name in ("builtins", "abc") and _is_user_data(value))
+            )
         elif get_module_kind(type(value).__module__) in USER_KINDS:
             is_selected = True
         elif package_name in _METHOD_PACKAGE_NAMES:
@@ -72,6 +82,14 @@ def select_attributes(cls: type) -> dict[str, Any]:
         if is_selected:
             attributes[name] = value
     return attributes
+
+
+def _is_user_data(value: object) -> bool:
+    """Return whether `value` is mutable, and of a type that no framework derives for a class."""
+    cls: type = type(value)
+    is_user_instance = get_module_kind(cls.__module__) in USER_KINDS and not issubclass(cls, type)
+    is_container = issubclass(cls, dict | list | set | bytearray | collections.deque)
+    return is_user_instance or is_container or get_package_name(cls) in ("numpy", "pandas")
 
 
 def list_virtual_subclasses(cls: type) -> list[type]:
@@ -132,9 +150,15 @@ def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
     for name, value in attributes.items():
         live_state.assign_value(cls, sys.intern(name), value)
     remove_other_names(cls, names)
+    if not is_copied_class(cls):
+        live_state.guard_names(cls)
     for member_name, member_attributes in members.items():
         for name, value in member_attributes.items():
             live_state.assign_value(vars(cls[member_name]), name, value)
+        namespace = vars(cls[member_name])
+        own_names = [name for name in namespace if name[0] == name[-1] == "_"]
+        remove_other_names(namespace, [*own_names, *member_attributes])
+        live_state.guard_names(namespace)
         with contextlib.suppress(TypeError):  # The value is not hashable.
             cls._value2member_map_[member_attributes["_value_"]] = cls[member_name]
     if defaults is not None:

@@ -303,9 +303,9 @@ class StateCollector(GlobalReader):
             return reducer(value)
         if cls.__name__ in NUMBA_CLASS_NAMES:
             require_unchanged_globals(value)
-        if (
-            cls in TYPE_PARAMETER_CLASSES
-            and get_module_kind(value.__module__) is not ModuleKind.INSTALLED
+        if cls in TYPE_PARAMETER_CLASSES and (
+            get_module_kind(value.__module__) is not ModuleKind.INSTALLED
+            or getattr(sys.modules[value.__module__], value.__name__, None) is not value
         ):
             return reduce_type_parameter(value)
         name = get_global_name(value) if callable(value) else None

@@ -41,9 +41,7 @@ def _verify_constants(dispatcher: Any, constants: dict[str, Any]) -> None:
     function = dispatcher.py_func
     digests = _first_digests.get(function, {})
     new_digests = {
-        name: compute_segments_digest(serialize_value(value))
-        for name, value in constants.items()
-        if not callable(value)
+        name: _compute_digest(value) for name, value in constants.items() if not callable(value)
     }
     for name, digest in new_digests.items():
         if digests.get(name, digest) != digest:
@@ -51,7 +49,7 @@ def _verify_constants(dispatcher: Any, constants: dict[str, Any]) -> None:
     for overload in list(dispatcher.overloads.values()):
         if overload.library not in _verified_libraries:
             names = sorted(constants.keys() - _find_unchanged_names(overload, constants))
-            if names and _is_outdated(dispatcher, overload):
+            if names and _is_outdated(dispatcher, overload, constants):
                 raise _build_error(function, " or ".join(names), "the client compiled it")
             _verified_libraries.add(overload.library)
     _first_digests[function] = digests | new_digests
@@ -90,16 +88,22 @@ def _read_constants(function: types.FunctionType) -> dict[str, Any]:
 
 def _find_unchanged_names(overload: Any, constants: dict[str, Any]) -> set[str]:
     """Numba's IR has the compiled objects, but no module's attribute and no array's old content."""
+    return {
+        name
+        for name, value in _list_compiled_values(overload)
+        if constants.get(name) is value and _is_immutable(value)
+    }
+
+
+def _list_compiled_values(overload: Any) -> list[tuple[str, object]]:
     ir = sys.modules["numba.core.ir"]
     blocks = getattr(overload.type_annotation, "blocks", {})  # An overload from a file has none.
     sources = [item.value for block in blocks.values() for item in block.find_insts(ir.Assign)]
-    return {
-        source.name
-        for source in sources
-        if isinstance(source, ir.Global | ir.FreeVar)
-        and constants.get(source.name) is source.value
-        and _is_immutable(source.value)
-    }
+    return [(x.name, x.value) for x in sources if isinstance(x, ir.Global | ir.FreeVar)]
+
+
+def _compute_digest(value: object) -> bytes:
+    return compute_segments_digest(serialize_value(value))
 
 
 def _is_immutable(value: object) -> bool:
@@ -108,10 +112,14 @@ def _is_immutable(value: object) -> bool:
     return not isinstance(value, sys.modules["numpy"].ndarray)
 
 
-def _is_outdated(dispatcher: Any, overload: Any) -> bool:
+def _is_outdated(dispatcher: Any, overload: Any, constants: dict[str, Any]) -> bool:
     """A difference from a new compilation counts only if a second one reproduces it."""
     if _MUTUAL_RECURSION_SYMBOL in _get_llvm_text(overload):  # A copy is no part of that cycle.
-        return False
+        return any(
+            _compute_digest(value) != _compute_digest(constants[name])
+            for name, value in _list_compiled_values(overload)
+            if name in constants and not callable(value)
+        )
     first = _compile_copy(dispatcher, overload)  # It keeps the addresses in its code in use.
     if (instructions := _count_instructions(first)) == _count_instructions(overload):
         return False

@@ -1,6 +1,7 @@
 """Finds the globals and modules that code can reach, and returns their assignments."""
 
 import collections
+import decimal
 import functools
 import importlib
 import itertools
@@ -14,6 +15,7 @@ from typing import Any
 
 from caravel.serialization.annotations import get_annotations
 from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.columns import Reduction
 from caravel.serialization.modules.code_paths import (
     ANY_ITEM,
     ANY_MODULE,
@@ -38,6 +40,12 @@ from caravel.serialization.modules.sources import ModuleSource, get_source
 from caravel.serialization.reducers import get_global_name, is_installed
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.definition_order import set_name_order
+from caravel.serialization.task_state.installed_objects import (
+    collect_context_references,
+    copy_items,
+    reduce_linked_object,
+)
+from caravel.serialization.task_state.library_registries import DECIMAL_CONTEXT_PATH
 from caravel.serialization.task_state.live_state import (
     ABSENT,
     assign_global,
@@ -109,6 +117,8 @@ class GlobalReader(ReferenceCollector):
         self._assignments: dict[tuple[int, str], Assignment] = {}
         self._namespace_references: dict[int, Call] = {}
         self._called_ids: set[int] = set()
+        self._links = installed_changes.collect_links()
+        self._link_reductions: dict[int, Reduction | None] = {**collect_context_references()}
         self.attribute_ids: set[int] = set()  # Of the values of class attributes.
         self._callable_paths: dict[GlobalPath, tuple[int, bool]] = {}  # An `id`, and `is_value`.
 
@@ -246,10 +256,23 @@ class GlobalReader(ReferenceCollector):
                 self.lookups.append((namespace, name))
         return items
 
+    def find_link(self, value: object) -> Reduction | None:
+        """Return a reduction if `value` must load as an object of an installed package."""
+        if (link := self._links.pop(id(value), None)) and id(value) not in self._link_reductions:
+            is_replaced = self._search is not None and id(value) in self._search.replacements
+            if not (is_replaced or find_pickling_error(copy_items(value))):
+                self._add_root(link.module_name)
+                self.fingerprints.append(lambda: link.find_value() is value)
+                self._link_reductions[id(value)] = reduce_linked_object(value, link)
+        return self._link_reductions.get(id(value))
+
     def _read_target(self, target: installed_changes.Target) -> list[object]:
         """Return the assignments that repeat a change to an installed package."""
         owner, name = target.resolve_owner(), target.names[-1]
         if name == ANY_ITEM and type(owner) in (list, set):
+            if self.find_link(owner):
+                self.values.append(owner)
+                return [owner, Call(installed_changes.assign_items, target, [])]
             return self._read_target(target._replace(names=target.names[:-1]))
         if name == ANY_ITEM and isinstance(owner, dict):
             self.namespaces.append(owner)
@@ -321,12 +344,21 @@ class GlobalReader(ReferenceCollector):
             value = Call(importlib.import_module, imported_name)
         else:
             self._add_value(module_name, name, value)
+            if type(value) is decimal.Context:
+                self._read_decimal_context(value)
             if module_name and get_module_kind(module_name) in USER_KINDS:
                 self.global_values[module_name, name] = value
                 value = self.placeholders.get((module_name, name), value)
             value = self._search.replacements.get(id(value), value) if self._search else value
         assignment = self._assignments[id(namespace), name] = Assignment(reference, name, value)
         return [assignment]
+
+    def _read_decimal_context(self, context: decimal.Context) -> None:
+        """The copy of the client's current context becomes the task's current one."""
+        self.fingerprints.append(lambda: decimal.getcontext() is context)
+        if decimal.getcontext() is context:
+            target = installed_changes.Target(*DECIMAL_CONTEXT_PATH)
+            self._pending_items.append(Call(installed_changes.assign_temporarily, target, context))
 
     def _refer_to_setup_value(self, key: tuple[str, str]) -> Call:
         self._add_root(key[0])

@@ -4,7 +4,7 @@ import contextlib
 import pickle
 import types
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
@@ -17,6 +17,7 @@ from caravel.serialization.task_state.buffers import (
     is_buffer_type,
 )
 from caravel.serialization.task_state.change_monitor import ChangeMonitor
+from caravel.serialization.task_state.other_threads import list_other_threads
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
 from caravel.serialization.task_state.state_reducers import Assignment, Call
@@ -33,10 +34,12 @@ class CollectionCopy:
     def __init__(self, collection: object) -> None:
         self.collection = collection  # Keeps its `id` in use.
         self.references = ReferenceCollector()
+        # With another thread, the first snapshot detects a change during the pickle.
+        snapshot = StateSnapshot([collection]) if list_other_threads() else None
         self.buffer = copy_buffer(
             memoryview(b"".join(serialize_value(collection, self.references)))
         )
-        snapshot = StateSnapshot([collection])
+        snapshot = snapshot or StateSnapshot([collection])
         self.mutable_ids = snapshot.mutable_ids
         self.monitor = ChangeMonitor(snapshot)
 
@@ -64,6 +67,8 @@ def _get_custom_state(value: Any) -> object:
 
 
 class StatePickler(ValuePickler):
+    find_link: Callable[[object], object]  # See `GlobalReader.find_link`.
+
     def __init__(
         self, references: ReferenceCollector, shares_collections: bool, indexed_ids: Iterable[int]
     ) -> None:
@@ -89,6 +94,8 @@ class StatePickler(ValuePickler):
         if self._indexed_ids and id(value) in self._indexed_ids:
             self._instances[id(value)] = value
             self._indexed_ids -= {id(get_instance_dict(value)), id(_get_custom_state(value))}
+        if (link := self.find_link(value)) is not None:
+            return link
         if is_buffer_type(value_type):
             self.buffer_objects[id(value)] = value
             if not is_arrow_type(value_type):  # A task may write to it.

@@ -1,5 +1,6 @@
 """The state that the registration functions of libraries change, by the function's name."""
 
+import decimal
 import importlib
 import logging
 import socket
@@ -22,6 +23,7 @@ _DUMPERS = "Dumper SafeDumper CDumper CSafeDumper"
 _CONSTRUCTORS = _combine_names("yaml", _LOADERS, "yaml_constructors yaml_multi_constructors")
 _REPRESENTERS = _combine_names("yaml", _DUMPERS, "yaml_representers yaml_multi_representers")
 _MEMORY_MODULE_NAME = "fsspec.implementations.memory"
+DECIMAL_CONTEXT_PATH = __name__, ("process_settings", "decimal_context")
 _LOGGING_LEVELS = [f"{__name__}:process_settings.logging_levels"]
 
 # For the name of a function, base class or protocol, the `module:path` of each value it changes.
@@ -67,6 +69,14 @@ class _ProcessSettings:
     @socket_timeout_s.setter
     def socket_timeout_s(self, timeout_s: float | None) -> None:
         socket.setdefaulttimeout(timeout_s)
+
+    @property
+    def decimal_context(self) -> decimal.Context:
+        return decimal.getcontext()
+
+    @decimal_context.setter
+    def decimal_context(self, context: decimal.Context) -> None:
+        decimal.setcontext(context)
 
     @property
     def logging_levels(self) -> dict[str, int]:
@@ -141,6 +151,8 @@ process_settings = _ProcessSettings()
 
 def iterate_registries(used_names: frozenset[str]) -> Iterator[tuple[str, tuple[str, ...]]]:
     """Yield a module name and a path for each value that code with `used_names` may change."""
+    if {"mimetypes", "init"} <= used_names:
+        used_names |= {"add_type"}
     for name in filter(used_names.__contains__, _REGISTRY_PATHS):
         for module_name, _, path in (item.partition(":") for item in _REGISTRY_PATHS[name]):
             if module_name in sys.modules:

@@ -10,12 +10,21 @@ import gc
 import importlib
 import threading
 import types
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
+from caravel.protocol.errors import GraphError
 from caravel.serialization.classes import is_copied_class
-from caravel.serialization.modules.locations import get_namespace
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    get_module_kind,
+    get_namespace,
+    get_registered_name,
+)
 from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.task_state.other_threads import list_other_threads
+
+_ISOLATION_TIMEOUT_S = 600
 
 
 class ABSENT:
@@ -40,6 +49,10 @@ class LiveState:
         self.resources: list[tuple[Any, object]] = []  # A `RebuiltResource` or None, and its value.
         self.errors: list[Exception] = []  # Of the unavailable resources that a task has used.
         self._object_assignments: list[tuple[Owner, str, object]] = []  # No snapshot has them.
+        # By `id`, an owner whose new names `undo_assignments` removes, and its earlier names.
+        self._guarded_owners: dict[int, tuple[Owner, set[str]]] = {}
+        # The globals that the task may assign. Another thread's assignment to any other one stays.
+        self.stored_names: Collection[str] | None = None
         self._originals: dict[tuple[int, str], tuple[Owner, object]] = {}
 
     def assign_value(self, owner: Owner, name: str, value: object) -> None:
@@ -52,6 +65,10 @@ class LiveState:
         """Return whether this active state has assigned all those globals."""
         return all((id(namespace), name) in self._originals for name in names)
 
+    def guard_names(self, owner: Owner) -> None:
+        """`owner` is a class or an instance's dict that outlasts this state."""
+        self._guarded_owners.setdefault(id(owner), (owner, _list_names(owner)))
+
     def get_original(self, owner: Owner, name: str) -> object:
         entry = self._originals.get((id(owner), name))
         return read_value(owner, name) if entry is None else entry[1]
@@ -62,6 +79,8 @@ class LiveState:
             active.state = self
             for assignment in self.assignments:
                 self._write_value(*assignment)
+            for key, (owner, _) in self._guarded_owners.items():
+                self._guarded_owners[key] = owner, _list_names(owner)
             return
         for owner, name, value in self._object_assignments:
             if [read_value(owner, name)] != [value]:
@@ -73,9 +92,27 @@ class LiveState:
         active.state = None
 
     def undo_assignments(self) -> None:
-        for (_, name), (owner, value) in self._originals.items():
-            _write_value(owner, name, value)
+        for owner, names in self._guarded_owners.values():
+            for name in _list_names(owner) - names:
+                _write_value(owner, name, ABSENT)
+        foreign_keys = self._collect_foreign_assignments()
+        for key, (owner, value) in self._originals.items():
+            if key not in foreign_keys:
+                _write_value(owner, key[1], value)
         self._originals.clear()
+
+    def _collect_foreign_assignments(self) -> set[tuple[int, str]]:
+        if (stored_names := self.stored_names) is None:
+            return set()
+        values = {(id(owner), name): (owner, value) for owner, name, value in self.assignments}
+        return {
+            key
+            for key, (owner, value) in values.items()
+            if type(owner) is dict
+            and key[1] not in stored_names
+            and get_module_kind(get_registered_name(owner)) in USER_KINDS
+            and read_value(owner, key[1]) is not value
+        }
 
     def _write_value(self, owner: Owner, name: str, value: object) -> None:
         if not (isinstance(owner, type) and is_copied_class(owner)):
@@ -92,6 +129,8 @@ scope_constants = contextvars.ContextVar[Any]("scope_constants", default=None)
 # For `run_sequential`: the native functions that the client has replaced, by module and name.
 replaced_functions: dict[tuple[str, str], object] = {}
 _isolation_lock = threading.RLock()  # All threads share the modules.
+# While a task runs in this process, the other threads that existed at its start.
+excluded_threads: list[threading.Thread] = []
 
 
 def find_constant_table() -> Any:
@@ -115,11 +154,37 @@ def isolate_state() -> Iterator[None]:
     """Undo the state that the block activates. The block may be inside a task."""
     with _isolation_lock:
         outer_state, active.state = active.state, None
+        outer_count = len(excluded_threads)
+        excluded_threads.extend(list_other_threads())
         try:
             yield
         finally:
             deactivate_state()
             active.state = outer_state
+            del excluded_threads[outer_count:]
+
+
+@contextlib.contextmanager
+def exclude_isolated_state() -> Iterator[None]:
+    """Wait until the modules no longer have the globals of a task in another thread."""
+    if threading.current_thread() not in excluded_threads:  # The task may have started this thread.
+        yield
+        return
+    if not _isolation_lock.acquire(timeout=_ISOLATION_TIMEOUT_S):
+        raise GraphError(
+            f"bind() waited {_ISOLATION_TIMEOUT_S} s for a task of run_sequential or replay_task "
+            "in another thread, whose globals replace this program's; bind after that call returns"
+        )
+    try:
+        yield
+    finally:
+        _isolation_lock.release()
+
+
+def _list_names(owner: Owner) -> set[str]:
+    """Python and frameworks add the omitted names on first use."""
+    names = owner if isinstance(owner, dict) else vars(owner)
+    return {name for name in names if not name.startswith(("__", "_sa_"))}
 
 
 def read_value(owner: Owner, name: str) -> Any:

@@ -2,6 +2,7 @@
 
 import ctypes
 import functools
+import io
 import pickle
 import sys
 from typing import Any
@@ -10,18 +11,36 @@ import cloudpickle
 
 from caravel.protocol.identifiers import compute_digest
 from caravel.serialization.classes import has_base_class
+from caravel.serialization.columns import Reduction
 from caravel.serialization.pickler import PICKLE_PROTOCOL
 from caravel.serialization.task_state.buffers import (
     MIN_TRACKED_SIZE,
     ArrayMonitor,
     get_array_monitor,
 )
+from caravel.serialization.tensors import TensorReducer, is_torch_type
 
 _VIEW_BASE_CLASSES = frozenset(
     {("pyarrow", name) for name in ("Array", "ChunkedArray", "_Tabular", "Buffer", "Tensor")}
     | {("pyarrow", name) for name in ("Dataset", "DataType", "Schema", "Field", "Scalar")}
     | {("sklearn", "Tree")}
 )
+
+
+class _TensorPickler(pickle.Pickler):
+    """PyTorch's own pickle omits gradients and hooks."""
+
+    def reducer_override(self, value: Any) -> Any:
+        cls: type = type(value)
+        if cls is Reduction:
+            return value.reduction
+        return TensorReducer(None).reduce_value(value) if is_torch_type(cls) else NotImplemented
+
+
+class _TensorCloudPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: Any) -> Any:
+        reduction = _TensorPickler.reducer_override(self, value)
+        return super().reducer_override(value) if reduction is NotImplemented else reduction
 
 
 class PickleMonitor:
@@ -34,11 +53,11 @@ class PickleMonitor:
         self._fields_size = cls.__basicsize__ - object.__basicsize__ if _is_view_type(cls) else 0
         self._fields: bytes | None = None
         self._digest: bytes | None = None
-        self._dumps: Any = pickle.dumps
+        self._pickler_class: Any = _TensorPickler if "torch" in sys.modules else pickle.Pickler
         self._buffers: list[ArrayMonitor | memoryview] = []
         self.is_picklable = self._pickle_value() is not None
         if not self.is_picklable:
-            self._dumps = cloudpickle.dumps
+            self._pickler_class = _TensorCloudPickler
             self.is_picklable = self._pickle_value() is not None
 
     def compute_fingerprint(self) -> object:
@@ -53,12 +72,14 @@ class PickleMonitor:
     def _pickle_value(self) -> bytes | None:
         buffers: list[pickle.PickleBuffer] = []
         try:
-            data = self._dumps(self._value, PICKLE_PROTOCOL, buffer_callback=buffers.append)
+            file = io.BytesIO()
+            pickler = self._pickler_class(file, PICKLE_PROTOCOL, buffer_callback=buffers.append)
+            pickler.dump(self._value)
             self._buffers = [_monitor_buffer(item.raw()) for item in buffers]
         except Exception:
             self._buffers = []
             return None
-        return compute_digest(data)
+        return compute_digest(file.getbuffer())
 
 
 @functools.lru_cache(1024)

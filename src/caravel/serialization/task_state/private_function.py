@@ -20,6 +20,7 @@ from caravel.serialization.task_state.constants import ConstantTable
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
 from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.task_state.resources import guard_resources
+from caravel.serialization.task_state.shared_caches import SharedCache
 from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.task_state.state_reducers import list_cache_entries
 from caravel.serialization.task_state.stored_function import decode_function
@@ -45,7 +46,7 @@ class PrivateFunction:
         self._generators: list[object] = []
         self._snapshot: StateSnapshot | None = None
         # The empty caches of the client, by their position in the pickle. All loads share them.
-        self._shared_caches: dict[int, object] = {}
+        self._shared_caches: dict[int, SharedCache] = {}
         self._miss_counts: list[tuple[Any, int]] = []
         self._persistent_generators: list[object] = []
         self._search_key: object = None  # What `_persistent_generators` was found for.
@@ -111,11 +112,12 @@ class PrivateFunction:
         add_shared_generators(self._persistent_generators)
 
     def _load_function(self) -> None:
+        for cache in self._shared_caches.values():
+            cache.discard_aliases(self._snapshot.mutable_ids if self._snapshot else ())
         self._snapshot = self._function = self._search_key = self._purity_proof = None
         state = self._state = LiveState()
         state.activate()
-        positions, caches = itertools.count(), self._shared_caches
-        token = cached_function_hook.set(lambda item: caches.setdefault(next(positions), item))
+        token = cached_function_hook.set(functools.partial(self._share_cache, itertools.count()))
         try:
             function = self._deserialize_function()
         finally:
@@ -127,6 +129,13 @@ class PrivateFunction:
                 call_and_check_generators, function, frozenset(shared_ids), ()
             )
         self._function = guard_resources(function, state)
+
+    def _share_cache(
+        self, positions: Iterator[int], function: Callable[..., Any], parameters: dict[str, Any]
+    ) -> Any:
+        if (position := next(positions)) not in self._shared_caches:
+            self._shared_caches[position] = SharedCache(function, parameters)
+        return self._shared_caches[position].attach_function(function)
 
     def _deserialize_function(self) -> Any:
         if self._stored is None:
@@ -162,10 +171,12 @@ class PrivateFunction:
         self._snapshot = StateSnapshot(
             [*roots, *state.cached_results], lookups, state.namespaces, skipped_ids
         )
+        for lock in self._snapshot.locks:  # The text says whether a task has left it acquired.
+            self._snapshot.add_fingerprint(lock.__repr__)
         for resource, _ in state.resources:
             if resource is not None:
                 self._snapshot.add_fingerprint(resource.is_unchanged)
-        shared_ids = set(map(id, self._shared_caches.values()))
+        shared_ids = {id(item.cached_function) for item in self._shared_caches.values()}
         self._miss_counts = [
             (function, 0 if id(function) in shared_ids else function.cache_info().misses)
             for function in self._snapshot.cached_functions

@@ -17,6 +17,7 @@ from caravel.serialization.modules.locations import (
     get_namespace,
     list_local_modules,
 )
+from caravel.serialization.task_state.live_state import active
 
 _Name = tuple[str, str]  # Of a module and its global.
 _Key = tuple[str, str, int]  # A name, and the number of objects that have had it before.
@@ -78,6 +79,8 @@ def resolve_sentinel(module_name: str, name: str, cls: type, generation: int = 0
         _add_sentinel(value, key)
     if get_module_kind(module_name) in USER_KINDS:
         loaded_sentinels[id(value)] = key, value
+    if active.state is not None and cls.__dictoffset__:  # A task may add attributes to it.
+        active.state.guard_names(object.__getattribute__(value, "__dict__"))
     return value
 
 

@@ -16,15 +16,26 @@ from collections.abc import Callable, Collection, Iterable, Sized
 from typing import Any
 
 from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.classes import has_base_class, is_native_class
+from caravel.serialization.classes import (
+    get_package_name,
+    has_base_class,
+    is_copied_class,
+    is_native_class,
+)
 from caravel.serialization.modules.code_paths import scan_function
-from caravel.serialization.modules.locations import get_namespace, get_registered_name
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    get_module_kind,
+    get_namespace,
+    get_registered_name,
+)
 from caravel.serialization.pickler import Dependency
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE, is_installed, is_process_singleton
 from caravel.serialization.task_state.buffers import find_memory_owner, get_array_monitor, is_array
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.state_reducers import has_default_pickling
+from caravel.serialization.tensors import is_tensor_type, read_autograd_state
 
 _SKIPPED_TYPES = SCALAR_TYPES | {
     *(range, types.EllipsisType, types.CodeType, types.GenericAlias, types.UnionType),
@@ -53,6 +64,7 @@ _TRAVERSABLE_TYPES = SCALAR_TYPES | {
     *(types.SimpleNamespace, types.MappingProxyType),
     getattr(builtins, "frozendict", dict),  # Added in Python 3.15.
 }
+_LOCK_TYPES = type(threading.Lock()), type(threading.RLock())
 _TRAVERSABLE_MODULE_NAMES = frozenset({"typing", "pandas._libs.internals", "pandas._libs.arrays"})
 _MIN_TABLE_LENGTH = 32  # The dict of an instance with fewer attributes may share its keys.
 _TUPLE_ITEMS_OFFSET = tuple.__basicsize__
@@ -60,7 +72,9 @@ _TUPLE_ITEMS_OFFSET = tuple.__basicsize__
 _SET_HEADER_SIZE = 6 * ctypes.sizeof(ctypes.c_void_p)
 _HAS_DICT_VERSION_TAG = sys.version_info < (3, 14)  # PEP 509: each change of a dict advances it.
 
-_get_array_layout = operator.attrgetter("shape", "strides", "dtype", "flags.writeable")
+_get_array_layout = operator.attrgetter(
+    "shape", "strides", "dtype", "flags.writeable", "ctypes.data"
+)
 
 Lookup = tuple[dict[str, Any], str]
 """A namespace and a name, which may be absent from it."""
@@ -98,8 +112,15 @@ class Comparison:
             and (
                 not self._regions or all(map(bytes.startswith, self._region_copies, self._regions))
             )
-            and (not self._getters or list(map(operator.call, self._getters)) == self._fingerprints)
+            and (not self._getters or self._has_same_fingerprints())
         )
+
+    def _has_same_fingerprints(self) -> bool:
+        """A getter runs only if the earlier ones match: a resized array has freed its memory."""
+        for get_fingerprint, recorded in zip(self._getters, self._fingerprints, strict=True):
+            if not ((fingerprint := get_fingerprint()) is recorded or fingerprint == recorded):
+                return False
+        return True
 
     def build_successor(self) -> "tuple[Comparison, list[Lookup]] | None":
         """If only lookups have changed, return a comparison with their present values, and them."""
@@ -177,6 +198,10 @@ class Comparison:
         self._fingerprints.append(fingerprint := get_fingerprint())
         return fingerprint
 
+    def add_condition(self, is_satisfied: Callable[[], bool]) -> None:
+        self._getters.append(is_satisfied)
+        self._fingerprints.append(True)
+
     def add_cache(self, cached_function: object) -> None:
         """Record the entries of a `functools.lru_cache`: a linked list, or else a dict."""
         for referent in self.add_references(cached_function):
@@ -205,6 +230,7 @@ class StateSnapshot(Comparison):
         """The bindings of `lookups` and `namespaces` are recorded, and their values are not."""
         super().__init__()
         self.cached_functions: list[Any] = []  # Their caches are not part of the snapshot.
+        self.locks: list[object] = []  # Nor is their state, since a copy is always unlocked.
         self.mutable_ids: set[int] = set()
         self.held_ids: set[int] = set()  # Of the callables to which another object refers.
         for namespace, name in lookups:
@@ -218,10 +244,10 @@ class StateSnapshot(Comparison):
         monitored_ids = {id(None)}
         for values, holder in pending:
             for value in values:
-                if id(value) not in visited_ids and not is_skipped_type(type(value)):  # type: ignore[arg-type]
+                if id(value) not in visited_ids and not _is_leaf_type(type(value)):  # type: ignore[arg-type]
                     visited_ids.add(id(value))
                     referents = self._add_object(value)
-                    if not all(map(is_skipped_type, set(map(type, referents)))):
+                    if not all(map(_is_leaf_type, set(map(type, referents)))):
                         has_hooks = _has_pickling_hooks(type(value))  # type: ignore[arg-type]
                         pending.append((referents, value if has_hooks else holder))
                         self.held_ids.update(map(id, filter(callable, referents)))
@@ -236,6 +262,8 @@ class StateSnapshot(Comparison):
         value_type: Any = type(value)
         if value_type is tuple or value_type is frozenset:
             return list(value)
+        if is_skipped_type(value_type):
+            return self._add_partly_mutable_object(value)
         self.mutable_ids.add(id(value))
         if value_type in (dict, list, set):
             return self.add_references(value)
@@ -253,28 +281,74 @@ class StateSnapshot(Comparison):
         if value_type is CACHED_FUNCTION_TYPE:
             self.cached_functions.append(value)
         elif value_type is contextvars.ContextVar:
-            self.add_fingerprint(lambda: id(value.get(None)))
-            referents.append(value.get(None))
+            self.add_fingerprint(lambda: id(_read_context_variable(value)))
+            referents.append(_read_context_variable(value))
             self.add_references(referents)  # Keeps that `id` in use.
         elif is_array(value) and value.dtype.kind != "T":
             self.add_array(value)
             self.mutable_ids.add(id(find_memory_owner(value)))
             referents += value.ravel().tolist() if value.dtype.hasobject else []
+            referents += value.dtype, *(value.dtype.metadata or {}).values()
+        elif is_tensor_type(value_type):
+            self.add_fingerprint(PickleMonitor(value).compute_fingerprint)
+            referents += read_autograd_state(value) or ()
         elif _is_traversable_type(value_type):
             referents += self.add_references(value)
+            self._add_empty_slots(value)
+            if issubclass(value_type, threading.local):
+                referents.append(_get_thread_attributes(value))  # Keeps its `id` in use.
+                self.add_fingerprint(lambda: id(_get_thread_attributes(value)))
             # It may hold the address of native state as an integer.
             if _has_pickling_hooks(value_type) and hasattr(value_type, "__del__"):
                 self.add_fingerprint(PickleMonitor(value).compute_fingerprint)
         elif (monitor := PickleMonitor(value)).is_picklable:
             self.add_fingerprint(monitor.compute_fingerprint)
+            if issubclass(value_type, BaseException):  # Its pickle omits its cause and traceback.
+                self.add_references(value)
         else:
             self._opaque_objects.append(value)
             self.add_references(value)
         return referents
 
+    def _add_partly_mutable_object(self, value: Any) -> list[Any]:
+        """`value` is a lock, a structured dtype, or an immutable value with attributes."""
+        cls: type = type(value)
+        if cls in _LOCK_TYPES:
+            self.locks.append(value)
+            return []
+        if _is_structured_dtype_class(cls):
+            self.add_fingerprint(lambda: value.names)
+            fields = (value.fields or {}).values()
+            return [value.base, *(item[0] for item in fields), *(value.metadata or {}).values()]
+
+        def list_attributes() -> list[object]:
+            """A library's private attributes are caches."""
+            items = (get_instance_dict(value) or {}).items()
+            pairs = [item for item in items if is_user_class or item[0][:1] != "_"]
+            slots = [_read_slot(item, value) for item in _list_slots(cls)]
+            return [*itertools.chain(*pairs), *slots]
+
+        is_user_class = _is_user_class(cls)
+        self._table_items.append(attributes := list_attributes())  # Keeps each `id` in use.
+        self.add_fingerprint(lambda: list(map(id, list_attributes())))
+        return attributes
+
+    def _add_empty_slots(self, value: object) -> None:
+        """The references omit an empty slot, so they do not show which slot has a value."""
+        cls: type = type(value)
+        if len(slots := _list_slots(cls)) > 1:
+
+            def list_empty_flags() -> list[bool]:
+                return [_read_slot(item, value) is ABSENT for item in slots]
+
+            if any(list_empty_flags()):
+                self.add_fingerprint(list_empty_flags)
+
     def _add_function(self, function: types.FunctionType) -> list[Any]:
         referents: list[Any] = [function.__defaults__, function.__kwdefaults__, vars(function)]
-        self.add_references(function)
+        for item in self.add_references(function):  # The annotations are among them.
+            if type(item) is dict and item and "__name__" not in item:
+                self.add_references(item)
         if get_registered_name(function.__globals__) is None:
             for path in scan_function(function, "").paths:
                 if path.names and not path.module_name:
@@ -299,6 +373,57 @@ def _get_array_type(length: int) -> Any:
 def is_skipped_type(cls: type) -> bool:
     is_skipped = cls in _SKIPPED_TYPES or issubclass(cls, type | Dependency | UntrackedState)
     return is_skipped or has_base_class(cls, _SKIPPED_BASE_CLASSES)
+
+
+@functools.lru_cache(1024)
+def _is_leaf_type(cls: Any) -> bool:
+    """Return whether no part of an instance can change."""
+    if not is_skipped_type(cls) or cls in _LOCK_TYPES or _is_structured_dtype_class(cls):
+        return False
+    if issubclass(cls, type | Dependency | UntrackedState):
+        return True
+    has_attributes = _is_user_class(cls) and (_has_dict(cls) or _list_slots(cls))
+    return not has_attributes and get_package_name(cls) != "pyproj"
+
+
+def _is_structured_dtype_class(cls: type) -> bool:
+    return (cls.__module__, cls.__name__) in (
+        ("numpy.dtypes", "VoidDType"),
+        ("numpy", "dtype[void]"),
+    )
+
+
+def _is_user_class(cls: type) -> bool:
+    return get_module_kind(cls.__module__) in USER_KINDS or is_copied_class(cls)
+
+
+@functools.lru_cache(1024)
+def _list_slots(cls: type) -> list[Any]:
+    """Return the descriptors of the slots that the user's classes declare."""
+    return [
+        item
+        for base in filter(_is_user_class, cls.__mro__)
+        for item in vars(base).values()
+        if type(item) is types.MemberDescriptorType
+    ]
+
+
+def _read_slot(descriptor: Any, value: object) -> object:
+    try:
+        return descriptor.__get__(value)
+    except AttributeError:
+        return ABSENT
+
+
+def _read_context_variable(variable: contextvars.ContextVar[object]) -> object:
+    try:
+        return variable.get()
+    except LookupError:
+        return ABSENT
+
+
+def _get_thread_attributes(value: threading.local) -> object:
+    return threading.local.__getattribute__(value, "__dict__")
 
 
 @functools.lru_cache(1024)

@@ -17,7 +17,7 @@ import types
 from collections.abc import Callable
 from typing import Any
 
-from caravel.serialization.annotations import get_annotations
+from caravel.serialization.annotations import get_annotations, set_annotations
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.container_views import reduce_dict_view
 from caravel.serialization.task_state.live_state import assign_global, get_active_state
@@ -64,6 +64,8 @@ class Assignment:
 def reduce_function(function: types.FunctionType, namespace: Call, prelude: object) -> Any:
     """Reduce `function` to its code, with `namespace` as its globals. `prelude` loads with it."""
     attributes = [getattr(function, name) for name in _FUNCTION_ATTRIBUTE_NAMES]
+    if parameters := getattr(function, "__type_params__", ()):
+        attributes.append(parameters)
     state = attributes, get_annotations(function), prelude
     arguments = function.__code__, namespace, function.__closure__
     return create_function, arguments, state, None, None, set_function_state
@@ -75,8 +77,10 @@ def create_function(code: types.CodeType, namespace: dict[str, Any], closure: An
 
 
 def set_function_state(function: types.FunctionType, state: tuple[Any, ...]) -> None:
-    attributes, function.__annotations__, _ = state
-    for name, value in zip(_FUNCTION_ATTRIBUTE_NAMES, attributes, strict=True):
+    attributes, annotations, _ = state
+    set_annotations(function, annotations)
+    names = *_FUNCTION_ATTRIBUTE_NAMES, "__type_params__"
+    for name, value in zip(names, attributes, strict=False):
         setattr(function, name, value)
 
 
@@ -130,7 +134,9 @@ def list_cache_entries(function: Any) -> list[CacheEntry]:
     index = max(
         index
         for index, item in enumerate(referents)
-        if item is function.__wrapped__ or type(item) is _CacheTarget
+        if item is function.__wrapped__
+        or type(item) is _CacheTarget
+        or (type(item) is functools.partial and item.func is function.__wrapped__)
     )
     cache, keyword_marker = referents[index - 1], referents[index + 1]
     items = list(cache.items())

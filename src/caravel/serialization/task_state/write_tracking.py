@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import functools
 import os
+import re
 import struct
 import sys
 import threading
@@ -29,6 +30,7 @@ _UFFDIO_WRITEPROTECT_MODE_WP = 1
 _PAGEMAP_SCAN = 0xC0606610
 _PM_SCAN_CHECK_WPASYNC = 2
 _PAGE_IS_WRITTEN = 2
+_PINNED_SIZE = re.compile(rb"^Vm(Pin|Lck):\s+[1-9]", re.M)
 _SCAN_ARGUMENT = struct.Struct("12Q")
 
 
@@ -94,6 +96,25 @@ def is_anonymous_range(start: int, stop: int) -> bool:
     return start >= stop
 
 
+def _has_pinned_pages() -> bool:
+    """A write to a pinned page causes no fault. `VmPin` may omit those of CUDA and io_uring."""
+    try:
+        with open("/proc/self/status", "rb") as status, open("/proc/self/maps", "rb") as maps:
+            if _PINNED_SIZE.search(status.read()) or b"/dev/nvidia" in maps.read():
+                return True
+        return any(map(_has_registered_buffers, os.listdir("/proc/self/fd")))
+    except OSError:
+        return True
+
+
+def _has_registered_buffers(descriptor_name: str) -> bool:
+    with contextlib.suppress(FileNotFoundError):  # It has been closed.
+        if os.readlink(f"/proc/self/fd/{descriptor_name}") == "anon_inode:[io_uring]":
+            with open(f"/proc/self/fdinfo/{descriptor_name}", "rb") as file:
+                return b"UserBufs:\t0\n" not in file.read()
+    return False
+
+
 def protect_range(start: int, stop: int) -> ProtectedRange | None:
     """Track the writes between two page-aligned addresses. None means that this is unsupported."""
     if (tracker := _get_tracker(os.getpid())) is None:
@@ -111,6 +132,8 @@ def protect_range(start: int, stop: int) -> ProtectedRange | None:
                     tracker.descriptor, request, struct.pack("4Q", start, stop - start, mode, 0)
                 )
         except OSError:
+            return None
+        if _has_pinned_pages():  # A later pin counts as a write, so this check runs again then.
             return None
         protected_range = ProtectedRange(tracker, start, stop)
         tracker.ranges.add(protected_range)

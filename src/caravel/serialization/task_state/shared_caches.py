@@ -1,0 +1,45 @@
+"""Keeps the results of a `functools.cache` function when its task's function is loaded again."""
+
+import functools
+import gc
+import itertools
+import types
+from collections.abc import Callable, Collection
+from typing import Any
+
+from caravel.serialization.task_state.state_reducers import list_cache_entries
+
+_MAX_SEARCHED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
+_MAX_SEARCHED_OBJECT_COUNT = 4096
+_DEFINITION_TYPES = type, types.ModuleType, types.FunctionType
+
+
+class SharedCache:
+    def __init__(self, function: Callable[..., Any], parameters: dict[str, Any]) -> None:
+        self._target = functools.partial(function)
+        self.cached_function: Any = functools.lru_cache(**parameters)(self._target)
+
+    def attach_function(self, function: Callable[..., Any]) -> Any:
+        """Return the cached function. It now calls `function`, which is of the newest load."""
+        target: Any = self._target
+        target.__setstate__((function, (), {}, None))
+        get_parameters = self.cached_function.cache_parameters
+        vars(self.cached_function).clear()
+        self.cached_function.cache_parameters = get_parameters
+        return functools.update_wrapper(self.cached_function, function)
+
+    def discard_aliases(self, object_ids: Collection[int]) -> None:
+        """Clear the cache if a result holds one of those objects of a discarded load."""
+        if self.cached_function.cache_info().currsize > _MAX_SEARCHED_ENTRY_COUNT:
+            return
+        values = [result for _, _, result in list_cache_entries(self.cached_function)]
+        for value in itertools.islice(values, _MAX_SEARCHED_OBJECT_COUNT):
+            if id(value) in object_ids:
+                self.cached_function.cache_clear()
+                return
+            if type(value) is types.FunctionType:
+                values += value.__closure__ or ()
+            elif len(values) < _MAX_SEARCHED_OBJECT_COUNT and not issubclass(
+                type(value), _DEFINITION_TYPES
+            ):
+                values += gc.get_referents(value)

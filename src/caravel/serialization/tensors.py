@@ -1,0 +1,144 @@
+"""Reductions of PyTorch tensors that keep their gradients, hooks and shared storages.
+
+Stored pickles call `load_storage` of `library_objects`, and these functions, by name:
+`wrap_storage`, `set_autograd_state` and `refuse_gradient`.
+"""
+
+import functools
+import importlib
+import itertools
+import pickle
+import sys
+import warnings
+from collections.abc import Collection
+from typing import Any
+
+from caravel.protocol.errors import SerializationError
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.classes import has_base_class
+from caravel.serialization.columns import Reduction
+from caravel.serialization.library_objects import _view_storage, load_storage
+from caravel.serialization.pickler import PICKLE_PROTOCOL
+
+_TENSOR_CLASSES = frozenset({("torch", "Tensor")})
+_STORAGE_CLASSES = frozenset({("torch", "TypedStorage"), ("torch", "UntypedStorage")})
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def is_tensor_type(cls: type) -> bool:
+    return has_base_class(cls, _TENSOR_CLASSES)
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def is_torch_type(cls: type) -> bool:
+    """Return whether `TensorReducer` applies to the instances of `cls`."""
+    return has_base_class(cls, _TENSOR_CLASSES | _STORAGE_CLASSES)
+
+
+class TensorReducer:
+    """Reduces the tensors of one pickle."""
+
+    def __init__(self, shared_keys: Collection[int] | None) -> None:
+        """Each storage of `shared_keys` is stored whole and once. None stands for all storages."""
+        self._shared_keys = shared_keys
+        self._shared_storages: dict[int, Reduction] = {}
+        # By key, a storage that keeps the key in use, and the byte ranges that tensors view.
+        self._ranges: dict[int, tuple[object, list[tuple[int, int]]]] = {}
+
+    def list_overlapping_keys(self) -> list[int]:
+        """Return the keys of the storages in which two of the reduced tensors may overlap."""
+        return [
+            key
+            for key, (_, ranges) in self._ranges.items()
+            if any(first[1] > second[0] for first, second in itertools.pairwise(sorted(ranges)))
+        ]
+
+    def reduce_value(self, value: Any) -> Any:
+        cls: type = type(value)
+        if not is_tensor_type(cls):
+            return self._reduce_storage(value)
+        autograd_state = read_autograd_state(value)
+        if self._is_separate_slice(value):
+            value = value.detach().clone().requires_grad_(value.requires_grad)
+        elif autograd_state is None:
+            return NotImplemented
+        if autograd_state is None:
+            return value.__reduce_ex__(PICKLE_PROTOCOL)
+        with warnings.catch_warnings(action="ignore"):  # PyTorch warns that it omits the hooks.
+            reduction = value.__reduce_ex__(PICKLE_PROTOCOL)
+        if type(reduction) is not tuple or len(reduction) != 2:  # A subclass sends its own state.
+            return NotImplemented
+        return *reduction, autograd_state, None, None, set_autograd_state
+
+    def _is_separate_slice(self, tensor: Any) -> bool:
+        """A slice would be stored with all of its base, which is no part of its value."""
+        torch = sys.modules["torch"]
+        if type(tensor) is not torch.Tensor or tensor.layout != torch.strided or vars(tensor):
+            return False
+        if tensor.is_nested or (storage := tensor.untyped_storage()).nbytes() <= tensor.nbytes:
+            return False
+        if self._is_shared(storage):
+            return False
+        if tensor.numel():
+            start, strides = tensor.storage_offset(), tensor.stride()
+            stop = start + 1 + sum((n - 1) * x for n, x in zip(tensor.shape, strides, strict=True))
+            self._add_range(storage, start * tensor.element_size(), stop * tensor.element_size())
+        return True
+
+    def _reduce_storage(self, typed_storage: Any) -> Any:
+        """PyTorch writes the address of a storage into its pickle, as a key."""
+        storage = getattr(typed_storage, "_untyped_storage", typed_storage)
+        dtype = getattr(typed_storage, "dtype", None)
+        self._add_range(storage, 0, storage.nbytes())
+        if not self._is_shared(storage):
+            return _reduce_content(storage, dtype)
+        if storage._cdata not in self._shared_storages:
+            self._shared_storages[storage._cdata] = Reduction(*_reduce_content(storage, None))
+        return wrap_storage, (self._shared_storages[storage._cdata], dtype)
+
+    def _is_shared(self, storage: Any) -> bool:
+        return self._shared_keys is None or storage._cdata in self._shared_keys
+
+    def _add_range(self, storage: Any, start: int, stop: int) -> None:
+        self._ranges.setdefault(storage._cdata, (storage, []))[1].append((start, stop))
+
+
+def _reduce_content(storage: Any, dtype: object) -> tuple[Any, ...]:
+    data = pickle.PickleBuffer(_view_storage(storage.cpu()))
+    return load_storage, (data, dtype, str(storage.device))
+
+
+def wrap_storage(storage: Any, dtype: Any) -> Any:
+    torch = importlib.import_module("torch")
+    options = {"dtype": dtype or torch.uint8, "_internal": True}
+    return torch.TypedStorage(wrap_storage=storage._untyped_storage, **options)
+
+
+def read_autograd_state(tensor: Any) -> tuple[Any, ...] | None:
+    """Return what PyTorch's own pickle omits: the gradient, and the two kinds of hook."""
+    gradient = tensor.grad if tensor.is_leaf or tensor.retains_grad else None
+    hooks = list((tensor._backward_hooks or {}).values())
+    final_hooks = list((getattr(tensor, "_post_accumulate_grad_hooks", None) or {}).values())
+    if not tensor.is_leaf:
+        final_hooks.append(refuse_gradient)
+    return (gradient, hooks, final_hooks) if gradient is not None or hooks or final_hooks else None
+
+
+def set_autograd_state(tensor: Any, state: tuple[Any, ...]) -> None:
+    tensor.grad, hooks, final_hooks = state
+    requires_grad = tensor.requires_grad
+    if hooks or final_hooks:  # A parameter may have been frozen after their registration.
+        tensor.requires_grad_(True)
+        for hook in hooks:
+            tensor.register_hook(hook)
+        for hook in final_hooks:
+            tensor.register_post_accumulate_grad_hook(hook)
+        tensor.requires_grad_(requires_grad)
+
+
+def refuse_gradient(tensor: Any) -> None:
+    raise SerializationError(
+        f"backward() reached a tensor of shape={tuple(tensor.shape)} whose grad_fn is in another "
+        "process, so the gradient cannot reach its inputs; compute the tensor and call backward() "
+        "in one task, or send tensor.detach()"
+    )
