@@ -7,13 +7,14 @@
 **Cause.** Nothing verified those indices, or any row that nobody read.
 
 **Fix.** After a large file is opened, every run is looked up in each index, and lists wait for that. A scrub repeats the
-check in short transactions, and also verifies each run's checksums if the shard has other replicas. Damage that arises while
-the replica runs is still found only by the next pass.
+check in short transactions, and a damaged index is rebuilt (N243). Damage that arises while the replica runs is still found
+only by the next pass.
 
 **Failed attempts.** A periodic `integrity_check` was considered. Its one long read would block checkpoints, and with them
 deletions and snapshots.
 
-**Tests.** `test_damaged_index_of_a_large_file_omits_no_run` and `test_scrub_finds_a_corrupt_row_that_nobody_reads`.
+**Tests.** `test_damaged_index_of_a_large_file_omits_no_run` and
+`test_damaged_column_of_a_large_file_fails_lists_and_keeps_the_runs`.
 
-**Cost.** Lists are delayed after the start of a replica with a large history: 9 s per million runs, extrapolated from 200,000 in the page cache. The scrub reads at most 10 MiB or 20,000
-index rows per second.
+**Cost.** Lists are delayed after the start of a replica with a large history: 9 s per million runs, extrapolated from
+200,000 in the page cache. The scrub reads at most 20,000 runs per second.

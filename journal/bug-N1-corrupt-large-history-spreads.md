@@ -8,7 +8,7 @@
 
 **Fix.** The recipient checks every page, index and row checksum in the staging directory, at any size, and that the file
 fits the snapshot's change index. It sends keep-alives meanwhile. On a mismatch it sends `SnapshotRejection` and keeps its
-state. The sender then checks its own file, and exits with 74 if that is corrupt. The usage totals have no checksum, so
+state. The sender then checks its own file, and hands over if that is corrupt (N243). The usage totals have no checksum, so
 damage that leaves their pages well-formed is still copied.
 
 **Failed attempts.** Sending rows instead of pages was considered and dropped: `sqlite3` waits for the GIL once per row,

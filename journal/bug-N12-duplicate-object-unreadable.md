@@ -6,8 +6,8 @@
 
 **Cause.** A blob with two objects was verified in one request, under obstore's total timeout.
 
-**Fix.** Verification reads ranges of 1 MiB, four at a time. Other requests, such as the parts of an upload, have 5 minutes.
+**Fix.** Verification reads ranges of 1 MiB, four at a time. For the parts of an upload, see N242.
 
 **Tests.** `duplicate_object_unreadable_on_slow_bucket.py`, and `test_duplicates_are_verified_in_ranges`.
 
-**Cost.** A silent bucket delays a deletion or a part by up to 5 minutes instead of 30 s.
+**Cost.** One request per MiB of a verified object.

@@ -56,7 +56,7 @@ class DigestStateMachine:
             ExportedFile("exported", 3 << 20, lambda _, size: asyncio.to_thread(os.urandom, size))
         ]
 
-    async def verify_received_snapshot(self, directory):
+    async def verify_received_snapshot(self, directory, accepts_loss):
         pass
 
     async def verify_exported_state(self):

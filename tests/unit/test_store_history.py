@@ -10,7 +10,12 @@ import sqlite3
 import pytest
 
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult, RunStatus
-from caravel.protocol.errors import CorruptStateError, IncompatibleVersionError
+from caravel.protocol.errors import (
+    CaravelError,
+    ClusterUnavailableError,
+    CorruptStateError,
+    IncompatibleVersionError,
+)
 from caravel.store.history import database, run_history, schema, scrub
 from caravel.store.history.run_history import RunHistory, matches_query
 from tests.support import wait_until_async
@@ -42,6 +47,13 @@ def add_run(history, index, archive=b"archive-bytes", blob_ids=()):
 async def copy_export(history, target_path):
     async with history.export_file() as file:
         target_path.write_bytes(await file.read_range(0, file.size))
+
+
+def verify_received_file(path, change_index, accepts_loss=False):
+    """Verify as a replica with an empty history does."""
+    with contextlib.closing(RunHistory(path.with_name("empty"))) as recipient:
+        recipient.open(min_index=0)
+        asyncio.run(recipient.verify_replacement(path, change_index, accepts_loss))
 
 
 @pytest.fixture
@@ -147,7 +159,7 @@ def test_version_2_file_is_migrated_with_all_its_rows(path, monkeypatch):
             INSERT INTO tombstones VALUES ('deleted', 3, 4);
             UPDATE progress SET written_index = 4;
         """)
-        info, *details = (database._pack_value("kept", x) for x in (b"info", b"result", b"archive"))
+        info, *details = (database.pack_value("kept", x) for x in (b"info", b"result", b"archive"))
         connection.execute(
             "INSERT INTO runs VALUES ('kept', 2, 'ada', 'failed', NULL, 1, ?)", [info]
         )
@@ -207,9 +219,9 @@ def test_export_is_constant_during_later_writes_and_needs_no_copy(history, path,
             return first_page + await file.read_range(4096, file.size - 4096)
 
     (exported_path := tmp_path / "exported").write_bytes(asyncio.run(export_during_writes()))
-    database.verify_received_file(exported_path, change_index=1)
+    verify_received_file(exported_path, 1)
     with pytest.raises(CorruptStateError, match="requires change_index=2"):
-        database.verify_received_file(exported_path, change_index=2)
+        verify_received_file(exported_path, 2)
 
 
 def test_removed_file_is_exported_with_its_runs(history, path, tmp_path):
@@ -217,7 +229,7 @@ def test_removed_file_is_exported_with_its_runs(history, path, tmp_path):
     asyncio.run(history.sync())
     path.unlink()
     asyncio.run(copy_export(history, tmp_path / "exported"))
-    database.verify_received_file(tmp_path / "exported", change_index=1)
+    verify_received_file(tmp_path / "exported", 1)
 
 
 @pytest.mark.parametrize("text", [b"archive-bytes", b"completed", b"failed"])
@@ -235,7 +247,7 @@ def test_damage_is_found_by_the_recipient_and_by_the_sender_at_any_size(
         file.write(b"#")
     asyncio.run(copy_export(history, tmp_path / "exported"))
     with pytest.raises(CorruptStateError):
-        database.verify_received_file(tmp_path / "exported", change_index=19)
+        verify_received_file(tmp_path / "exported", 19)
     with pytest.raises(CorruptStateError):
         asyncio.run(history.verify_file())
 
@@ -294,17 +306,38 @@ def test_damaged_index_of_a_large_file_omits_no_run(
         file.seek((page_number - 1) * 4096 + 4)  # The page's cell count.
         file.write(bytes([18]))
     history.open(min_index=19)
-    with pytest.raises(CorruptStateError):
-        asyncio.run(history.list_runs(ListRuns(100)))
+    assert len(asyncio.run(history.list_runs(ListRuns(100)))) == 19
+    assert scrub.verify_list_indices(history._loop_connection, 0) == 19
 
 
-def test_scrub_finds_a_corrupt_row_that_nobody_reads(history, path, monkeypatch, raise_on_abort):
+def test_damaged_column_of_a_large_file_fails_lists_and_keeps_the_runs(history, path, monkeypatch):
     monkeypatch.setattr(database, "MAX_FULLY_CHECKED_SIZE", 0)
-    monkeypatch.setattr(run_history, "SCRUB_INTERVAL_S", 0.0)
-    add_run(history, 1)
+    status = add_run(history, 1).status.value.encode()
     asyncio.run(history.sync())
     history.close()
-    path.write_bytes(path.read_bytes().replace(b"archive-bytes", b"archive-bytez"))
+    path.write_bytes(path.read_bytes().replace(status, b"#" + status[1:], 1))
     history.open(min_index=1)
-    with pytest.raises(CorruptStateError, match="fails its checksum"):
-        asyncio.run(asyncio.wait_for(history.scrub_continuously(lambda: True), 60))
+    with pytest.raises(ClusterUnavailableError, match="cannot rebuild the indices"):
+        asyncio.run(history.list_runs(ListRuns(100)))
+    assert asyncio.run(history.read_detail("1", "archive")) == b"archive-bytes"
+
+
+@pytest.mark.parametrize("has_own_copy", [True, False])
+def test_corrupt_row_of_a_received_file_costs_at_most_its_run(history, tmp_path, has_own_copy):
+    add_run(history, 1, b"first-archive")
+    add_run(history, 2, b"second-archive")
+    asyncio.run(history.sync())
+    asyncio.run(copy_export(history, received_path := tmp_path / "received"))
+    received_path.write_bytes(received_path.read_bytes().replace(b"first-", b"firzt-"))
+    if has_own_copy:
+        asyncio.run(history.verify_replacement(received_path, 2, accepts_loss=False))
+    else:
+        verify_received_file(received_path, 2, accepts_loss=True)
+    history.replace_file(received_path)
+    history.open(min_index=2)
+    assert asyncio.run(history.read_detail("2", "archive")) == b"second-archive"
+    if has_own_copy:
+        assert asyncio.run(history.read_detail("1", "archive")) == b"first-archive"
+    else:
+        with pytest.raises(CaravelError, match="lost to disk corruption"):
+            asyncio.run(history.read_detail("1", "archive"))

@@ -44,7 +44,7 @@ def write_version_4_file(path, records):
         connection.executescript("".join(schema.MIGRATION_SCRIPTS[index] for index in (2, 3, 4)))
         for index, record in enumerate(records, start=1):
             run_id = record.header.run_id
-            value = database._pack_value(run_id, encode_record(record))
+            value = database.pack_value(run_id, encode_record(record))
             row = run_id, index, record.header.user, "completed", None, record.submitted_at, value
             connection.execute("INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?, ?)", row)
             connection.execute("INSERT INTO run_details VALUES (?, ?, ?)", (run_id, value, value))

@@ -39,6 +39,7 @@ from caravel.transport.connection import CONNECT_ERRORS, Connection
 logger = logging.getLogger(__name__)
 
 RETRY_INTERVAL_S = 1.0
+MAX_HANDOVER_COUNT = 5  # After these, the other replicas are down or corrupt as well.
 
 
 def restore_state_machine(
@@ -89,6 +90,7 @@ class SnapshotManager:
         self._recipients: set[int] = set()
         # By member ID: the last entry of a snapshot's recipient, and when that last advanced.
         self._catch_ups: dict[int, tuple[int, float]] = {}
+        self._handover_count: int | None = None  # Since this replica found its state corrupt.
         self._is_saving = False
         self._applied_bytes = self._snapshot_size = 0
 
@@ -103,7 +105,7 @@ class SnapshotManager:
 
     def load_installed_snapshot(self) -> None:
         self._state_machine.load_snapshot(self._store.get_path(self._core.log.snapshot.index))
-        self._applied_bytes = 0
+        self._applied_bytes, self._handover_count = 0, None
 
     def handle_snapshot_durable(self, snapshot: SnapshotMetadata) -> None:
         """Remove older snapshots, now that the WAL refers to `snapshot`."""
@@ -175,18 +177,46 @@ class SnapshotManager:
         with _log_failure(f"send a snapshot to {member_id=}"):
             async with self._open_staging_directory() as staging:
                 await self._link_snapshot(request.snapshot.index, staging)
-                try:
-                    await send_snapshot(
-                        self._network, member_id, staging, self._state_machine, request
-                    )
-                except SnapshotRejectedError:
-                    await self._state_machine.verify_exported_state()
-                    raise
+                if not self._try_handover():
+                    await self._transfer_snapshot(member_id, staging, request)
         # Rejections that predate the installation must not start a second transfer.
         await asyncio.sleep(RETRY_INTERVAL_S)
         self._recipients.remove(member_id)
         if member_id in self._catch_ups:
             self._catch_ups[member_id] = self._catch_ups[member_id][0], time.monotonic()
+
+    async def _transfer_snapshot(
+        self, member_id: int, staging: Path, request: SnapshotRequest
+    ) -> None:
+        accepts_loss = self._handover_count is not None
+        try:
+            await send_snapshot(
+                self._network, member_id, staging, self._state_machine, request, accepts_loss
+            )
+        except SnapshotRejectedError:
+            if not accepts_loss:
+                await self._verify_own_state()
+            raise
+        self._handover_count = None
+
+    async def _verify_own_state(self) -> None:
+        try:
+            await self._state_machine.verify_exported_state()
+        except CorruptStateError as error:
+            # Discarding it now could leave a majority empty, since the recipient lacks data too.
+            logger.error(
+                "%s; once the other replicas are healthy, start this one on an empty directory",
+                error,
+            )
+            self._handover_count = 0
+
+    def _try_handover(self) -> bool:
+        """Let a replica whose state may be intact send the snapshot. Return whether one may."""
+        if self._handover_count is None or self._handover_count >= MAX_HANDOVER_COUNT:
+            return False
+        self._handover_count += 1
+        self._core.transfer_leadership(None, time.monotonic())
+        return True
 
     async def _link_snapshot(self, index: int, staging: Path) -> None:
         try:

@@ -88,6 +88,7 @@ async def send_snapshot(
     directory: Path,
     state_machine: StateMachine,
     request: SnapshotRequest,
+    accepts_loss: bool,
 ) -> None:
     """Send the files of `directory`, and those that `state_machine` exports."""
     inbox = Inbox()
@@ -116,7 +117,7 @@ async def send_snapshot(
             files = _list_snapshot_files(directory) + exported_files
             await send_message(SnapshotOffer(sum(file.size for file in files)))
             checksums = {file.name: await send_file(file) for file in files}
-        await send_message(SnapshotEnd(request, checksums))
+        await send_message(SnapshotEnd(request, checksums, accepts_loss))
 
 
 def _check_free_space(directory: Path, write_size: int) -> None:
@@ -174,7 +175,7 @@ async def receive_snapshot(
             raise CorruptStateError("the received snapshot does not match the sender's checksums")
         try:
             await asyncio.to_thread(verify_manifest, directory)
-            await state_machine.verify_received_snapshot(directory)
+            await state_machine.verify_received_snapshot(directory, message.accepts_loss)
         except CorruptStateError as error:
             connection.send(SnapshotRejection(str(error)))
             raise

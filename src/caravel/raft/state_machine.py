@@ -38,11 +38,14 @@ class StateMachine(Protocol):
     def export_files(self) -> AbstractAsyncContextManager[list[ExportedFile]]:
         """Return the state kept outside local snapshots. It is constant within the context."""
 
-    async def verify_received_snapshot(self, directory: Path) -> None:
-        """Raise CorruptStateError unless `directory` is intact. This changes no state."""
+    async def verify_received_snapshot(self, directory: Path, accepts_loss: bool) -> None:
+        """Repair `directory` from the current state, or raise CorruptStateError.
+
+        With `accepts_loss`, drop the parts that cannot be repaired, if that suffices.
+        """
 
     async def verify_exported_state(self) -> None:
-        """End the process if the state that `export_files` returns is corrupt."""
+        """Raise CorruptStateError if the state that `export_files` returns is corrupt."""
 
     def load_snapshot(self, directory: Path) -> None:
         """Replace the state, or raise CorruptStateError. Exported files may be moved away."""

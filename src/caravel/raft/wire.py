@@ -58,6 +58,7 @@ class SnapshotChunk(Struct, array_like=True, tag=True):
 class SnapshotEnd(Struct, array_like=True, tag=True):
     request: SnapshotRequest
     checksums: dict[str, str]
+    accepts_loss: bool = False  # The sender's files are corrupt, and no other replica takes over.
 
 
 class SnapshotAcknowledgement(Struct, array_like=True, tag=True):

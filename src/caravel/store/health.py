@@ -60,7 +60,8 @@ def _describe_raft_problem(replica: Replica) -> str | None:
     if problem is None and not raft.is_verified:
         problem = raft.snapshot_problem or replica.blobs.status.problem
         return problem or "the replica has not caught up yet"
-    return problem or replica.state.history.write_problem
+    history = replica.state.history
+    return problem or history.write_problem or history.index_problem
 
 
 def _find_lost_file(replica: Replica) -> Path | None:

@@ -1,6 +1,5 @@
 """One replica: joins the shard state to Raft and to the blob service."""
 
-import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -82,10 +81,7 @@ class Replica:
         state = self.state
         self.blobs.start_service(self._listener, _BlobHost(self), state.ledger, state.is_revoked)
         self._tasks.start(self.state.history.write_periodically())
-        # A corrupt row ends the replica, which helps only if another one has the run.
-        self._tasks.start(
-            state.history.scrub_continuously(lambda: self.raft.membership.count_replicas() > 1)
-        )
+        self._tasks.start(state.history.scrub_continuously())
 
     async def stop(self) -> None:
         await self.raft.stop()
@@ -173,8 +169,8 @@ class Replica:
         async with self.state.history.export_file() as file:
             yield [file]
 
-    async def verify_received_snapshot(self, directory: Path) -> None:
-        await asyncio.to_thread(verify_snapshot, directory)
+    async def verify_received_snapshot(self, directory: Path, accepts_loss: bool) -> None:
+        await verify_snapshot(directory, self.state.history, accepts_loss)
 
     async def verify_exported_state(self) -> None:
         await self.state.history.verify_file()

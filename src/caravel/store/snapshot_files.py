@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 
 from caravel.protocol.versions import remove_format_version
-from caravel.store.history.database import verify_received_file
 from caravel.store.history.run_history import RunHistory
 from caravel.store.state import ShardSnapshot
 
@@ -33,9 +32,10 @@ def _read_state(directory: Path) -> ShardSnapshot:
     return msgspec.msgpack.decode(data, type=ShardSnapshot)
 
 
-def verify_snapshot(directory: Path) -> None:
-    """Raise CorruptStateError unless a received snapshot can replace the replica's own history."""
-    verify_received_file(directory / HISTORY_FILE_NAME, _read_state(directory).change_index)
+async def verify_snapshot(directory: Path, history: RunHistory, accepts_loss: bool) -> None:
+    """Raise CorruptStateError unless a received snapshot can replace `history`."""
+    change_index = (await asyncio.to_thread(_read_state, directory)).change_index
+    await history.verify_replacement(directory / HISTORY_FILE_NAME, change_index, accepts_loss)
 
 
 def read_snapshot(directory: Path, history: RunHistory) -> ShardSnapshot:

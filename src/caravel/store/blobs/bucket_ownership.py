@@ -87,13 +87,21 @@ class OwnedObjectStorage(ObjectStorage):
         self._directory = directory
         self._claim = _load_claim(directory, replica_index)
         self._is_renewed = False
+        self._next_token = secrets.token_hex(16)
         self._check_lock = asyncio.Lock()
 
     async def delete_blobs(self, tombstones: Mapping[BlobId, int]) -> dict[BlobId, str]:
-        await self._check_ownership()
+        # A bucket at its quota refuses the new token until a deletion has freed space.
+        await self._check_ownership(needs_renewal=False)
         while self.conflict is not None:
             await asyncio.sleep(_RETRY_DELAY_S)  # The periodic check ends this.
         return await super().delete_blobs(tombstones)
+
+    async def list_partition(self, partition_index: int) -> list[BlobId]:
+        """Find no orphan before the new token lets another copy notice this one."""
+        if not self._is_renewed:
+            await self._check_ownership()
+        return await super().list_partition(partition_index)
 
     async def check_periodically(self) -> None:
         """Notice a copy that starts later, such as one on a cloned disk, which has this inode."""
@@ -136,7 +144,7 @@ class OwnedObjectStorage(ObjectStorage):
         self.access_problem = self._location_problem = problem
         raise OSError(errno.EIO, problem)
 
-    async def _check_ownership(self) -> None:
+    async def _check_ownership(self, needs_renewal: bool = True) -> None:
         async with self._check_lock:
             with _translate_errors():
                 token = await self._read_object(self._claim.key)
@@ -153,7 +161,9 @@ class OwnedObjectStorage(ObjectStorage):
                     await self._owners.put_async(CONFLICT_KEY, bytes(self._directory))
                     self._claim.inode, self._is_renewed = inode, False
                 if token is None or not self._is_renewed:
-                    await self._renew_token(token)
+                    ignored_errors = () if needs_renewal else (OSError,)
+                    with contextlib.suppress(*ignored_errors), _translate_errors():
+                        await self._renew_token(token)
                 has_conflict = await self._read_object(CONFLICT_KEY) is not None
             if not has_conflict:
                 self.conflict = None
@@ -166,14 +176,14 @@ class OwnedObjectStorage(ObjectStorage):
                 logger.warning("%s", self.conflict)
 
     async def _renew_token(self, previous_token: str | None) -> None:
-        token = secrets.token_hex(16)
+        token = self._next_token
         # A write that fails can still take effect, even much later, so earlier tokens stay valid.
         self._claim.tokens = list(dict.fromkeys([*self._claim.tokens, previous_token or "", token]))
         await asyncio.to_thread(_save_claim, self._directory, self._claim)
         await self._owners.put_async(self._claim.key, token.encode())
         self._claim.tokens = list(filter(None, self._claim.tokens))[-_MAX_TOKEN_COUNT:]
         await asyncio.to_thread(_save_claim, self._directory, self._claim)
-        self._is_renewed = True
+        self._is_renewed, self._next_token = True, secrets.token_hex(16)
 
     async def _read_object(self, key: str) -> str | None:
         try:

@@ -8,6 +8,7 @@ import logging
 import math
 import random
 import time
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
@@ -74,8 +75,10 @@ class BlobClient:
         self._next_bucket_time = 0.0 if credentials.principal.role == "node" else math.inf
         self._bucket_retry_delay_s = _MAX_RETRY_DELAY_S
         # A batch that waits here costs nothing if its caller times out, unlike one that was sent.
-        self._bucket_batch_slots = asyncio.Semaphore(_BUCKET_WINDOW_PART_COUNT)
-        self._saved_part_count = 0  # In a bucket.
+        self._bucket_batch_slots = defaultdict[int, asyncio.Semaphore](  # By shard index.
+            lambda: asyncio.Semaphore(_BUCKET_WINDOW_PART_COUNT)
+        )
+        self._saved_part_counts = Counter[int]()  # In a bucket, by shard index.
         self._straggler_timeouts_s: dict[BlobId, float] = {}  # By the first blob of an upload.
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
@@ -107,12 +110,12 @@ class BlobClient:
         group.caller_count += 1
         try:
             while True:
-                saved_count = self._saved_part_count
+                saved_count = self._saved_part_counts[shard_index]
                 try:
                     async with _limit_duration(operation, timeout_s, group.failures):
                         return await asyncio.shield(group.task)
                 except ClusterUnavailableError:
-                    has_advanced = saved_count != self._saved_part_count
+                    has_advanced = saved_count != self._saved_part_counts[shard_index]
                     if not (waits_for_queue and has_advanced) or group.task.done():
                         raise
         finally:
@@ -190,11 +193,13 @@ class BlobClient:
 
         async def upload_part(part: UploadPart) -> None:
             is_batch = isinstance(part, dict)
-            async with self._bucket_batch_slots if is_batch else contextlib.nullcontext():
+            async with (
+                self._bucket_batch_slots[shard_index] if is_batch else contextlib.nullcontext()
+            ):
                 indices = self._order_replicas(shard_index, rotation)
                 send_part = functools.partial(self._send_part_to_bucket, part)
                 receipts.add(await self._retry_transfer(shard_index, indices, send_part, failures))
-            self._saved_part_count += 1
+            self._saved_part_counts[shard_index] += 1
 
         await run_pipelined(upload_part, parts, _BUCKET_WINDOW_PART_COUNT)
         return merge_receipts(receipts)

@@ -16,7 +16,8 @@ import logging
 import os
 import random
 import secrets
-from collections import OrderedDict
+import time
+from collections import OrderedDict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path, PurePosixPath
@@ -56,9 +57,10 @@ _MIN_PART_SIZE = 5 * MIB  # S3's limits on a multipart upload.
 _MAX_PART_COUNT = 10_000
 _CONCURRENT_PART_COUNT = 4
 _URL_LIFETIME = timedelta(minutes=10)
-# obstore's timeout covers a whole request. This one allows concurrent parts at 0.1 MB/s in all.
-_REQUEST_TIMEOUT = timedelta(minutes=5)
-_RANGE_TIMEOUT_S = 60.0
+# obstore's timeout covers a whole request. The repeat of a failed multipart upload gets
+# the longer one, which allows its concurrent parts 0.1 MB/s in all.
+_REQUEST_TIMEOUT = timedelta(seconds=30)
+_SLOW_PART_TIMEOUT = timedelta(minutes=5)
 _PUT_RETRY_DELAYS_S = (0.05, 0.2, 0.8)  # S3 answers some requests of a healthy bucket with 503.
 # A longer queue would be served after its senders have timed out and sent the same blobs again.
 _MAX_QUEUED_BLOB_COUNT = 256
@@ -114,6 +116,18 @@ def open_bucket(
     )
 
 
+@_hide_aws_variables()
+def _replace_timeout(bucket: S3Store, timeout: timedelta) -> S3Store:
+    options = (bucket.client_options or {}).copy()
+    options["timeout"] = timeout
+    return S3Store(
+        prefix=bucket.prefix,
+        config=bucket.config,
+        client_options=options,
+        retry_config=bucket.retry_config,
+    )
+
+
 @contextlib.contextmanager
 def _translate_errors() -> Iterator[None]:
     try:
@@ -129,8 +143,7 @@ async def _verify_object(bucket: S3Store, key: str, blob_id: BlobId, size: int) 
 
     async def read_range(start: int) -> memoryview:
         end = min(start + BLOB_CHUNK_SIZE, size)
-        async with asyncio.timeout(_RANGE_TIMEOUT_S):
-            return memoryview(await bucket.get_range_async(key, start=start, end=end))
+        return memoryview(await bucket.get_range_async(key, start=start, end=end))
 
     async def add_chunk(data: memoryview) -> None:
         verifier.add_chunk(data)
@@ -290,6 +303,7 @@ class ObjectStorage:
         self._bucket = bucket
         self._probe: asyncio.Task[OSError | None] | None = None
         self._queued_blob_count = 0
+        self._timed_out_ids: deque[BlobId] = deque(maxlen=MAX_CACHED_OBJECT_KEY_COUNT)
         self._ledger = ledger
         self._host = host
         self._recent_objects: OrderedDict[BlobId, _StoredObject] = OrderedDict()
@@ -394,7 +408,16 @@ class ObjectStorage:
                 "uploads; try again"
             )
         key = self._build_key(blob_id)
-        writer = ObjectWriter(self._bucket, key, blob_id, blob_size, self.verify_access)
+        is_repeat, start_time = blob_id in self._timed_out_ids, time.monotonic()
+        bucket = _replace_timeout(self._bucket, _SLOW_PART_TIMEOUT) if is_repeat else self._bucket
+        writer = ObjectWriter(bucket, key, blob_id, blob_size, self.verify_access)
+
+        def record_timeout(task: asyncio.Task[Exception | None]) -> None:
+            is_failed = not task.cancelled() and (task.exception() or task.result())
+            if is_failed and time.monotonic() - start_time > _REQUEST_TIMEOUT.total_seconds():
+                self._timed_out_ids.append(blob_id)
+
+        writer.task.add_done_callback(record_timeout)
         self._uploads.add(writer.task)
         writer.task.add_done_callback(self._uploads.discard)
         return writer

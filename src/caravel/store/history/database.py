@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import errno
 import json
 import math
 import sqlite3
@@ -23,9 +22,7 @@ from caravel.store.runs.record import decode_record
 from caravel.store.runs.reports import build_run_info
 from caravel.store.runs.usage import compute_run_usage
 from caravel.store.sqlite_checks import (
-    SQLITE_ERRORS,
     execute_with_rows,
-    is_corruption_error,
     open_connection,
     split_parameters,
 )
@@ -84,7 +81,7 @@ class ChangeSet:
         return self.size >= MAX_TRANSACTION_SIZE or change_count >= MAX_TRANSACTION_CHANGE_COUNT
 
 
-def _pack_value(run_id: RunId, data: bytes) -> bytes:
+def pack_value(run_id: RunId, data: bytes) -> bytes:
     """Return a digest, a compression flag and `data`. SQLite has no checksums of its own."""
     body = b"\1" + zlib.compress(data, 1) if _is_compressible(data) else b"\0" + data
     return _compute_row_digest(run_id, body) + body
@@ -112,7 +109,7 @@ def verify_value(run_id: RunId, value: object) -> bytes:
     raise CorruptStateError(f"the row of run_id={run_id!r} fails its checksum")
 
 
-def _unpack_value(run_id: RunId, value: object) -> bytes:
+def unpack_value(run_id: RunId, value: object) -> bytes:
     body = verify_value(run_id, value)
     return zlib.decompress(body[1:]) if body[0] else body[1:]
 
@@ -163,19 +160,6 @@ def check_change_index(connection: sqlite3.Connection, change_index: int) -> Non
         )
 
 
-def verify_received_file(path: Path, change_index: int) -> None:
-    """Check every page, index and row of the file at `path`, at any size."""
-    try:
-        with contextlib.closing(connect_database(path)) as connection:
-            migrate_schema(connection, path)
-            check_integrity(connection)
-            check_change_index(connection, change_index)
-    except SQLITE_ERRORS as error:
-        if is_corruption_error(error):
-            raise CorruptStateError(f"the received history is corrupt: {error}") from error
-        raise OSError(errno.EIO, f"cannot verify {path}: {error}") from error
-
-
 def _read_min_replay_index(connection: sqlite3.Connection) -> int:
     match connection.execute("SELECT min_replay_index FROM replay_limit").fetchall():
         case [(int(min_replay_index),)]:
@@ -202,11 +186,15 @@ def _select_mirrored(
     return primary_rows
 
 
-def check_integrity(connection: sqlite3.Connection) -> None:
+def check_structure(connection: sqlite3.Connection) -> None:
     connection.execute("PRAGMA shrink_memory")  # Cached pages would hide damage to the file.
     (check_result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if check_result != "ok":
         raise CorruptStateError(f"the history file fails its integrity check: {check_result}")
+
+
+def check_integrity(connection: sqlite3.Connection) -> None:
+    check_structure(connection)
     statement = "SELECT run_id, info, result, archive FROM runs NATURAL JOIN run_details"
     for run_id, *values in connection.execute(statement):
         for value in values:
@@ -223,7 +211,7 @@ def write_changes(connection: sqlite3.Connection, changes: ChangeSet) -> None:
     rows_by_table: dict[str, list[tuple[Any, ...]]] = {
         "runs": [_get_run_columns(row) for _, row in runs],
         "run_details": [
-            (run_id, _pack_value(run_id, row.result), _pack_value(run_id, row.archive))
+            (run_id, pack_value(run_id, row.result), pack_value(run_id, row.archive))
             for run_id, row in runs
         ],
         "blob_references": [(blob_id, run_id) for run_id, row in runs for blob_id in row.blob_ids],
@@ -318,7 +306,7 @@ def _remove_undone_tombstones(connection: sqlite3.Connection, changes: ChangeSet
 
 def erase_details(connection: sqlite3.Connection, run_id: RunId) -> None:
     """Free most of the space of a run whose tombstone waits behind changes that do not fit."""
-    value = _pack_value(run_id, b"")
+    value = pack_value(run_id, b"")
     with connection:
         _count_archives(connection, _select_uncounted_runs(connection, [run_id]), math.inf)
         connection.execute(
@@ -330,7 +318,7 @@ def erase_details(connection: sqlite3.Connection, run_id: RunId) -> None:
 def _get_run_columns(row: RunRow) -> tuple[Any, ...]:
     info = row.info
     name = None if info.name is None else info.name.encode()
-    status, packed_info = info.status.value, _pack_value(info.id, row.encoded_info)
+    status, packed_info = info.status.value, pack_value(info.id, row.encoded_info)
     columns = info.id, row.finished_index, info.user, status, name, info.submitted_at, packed_info
     return *columns, *_get_usage_columns(info, row.usage)
 
@@ -361,8 +349,11 @@ def _count_archives(connection: sqlite3.Connection, run_ids: list[RunId], max_si
     for run_id in run_ids:
         if (archive := read_detail(connection, run_id, "archive")) is None:
             raise CorruptStateError(f"{run_id=} has no archive")
-        record = decode_record(archive)
-        runs.append((build_run_info(record), compute_run_usage(record)))
+        if archive:
+            record = decode_record(archive)
+            runs.append((build_run_info(record), compute_run_usage(record)))
+        else:  # Lost to corruption.
+            connection.execute("UPDATE runs SET stored_size = 0 WHERE run_id = ?", (run_id,))
         if (total_size := total_size + len(archive)) > max_size:
             break
     usage_tables.add_runs(connection, runs)
@@ -436,7 +427,7 @@ def read_detail(
     if row is None:
         _verify_absence(connection, run_id)
         return None
-    return _unpack_value(run_id, row[0])
+    return unpack_value(run_id, row[0])
 
 
 def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) -> list[bytes]:
@@ -488,7 +479,7 @@ def read_run_infos(connection: sqlite3.Connection, query: ListRuns, limit: int) 
             "ORDER BY submitted_at DESC, run_id DESC LIMIT :limit)"
         )
         values.update(connection.execute(statement, parameters))
-    return [_unpack_value(run_id, value) for run_id, value in values.items()]
+    return [unpack_value(run_id, value) for run_id, value in values.items()]
 
 
 def read_run_blob_ids(connection: sqlite3.Connection, run_id: RunId) -> set[BlobId]:

@@ -19,7 +19,7 @@ import msgspec
 
 from caravel.file_system import sync_path
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunResult
-from caravel.protocol.errors import ClusterUnavailableError, CorruptStateError
+from caravel.protocol.errors import CaravelError, ClusterUnavailableError, CorruptStateError
 from caravel.protocol.identifiers import BlobId, RunId
 from caravel.protocol.usage_messages import CountHeldSlots, ListUsage, UserUsage
 from caravel.raft.background import abort_process
@@ -74,6 +74,7 @@ class RunHistory:
     def __init__(self, path: Path) -> None:
         self.open_files: dict[Path, os.stat_result] = {}
         self.write_problem: str | None = None  # Set from a failed write until the next one.
+        self.index_problem: str | None = None  # While set, a list could omit runs.
         self._path = path
         self._changes: deque[ChangeSet] = deque([ChangeSet()])  # Only the last one is mutable.
         self._written_index = 0
@@ -102,6 +103,7 @@ class RunHistory:
         sync_path(self._path.parent)
         self._changes = deque([ChangeSet()])
         self._needs_index_check = self._path.stat().st_size > database.MAX_FULLY_CHECKED_SIZE
+        self.index_problem = None
         self._needs_shrinking = True  # A crash may have followed a deletion.
         self._has_changes.set()
         if has_uncounted_runs:
@@ -168,34 +170,38 @@ class RunHistory:
                 await call_method(export.finish_export)
 
     async def verify_file(self) -> None:
-        """Check every page, index and row, and end the process if one is corrupt."""
+        """Check every page, index and row, and raise CorruptStateError if one is corrupt."""
         try:
-            with self._abort_on_corruption():
-                await asyncio.get_running_loop().run_in_executor(
-                    self._checker, database.check_integrity, self._check_connection
-                )
-        except sqlite3.OperationalError as error:
+            await asyncio.get_running_loop().run_in_executor(
+                self._checker, database.check_integrity, self._check_connection
+            )
+        except SQLITE_ERRORS as error:
+            if is_corruption_error(error):
+                raise CorruptStateError(f"{self._path} is corrupt: {error}") from error
             raise OSError(errno.EIO, f"cannot verify {self._path}: {error}") from error
+
+    async def verify_replacement(self, path: Path, change_index: int, accepts_loss: bool) -> None:
+        """See `scrub.verify_received_file`."""
+        arguments = path, change_index, self._check_connection, accepts_loss
+        await asyncio.wrap_future(self._checker.submit(scrub.verify_received_file, *arguments))
 
     def check_readable(self) -> None:
         """End the process if the file was truncated or overwritten as a whole."""
         with self._abort_on_corruption():
             database.check_readable(self._loop_connection)
 
-    async def scrub_continuously(self, includes_details: Callable[[], bool]) -> None:
-        """Find damage that no read reports, while the other replicas still have their copies."""
+    async def scrub_continuously(self) -> None:
+        """A damaged index omits its runs from a list without an error."""
         while True:
             if self._needs_index_check:
                 await self._start_index_check()
             await asyncio.sleep(SCRUB_INTERVAL_S)
-            await self._scrub_table(scrub.verify_list_indices, SCRUB_STEP_INTERVAL_S)
-            if includes_details():
-                await self._scrub_table(scrub.verify_details, SCRUB_STEP_INTERVAL_S)
+            await self._scrub_indices(SCRUB_STEP_INTERVAL_S)
 
     def _start_index_check(self) -> asyncio.Task[None]:
         async def check_indices() -> None:
             while self._needs_index_check:
-                if await self._scrub_table(scrub.verify_list_indices, 0.0):
+                if await self._scrub_indices(0.0):
                     self._needs_index_check = False
                 else:
                     await asyncio.sleep(SCRUB_STEP_INTERVAL_S)
@@ -204,19 +210,40 @@ class RunHistory:
             self._index_check = asyncio.create_task(check_indices())
         return self._index_check
 
-    async def _scrub_table(
-        self, verify_rows: Callable[[sqlite3.Connection, int], int | None], interval_s: float
-    ) -> bool:
-        """Return False if the pass was interrupted, or if the file was replaced."""
+    async def _scrub_indices(self, interval_s: float) -> bool:
+        """Return False if the pass was interrupted, or if the file was replaced.
+
+        This never ends the process: every replica may find damage at the same time.
+        """
         queue, loop = self._changes, asyncio.get_running_loop()
         row_id: int | None = 0
-        with contextlib.suppress(sqlite3.OperationalError), self._abort_on_corruption():
+        try:
             while row_id is not None and queue is self._changes:
                 row_id = await loop.run_in_executor(
-                    self._checker, verify_rows, self._check_connection, row_id
+                    self._checker, scrub.verify_list_indices, self._check_connection, row_id
                 )
                 await asyncio.sleep(interval_s)
-        return row_id is None and queue is self._changes
+        except SQLITE_ERRORS as error:
+            if not is_corruption_error(error) or queue is not self._changes:
+                return False
+            logger.error("rebuilding the indices of %s: %s", self._path, error)
+            await self._repair_indices()
+        else:
+            self.index_problem = None
+        return queue is self._changes
+
+    async def _repair_indices(self) -> None:
+        self.index_problem = f"the indices of {self._path} are being rebuilt"
+        try:
+            await asyncio.get_running_loop().run_in_executor(
+                self._writer, scrub.repair_list_indices, self._write_connection
+            )
+            self.index_problem = None
+        except SQLITE_ERRORS as error:
+            self.index_problem = (
+                f"cannot rebuild the indices of {self._path}: {error}; once the other replicas "
+                "are healthy, start this one on an empty directory"
+            )
 
     @property
     def unwritten_size(self) -> int:
@@ -303,9 +330,15 @@ class RunHistory:
             if row := changes.runs.get(run_id):
                 return row.result if column == "result" else row.archive
         with self._abort_on_corruption():
-            return await asyncio.get_running_loop().run_in_executor(
+            data = await asyncio.get_running_loop().run_in_executor(
                 self._reader, database.read_detail, self._read_connection, run_id, column
             )
+        if data == b"":
+            raise CaravelError(
+                f"the {column} of {run_id=} was lost to disk corruption; another replica may have "
+                "it once it leads"
+            )
+        return data
 
     async def list_runs(self, query: ListRuns) -> list[RunInfo]:
         """Return, in any order, matching runs that include the newest `query.limit`."""
@@ -317,6 +350,8 @@ class RunHistory:
             raise ClusterUnavailableError(
                 "the store is still checking the indices of its history; try again later"
             )
+        if self.index_problem is not None:
+            raise ClusterUnavailableError(self.index_problem)
         rows, deleted_ids = self._get_unwritten_runs()
         limit = query.limit + len(deleted_ids)
         thread_pool = self._searcher if query.search else self._reader
