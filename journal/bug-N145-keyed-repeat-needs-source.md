@@ -7,11 +7,11 @@ run.
 
 **Cause.** The source was read before the key.
 
-**Fix.** The client looks its key up first, with `FindKeyedRun`, and the leader does so before it reads a failed run.
+**Fix.** Before it reads a source or uploads a blob, the client looks its key up with `FindKeyedRun`, and the leader does so before it reads a failed run.
 
 **Remaining.** An admin's keyed retry of another user's run has that user's key. Once the failed run is deleted, its owner is
 unknown, so only that user's repeat finds the retry.
 
 **Tests.** `keyed_repeat_fails_after_source_deletion.py`.
 
-**Cost.** One more round trip for a keyed submission. A repeat saves its uploads.
+**Cost.** One more round trip for such a submission. A repeat saves its uploads.

@@ -144,7 +144,11 @@ class AsyncClient:
         deadline = Deadline(options.timeout)
         seeds = graph.plan.random_seeds or task_seeder.draw_seeds()
         refuse_own_secret(graph, self.router.credentials)
-        if keyed_run_id := await find_keyed_run(self.router, options, deadline):
+        # The leader looks the key up itself, but a repeat must not fail in an earlier step.
+        has_earlier_steps = options.reuse or graph.referenced_outputs or graph.stored_blobs
+        if has_earlier_steps and (
+            keyed_run_id := await find_keyed_run(self.router, options, deadline)
+        ):
             return AsyncRun(self.router, keyed_run_id, is_repeat=True)
         imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
         for run_id in {output.run_id for output in graph.referenced_outputs.values()}:

@@ -13,6 +13,7 @@ from caravel.protocol.client_messages import FindKeyedRun, RerunReason, RetryRun
 from caravel.protocol.errors import (
     ClusterOverloadedError,
     ClusterUnavailableError,
+    IdempotencyKeyError,
     StaleReceiptsError,
     build_key_error,
 )
@@ -41,7 +42,7 @@ MIN_REPLY_TIME_S = 0.5
 async def find_keyed_run(
     router: ShardRouter, options: SubmitOptions, deadline: Deadline
 ) -> RunId | None:
-    """Return the run that `options` repeats. Call this before any step that a repeat may fail."""
+    """Return the run that `options` repeats, or raise if its key belongs to another graph."""
     if (key := options.idempotency_key) is None:
         return None
     request, reply_type = FindKeyedRun(key, options.user), tuple[RunId, bytes] | None
@@ -98,6 +99,10 @@ async def submit_compiled_graph(
         try:
             run_id = await _send_submission(router, request, deadline)
             return run_id, run_id != request.run_id
+        except IdempotencyKeyError:  # Only the client can compare an earlier release's fingerprint.
+            if keyed_run_id := await find_keyed_run(router, options, deadline):
+                return keyed_run_id, True
+            raise
         except StaleReceiptsError as error:
             if deadline.remaining_s < MIN_REPLY_TIME_S:
                 raise _build_unsaved_error(error) from None
