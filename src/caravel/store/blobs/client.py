@@ -24,7 +24,7 @@ from caravel.protocol.tasks import BlobReceipt
 from caravel.store.blobs.concurrency import run_pipelined
 from caravel.store.blobs.download import ReplicaDownload
 from caravel.store.blobs.link import MAX_SILENCE_S, REJECTION_ERRORS, BlobLink, LinkPool
-from caravel.store.blobs.majority_upload import MAX_UNRELAYED_SIZE, MajorityUpload
+from caravel.store.blobs.majority_upload import MAX_UNRELAYED_SIZE, Lag, MajorityUpload
 from caravel.store.blobs.sending import (
     MAX_BATCHED_BLOB_SIZE,
     MAX_UNCONDITIONAL_BATCH_SIZE,
@@ -50,7 +50,7 @@ _INITIAL_RETRY_DELAY_S = 0.01
 _MAX_RETRY_DELAY_S = 1.0
 _MAX_BUCKET_RETRY_DELAY_S = 3600.0
 _BUCKET_WINDOW_PART_COUNT = 8
-_MAX_STRAGGLER_TIMEOUT_COUNT = 4096
+_MAX_LAG_COUNT = 4096
 
 
 @dataclasses.dataclass(slots=True)
@@ -79,7 +79,7 @@ class BlobClient:
             lambda: asyncio.Semaphore(_BUCKET_WINDOW_PART_COUNT)
         )
         self._saved_part_counts = Counter[int]()  # In a bucket, by shard index.
-        self._straggler_timeouts_s: dict[BlobId, float] = {}  # By the first blob of an upload.
+        self._lags: dict[BlobId, Lag] = {}  # By the first blob of an upload.
         self._open_groups: dict[int, _UploadGroup] = {}  # By shard index.
         # Clients prefer different replicas, which spreads reads with one connection per shard.
         self._replica_offset = _random.getrandbits(16)
@@ -256,17 +256,16 @@ class BlobClient:
         links = {index: self._get_link(shard_index, index) for index in indices}
         self._streaming_size += size
         upload = MajorityUpload(links, parts, retry_upload)
-        # A repeat suggests that the receipts were stale, so it waits longer for a current one.
         key = next(iter(parts[0])) if isinstance(parts[0], dict) else parts[0].blob_id
-        upload.straggler_timeout_s = self._straggler_timeouts_s.pop(key, upload.straggler_timeout_s)
+        upload.previous_lag = self._lags.pop(key, None)
         try:
             return await upload.collect_receipts(is_relayed)
         finally:
             self._streaming_size -= size
-            if upload.has_timed_out:
-                if len(self._straggler_timeouts_s) >= _MAX_STRAGGLER_TIMEOUT_COUNT:
-                    self._straggler_timeouts_s.clear()
-                self._straggler_timeouts_s[key] = 8 * upload.straggler_timeout_s
+            if upload.lag is not None:
+                if len(self._lags) >= _MAX_LAG_COUNT:
+                    self._lags.clear()
+                self._lags[key] = upload.lag
 
     async def _retry_transfer(
         self,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from caravel.protocol.blob_messages import Ping
 from caravel.protocol.errors import BlobTransferError, SharedBlobStorageError
@@ -21,7 +22,14 @@ HEDGE_DELAY_S = 0.3
 MAX_UNRELAYED_SIZE = 4 * MIB
 _MIN_EXPECTED_RATE = 40e6
 _PING_INTERVAL_S = 0.15
-STRAGGLER_TIMEOUT_S = 0.5
+_STRAGGLER_TIMEOUT_S = 0.5
+
+
+class Lag(NamedTuple):
+    """The oldest GC epoch among an upload's receipts, and how long it waited for a newer one."""
+
+    gc_epoch: int
+    timeout_s: float
 
 
 class MajorityUpload:
@@ -33,8 +41,8 @@ class MajorityUpload:
     """
 
     def __init__(self, links: dict[int, BlobLink], parts: list[UploadPart], retry: Retrier) -> None:
-        self.straggler_timeout_s = STRAGGLER_TIMEOUT_S
-        self.has_timed_out = False  # Its receipts then include an old GC epoch, and may be stale.
+        self.previous_lag: Lag | None = None  # Of an earlier upload of the same blobs.
+        self.lag: Lag | None = None  # Set if the receipts may be stale.
         self._links = links
         self._parts = parts
         self._retry = retry
@@ -131,13 +139,15 @@ class MajorityUpload:
                 if is_relayed or epochs.count(max(epochs)) >= self._majority_count:
                     return
                 # A fast replica that lags behind the log would make every attempt's receipts stale.
-                timeout_s = self.straggler_timeout_s
+                timeout_s = _STRAGGLER_TIMEOUT_S
+                if self.previous_lag is not None and self.previous_lag.gc_epoch == min(epochs):
+                    timeout_s = 8 * self.previous_lag.timeout_s  # That replica does not advance.
                 self._is_direct.set()
             done, pending = await asyncio.wait(
                 pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
             )
             if not done:
-                self.has_timed_out = True
+                self.lag = Lag(min(epochs), timeout_s or 0.0)
                 return
             for task in done:
                 if (error := task.exception()) is not None:
