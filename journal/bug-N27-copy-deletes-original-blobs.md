@@ -12,7 +12,9 @@ until the operator removes that object.
 
 **Attempts and limits.** Refusing the copy was rejected: nothing tells it from a moved directory, and whichever side started first would
 lock the other out. A block-level clone has the same inode. If it starts while the original is stopped, it counts as the original until that
-starts, and a `caravel delete` in it deletes the shared object. The same holds for a copy of a directory that only 0.4.0 has opened.
+starts, and a `caravel delete` in it deletes the shared object. A directory that only an earlier release has opened has no claim. It counts
+as a copy if its path has changed, or if the change time of `origin.v1` differs from its modification time. That misses a copy without
+preserved times at the same path of another machine.
 
 **Tests.** `undetected_copy_deletes_original_blobs.py`, `bucket_upgrade_and_restore.py`.
 

@@ -56,11 +56,11 @@ def run_store_node(
     limit_heap_fragmentation()
     os.umask(0o077)  # The files hold users' code, outputs and environment variables.
     blob_directory = directory / "blobs"
-    if config.object_storage is not None and not any(directory.glob("*.identity")):
+    if config.object_storage is not None:
         # Imported here because obstore is an optional dependency.
-        from caravel.store.blobs.bucket_ownership import claim_empty_directory
+        from caravel.store.blobs.bucket_ownership import prepare_claim
 
-        claim_empty_directory(blob_directory, replica_index)
+        prepare_claim(blob_directory, replica_index)
     blobs = BlobProcess(config, shard_index, replica_index, blob_directory, prepare_blob_process)
     gc.set_threshold(GC_THRESHOLD)
     with contextlib.closing(blobs):

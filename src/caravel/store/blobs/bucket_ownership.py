@@ -23,6 +23,7 @@ import msgspec
 from caravel.configuration.cluster_file import ObjectStorageConfig
 from caravel.configuration.private_files import write_private_file
 from caravel.protocol.identifiers import BlobId
+from caravel.raft.directory_origin import may_be_copy
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.object_storage import ObjectStorage, _translate_errors, open_bucket
 
@@ -34,6 +35,7 @@ CONFLICT_KEY = "conflict"
 CHECK_INTERVAL_S = 10.0
 _RETRY_DELAY_S = 1.0
 _MAX_TOKEN_COUNT = 16
+_UNKNOWN_INODE = -1
 _CLAIM_TIMEOUT_S = 3.0
 _CLAIM_POLL_INTERVAL_S = 0.1
 
@@ -50,11 +52,20 @@ def _save_claim(directory: Path, claim: _Claim) -> None:
     write_private_file(directory / CLAIM_FILE_NAME, msgspec.json.encode(claim))
 
 
-def claim_empty_directory(directory: Path, replica_index: int) -> None:
-    """Give a replica that starts without data its own key, since it is a copy of nothing."""
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    key = f"replica-{replica_index}.{secrets.token_hex(8)}"
-    _save_claim(directory, _Claim(key, directory.stat().st_ino, []))
+def prepare_claim(directory: Path, replica_index: int) -> None:
+    """Call this with the blob directory, before the replica opens its own."""
+    if not any(directory.parent.glob("*.identity")):
+        # A replica that starts without data gets its own key, since it is a copy of nothing.
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        key = f"replica-{replica_index}.{secrets.token_hex(8)}"
+        _save_claim(directory, _Claim(key, directory.stat().st_ino, []))
+    elif (
+        directory.is_dir()
+        and not (directory / CLAIM_FILE_NAME).exists()
+        and may_be_copy(directory.parent)
+    ):
+        # It is from an earlier release, whose original may run without any claim.
+        _save_claim(directory, _Claim(f"replica-{replica_index}", _UNKNOWN_INODE, []))
 
 
 def _load_claim(directory: Path, replica_index: int) -> _Claim:
