@@ -142,7 +142,7 @@ class AsyncClient:
 
         self.router.bind_event_loop()
         deadline = Deadline(options.timeout)
-        seeds = graph.plan.random_seeds or task_seeder.draw_seeds()
+        seeds = graph.plan.random_seeds = graph.plan.random_seeds or task_seeder.draw_seeds()
         refuse_own_secret(graph, self.router.credentials)
         # The leader looks the key up itself, but a repeat must not fail in an earlier step.
         has_earlier_steps = options.reuse or graph.referenced_outputs or graph.stored_blobs
