@@ -3,8 +3,9 @@
 import asyncio
 from collections.abc import Callable
 
-_STEP_S = 1.0
-_PAUSE_THRESHOLD_S = 0.25
+_STEP_S = 0.1
+_PAUSE_THRESHOLD_S = 0.1
+_MAX_COUNTED_STEP_S = 1.0
 
 
 class TaskTimer:
@@ -21,15 +22,17 @@ class TaskTimer:
 
     def _start_step(self, may_repeat: bool) -> None:
         step_s = min(self._remaining_s, _STEP_S)
-        deadline = self._loop.time() + step_s
-        self._handle = self._loop.call_later(step_s, self._end_step, step_s, deadline, may_repeat)
+        self._handle = self._loop.call_later(
+            step_s, self._end_step, step_s, self._loop.time(), may_repeat
+        )
 
-    def _end_step(self, step_s: float, deadline: float, may_repeat: bool) -> None:
+    def _end_step(self, step_s: float, started_at: float, may_repeat: bool) -> None:
+        elapsed_s = max(self._loop.time() - started_at, step_s)
         # Each step repeats at most once, so a timeout also fires on a loop that is always late.
-        if may_repeat and self._loop.time() - deadline > _PAUSE_THRESHOLD_S:
+        if may_repeat and elapsed_s - step_s > _PAUSE_THRESHOLD_S:
             self._start_step(may_repeat=False)
             return
-        self._remaining_s -= step_s
+        self._remaining_s -= min(elapsed_s, _MAX_COUNTED_STEP_S)
         if self._remaining_s > 0:
             self._start_step(may_repeat=True)
         else:
