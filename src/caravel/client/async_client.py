@@ -30,6 +30,7 @@ from caravel.configuration.cluster_file import (
 from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, RunStatus
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, InvalidArgumentError
 from caravel.protocol.identifiers import parse_run_id
+from caravel.protocol.pages import merge_run_pages
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
 
@@ -206,9 +207,9 @@ class AsyncClient:
         timeout_s = Deadline(timeout).remaining_s
         runs: list[RunInfo] = []
         while True:
-            page = await self._list_run_page(request, timeout_s, allow_partial)
+            page, is_cut_short = await self._list_run_page(request, timeout_s, allow_partial)
             runs += page
-            if len(page) < request.limit or len(runs) >= limit:
+            if (len(page) < request.limit and not is_cut_short) or len(runs) >= limit:
                 return runs[:limit]
             # All runs of one log entry have the same `submitted_at`.
             request.submitted_before, request.before_run_id = page[-1].submitted_at, page[-1].id
@@ -231,10 +232,9 @@ class AsyncClient:
 
     async def _list_run_page(
         self, request: ListRuns, timeout_s: float, allow_partial: bool
-    ) -> list[RunInfo]:
+    ) -> tuple[list[RunInfo], bool]:
         shard_pages: list[list[RunInfo]] = await self.router.call_current_shards(
             request, list[RunInfo], timeout_s, allow_partial=allow_partial
         )
-        runs = [run for page in shard_pages for run in page]
-        runs.sort(key=lambda run: (run.submitted_at, run.id), reverse=True)
-        return runs[: request.limit]
+        runs, is_cut_short = merge_run_pages(shard_pages)
+        return runs[: request.limit], is_cut_short

@@ -7,6 +7,7 @@ import msgspec
 from caravel.client.router import ShardRouter
 from caravel.protocol.client_messages import ListRuns, RunInfo, RunStatus
 from caravel.protocol.errors import ClusterUnavailableError, InvalidArgumentError
+from caravel.protocol.pages import merge_run_pages
 
 PAGE_RUN_COUNT = 100
 MAX_SEARCH_LENGTH = 1000
@@ -31,14 +32,14 @@ async def read_run_page(router: ShardRouter, search: str, status: str, cursor: s
     unavailable_shards = [index for index, runs in enumerate(shard_lists) if runs is None]
     if len(unavailable_shards) == len(shard_lists):
         raise ClusterUnavailableError("no shard answers; check the replicas with `caravel nodes`")
-    scanned_runs = [run for runs in shard_lists for run in runs or ()]
-    scanned_runs.sort(key=lambda run: (run.submitted_at, run.id), reverse=True)
+    scanned_runs, is_cut_short = merge_run_pages([runs or [] for runs in shard_lists])
     page = RunPage([], None, unavailable_shards)
     # The request is for one more run than is used, which tells whether another page follows.
     for run in scanned_runs[: request.limit - 1]:
         if not status or run.is_cancelled == (status == "cancelled"):
             page.runs.append(msgspec.structs.replace(run, failure=None, functions=[]))
-        page.next_cursor = None if run is scanned_runs[-1] else f"{run.submitted_at}_{run.id}"
+        is_last = run is scanned_runs[-1] and not is_cut_short
+        page.next_cursor = None if is_last else f"{run.submitted_at}_{run.id}"
         if len(page.runs) == PAGE_RUN_COUNT:
             break
     return page

@@ -1,5 +1,4 @@
-# known-issue: N22
-# marks: slow intermittent
+# marks: slow
 """One user's failed runs make the run list unreadable for other users and for the admin.
 
 Each run fails with a long message after writing binary data to standard output. Every value is

@@ -11,6 +11,7 @@ from caravel.protocol.client_messages import DEADLOCK_REASON, ListRuns, RunInfo,
 from caravel.protocol.errors import InvalidArgumentError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.limits import MAX_LISTED_RUN_COUNT
+from caravel.protocol.pages import take_page
 from caravel.protocol.run_data_messages import WatchOutputs
 from caravel.raft.node import RaftNode
 from caravel.store.history.run_history import matches_query
@@ -151,7 +152,7 @@ class RunQueries:
         newest = heapq.nlargest(
             query.limit, infos.values(), key=lambda info: (info.submitted_at, info.id)
         )
-        return [redact_run_info(principal, self._add_stall_reason(info)) for info in newest]
+        return take_page(redact_run_info(principal, self._add_stall_reason(x)) for x in newest)
 
     def _add_stall_reason(self, info: RunInfo) -> RunInfo:
         if run := self._state.table.runs.get(info.id):
