@@ -412,7 +412,8 @@ def test_reused_task_is_restored_with_its_seed_and_no_new_task_has_it(client, is
     draw, get_item = caravel.task(draw_samples), caravel.task(operator.getitem)
 
     def submit_graph(indices, positions, source):
-        np.random.seed(0 if is_seeded else None)
+        if is_seeded:
+            np.random.seed(0)
         samples = draw.map(indices)
         return client.submit(
             [[get_item.bind(x, key) for key in positions] for x in samples], reuse=source
@@ -434,3 +435,42 @@ def test_nothing_is_reused_from_a_release_that_computed_other_values(client, mon
         (run := client.submit(node)).wait()
     (summary,) = client.submit(node, reuse=run).explain_reuse()
     assert (summary.reused_count, [item.kind for item in summary.reasons]) == (0, ["release"])
+
+
+SEEDED_PROGRAM = """
+import random, sys, caravel, numpy as np
+if sys.argv[2] != "none":
+    {"random": random, "numpy": np.random}[sys.argv[2]].seed(int(sys.argv[3]))
+random.random(), np.random.random(999)
+functions = [lambda: random.random(), lambda: np.random.random(), lambda: 1]
+with caravel.connect(sys.argv[1]) as client:
+    run = client.submit([caravel.task(x).bind() for x in functions], reuse=sys.argv[4] or None)
+    run.wait()
+    print(run.id, *(int(task.is_reused) for task in run.list_tasks()))
+"""
+
+
+def test_only_the_draws_of_a_generator_with_another_chosen_seed_are_repeated(cluster, tmp_path):
+    (path := tmp_path / "program.py").write_text(SEEDED_PROGRAM)
+    run_id = ""
+    for generator_name, seed, expected in (
+        ("none", 0, "000"),
+        ("none", 0, "111"),
+        ("random", 1, "011"),
+        ("random", 1, "111"),
+        ("numpy", 1, "101"),
+        ("numpy", 2, "101"),
+    ):
+        command = [sys.executable, path, cluster.cluster_file, generator_name, str(seed), run_id]
+        run_id, *flags = subprocess.check_output(command, text=True).split()
+        assert "".join(flags) == expected
+
+
+def test_second_submission_after_one_seed_reuses_the_draws(client):
+    node = caravel.task(lambda: np.random.random()).bind()
+    np.random.seed(5)
+    run = client.submit(node)
+    assert run.result() == client.submit(node, reuse=run).result()
+    np.random.seed(6)
+    (summary,) = client.submit(node, reuse=run).explain_reuse()
+    assert [reason.name for reason in summary.reasons] == ["the random seed"]

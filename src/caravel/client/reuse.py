@@ -1,6 +1,7 @@
 """Finds the tasks of a compiled graph that equal those of an earlier run."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Iterable
 
@@ -160,15 +161,20 @@ def _list_reseeded_tasks(source: StoredTasks, plan_seeds: bytes) -> set[int]:
     tasks, task_indices = source.tasks, set[int]()
     if not any(task.output and task.output.drawn_mask for task in tasks.values()):
         return task_indices
-    seeded_mask, changed_masks = reseeding_log.find_seeded_mask(plan_seeds), dict[int, int]()
-    for index, task in sorted(tasks.items()) if seeded_mask else ():
+
+    @functools.cache
+    def find_changed_mask(old_seeds: bytes) -> int:
+        pairs = zip(list_seed_streams(old_seeds), list_seed_streams(plan_seeds), strict=True)
+        mask = sum((old != new) << bit for bit, (old, new) in enumerate(pairs))
+        return mask & reseeding_log.find_seeded_mask(old_seeds, plan_seeds)
+
+    changed_masks = dict[int, int]()
+    for index, task in sorted(tasks.items()):
         if task.parent_index is None:
-            old_seeds = task.random_seed[:RANDOM_SEEDS_SIZE]
-            pairs = zip(list_seed_streams(old_seeds), list_seed_streams(plan_seeds), strict=True)
-            changed_masks[index] = sum((old != new) << bit for bit, (old, new) in enumerate(pairs))
+            changed_masks[index] = find_changed_mask(task.random_seed[:RANDOM_SEEDS_SIZE])
         else:
             changed_masks[index] = changed_masks[task.parent_index]
-        if task.output and task.output.drawn_mask & changed_masks[index] & seeded_mask:
+        if task.output and task.output.drawn_mask & changed_masks[index]:
             task_indices.add(index)
     return task_indices
 

@@ -256,13 +256,14 @@ class Executor:
                 error_prefix = "cannot add the returned graph: "
                 segments = [self._serialize_graph(result)]
             size, is_stable = sum(map(len, segments)), output_stability.is_verified
+            mask = 0 if is_pure else task_seeder.find_drawn_mask()
             if size <= MAX_HEAP_OBJECT_SIZE:
                 data = b"".join(segments)
                 if is_pure:
                     self._pure_function = function
                 digest = compute_digest(data)
                 return TaskSucceeded(
-                    digest, size, data, started_at, duration_s, False, is_graph, is_stable
+                    digest, size, data, started_at, duration_s, False, is_graph, is_stable, mask
                 )
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
@@ -273,7 +274,7 @@ class Executor:
             self._flush_streams()  # A kill during the write would lose an unterminated log line.
             digest = self._writer.write_output(segments, destination)
             return TaskSucceeded(
-                digest, size, None, started_at, duration_s, False, is_graph, is_stable
+                digest, size, None, started_at, duration_s, False, is_graph, is_stable, mask
             )
         except BaseException as error:
             if getpid() != self.pid:

@@ -100,6 +100,7 @@ class TaskSucceeded(Message):
     should_retire: bool = False
     is_graph: bool = False  # The output is a `ReturnedGraph` and its stored blobs.
     is_stable: bool = True  # A deterministic function would give these bytes in any executor.
+    drawn_mask: int = 0  # See `TaskOutput`.
 
 
 class ExecutorChanged(Message):

@@ -1,4 +1,4 @@
-"""Finds the global generators that a program has seeded since its previous submission.
+"""Finds the global generators that a program has seeded since it submitted a run.
 
 Two runs have other seeds also if nobody has chosen them, and `reuse` then keeps the earlier draws.
 """
@@ -8,7 +8,7 @@ import sys
 from collections import OrderedDict
 from typing import Any
 
-from caravel.initial_random_state import INITIAL_RANDOM_STATE
+from caravel import _INITIAL_RANDOM_STATE
 
 _TWISTER_WORD_COUNT = 624
 # A generator that has advanced further, by about 300,000 floats, counts as seeded.
@@ -16,14 +16,14 @@ _MAX_TWIST_COUNT = 1024
 _MAX_RECORDED_PLAN_COUNT = 256
 _MAX_CHOSEN_TORCH_SEED = 2**32  # Its default seed has 64 random bits.
 
-_States = tuple[Any, Any, Any]
-"""Those of `random`, NumPy and PyTorch, in the order of a plan's seeds. None if unknown."""
+_States = tuple[Any, Any, Any, bool]
+"""The states of `random`, NumPy and PyTorch or None, and whether NumPy was ever seeded."""
+_INITIAL_STATES: _States = _INITIAL_RANDOM_STATE[1][:_TWISTER_WORD_COUNT], None, None, False
 
 
 class ReseedingLog:
     def __init__(self) -> None:
-        self._states: _States = INITIAL_RANDOM_STATE[1][:_TWISTER_WORD_COUNT], None, None
-        self._changes = OrderedDict[bytes, tuple[_States, _States, bool]]()  # By plan seeds.
+        self._states = OrderedDict[bytes, _States]()  # By plan seeds.
 
     def record_plan(self, plan_seeds: bytes) -> None:
         """Call this just after the seeds are drawn."""
@@ -35,21 +35,25 @@ class ReseedingLog:
             # `numpy.random.seed` removes the sequence that the first state came from.
             is_numpy_seeded = not is_twister or getattr(generator, "_seed_seq", None) is None
         torch = sys.modules.get("torch")
-        states = (
+        self._states.pop(plan_seeds, None)
+        self._states[plan_seeds] = (
             random.getstate()[1][:_TWISTER_WORD_COUNT],
             numpy_state,
             torch and torch.initial_seed(),
+            is_numpy_seeded,
         )
-        self._changes[plan_seeds], self._states = (self._states, states, is_numpy_seeded), states
-        self._changes.move_to_end(plan_seeds)
-        if len(self._changes) > _MAX_RECORDED_PLAN_COUNT:
-            self._changes.popitem(last=False)
+        if len(self._states) > _MAX_RECORDED_PLAN_COUNT:
+            self._states.popitem(last=False)
 
-    def find_seeded_mask(self, plan_seeds: bytes) -> int:
-        """Return a bit for each generator that was seeded between the previous plan and this."""
-        if (change := self._changes.get(plan_seeds)) is None:
+    def find_seeded_mask(self, old_seeds: bytes, plan_seeds: bytes) -> int:
+        """Return a bit for each generator that was seeded between two plans.
+
+        If another process drew `old_seeds`, the interval starts at the import of the package.
+        """
+        if (states := self._states.get(plan_seeds)) is None:
             return 0b111
-        (old_words, old_numpy, old_torch), (words, numpy, torch), is_numpy_seeded = change
+        old_words, old_numpy, old_torch, _ = self._states.get(old_seeds, _INITIAL_STATES)
+        words, numpy, torch, is_numpy_seeded = states
         if isinstance(old_numpy, memoryview) and isinstance(numpy, memoryview):
             is_numpy_seeded &= not _is_later_state(tuple(old_numpy), tuple(numpy))
         else:
