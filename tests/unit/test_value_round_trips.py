@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import pathlib
 import random
 
 import numpy as np
@@ -122,3 +123,20 @@ def test_overlapping_windows_of_a_large_array_are_stored_without_it():
 
 def test_disjoint_columns_have_no_common_component():
     assert len(split_by_overlap(list(np.zeros((3, 2000)).T))) == 2000
+
+
+@pytest.mark.xfail(strict=True, reason="N207: an output omits the order of a set")
+def test_set_of_numbers_keeps_its_order():
+    codes = set(iter([80, 40, 10, 50]))
+    assert list(copy_value(codes)) == list(codes)
+
+
+class ScenePath(pathlib.PurePosixPath):
+    pass
+
+
+@pytest.mark.xfail(strict=True, reason="N211: the pickle of a path omits its attributes")
+def test_path_subclass_keeps_its_attributes():
+    path = ScenePath("scene.tif")
+    path.sensor = "oli"
+    assert getattr(copy_value(path), "sensor", None) == "oli"

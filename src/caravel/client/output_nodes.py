@@ -8,7 +8,7 @@ from typing import Any
 from caravel.client.results import build_run_failed_error
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
 from caravel.graph.metadata import (
-    list_run_classes,
+    list_run_code,
     load_result_shape,
     map_leaves,
 )
@@ -40,7 +40,7 @@ class OutputNodes:
     def _nodes(self) -> dict[int, Node[Any]]:
         """Binding captures the context of the calling thread, so it waits for `get_node`."""
         router, result, run_id = self._router, self._result, self._result.info.id
-        classes = list_run_classes(result.metadata)
+        code = list_run_code(result.metadata)
         outputs = {
             item.task_index: ImportedOutput(
                 run_id, item, result.read_tokens.get(item.task_index, b"")
@@ -51,7 +51,7 @@ class OutputNodes:
             OutputSource(output, functools.partial(_download_output, router, output))
             for output in outputs.values()
         ]
-        return dict(zip(outputs, create_output_nodes(sources, *classes), strict=True))
+        return dict(zip(outputs, create_output_nodes(sources, *code), strict=True))
 
     def get_node(self, path: tuple[Any, ...]) -> Node[Any]:
         shape, keys = self._shape, list(path)

@@ -12,7 +12,7 @@ import msgspec
 
 from caravel.graph.environments import build_environment
 from caravel.graph.functions import FunctionTable
-from caravel.graph.keyed import convert_keyed_graph, return_value
+from caravel.graph.keyed import bind_keyed_graph, return_value
 from caravel.graph.metadata import (
     compress_task_keys,
     list_leaves,
@@ -119,6 +119,7 @@ def compile_outputs(
     metadata = RunMetadata(result_shape, *definitions, _encode_keys(graph))
     local_classes = itertools.filterfalse(is_class_pickled_by_value, classes)
     metadata.local_class_names = [f"{cls.__module__}:{cls.__qualname__}" for cls in local_classes]
+    metadata.local_paths = functions.list_returned_paths()
     if constants := functions.merge_constants():
         metadata.constant_names = list(constants)
         metadata.constants_key = compute_digest(b"".join(item.blob_id for item in functions.data))
@@ -143,7 +144,7 @@ def compile_keyed_graph(
     environment_variables: Mapping[str, str] | None = None,
     **task_options: Any,
 ) -> CompiledGraph:
-    return compile_outputs(convert_keyed_graph(graph, keys, task_options), environment_variables)
+    return compile_outputs(bind_keyed_graph(graph, keys, task_options), environment_variables)
 
 
 def list_output_nodes(outputs: Any) -> list[Node[Any]]:

@@ -4,6 +4,8 @@ import collections
 
 from caravel.graph.nodes import Binding
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
+from caravel.serialization.modules.code_paths import GlobalPath
+from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.capture import FunctionCapture, intern_roots
 from caravel.serialization.task_state.constant_names import merge_constants, omit_ambiguous_names
@@ -36,6 +38,17 @@ class FunctionTable:
         """Return by name the constants that the graph's outputs may hold."""
         constant_sets = filter(None, (item.collector.constant_set for item in self.data))
         return omit_ambiguous_names(merge_constants(constant_sets))
+
+    def list_returned_paths(self) -> list[tuple[str, tuple[str, ...]]]:
+        """Return the globals of local modules that the graph's outputs may refer to."""
+        root_sets = dict.fromkeys(filter(None, (item.output_roots for item in self.data)))
+        roots = dict.fromkeys(root for item in root_sets for root in item.roots)
+        return [
+            (root.module_name, root.names)
+            for root in roots
+            if isinstance(root, GlobalPath)
+            and get_module_kind(root.module_name) is ModuleKind.LOCAL
+        ]
 
     def list_reachable_names(self) -> set[str]:
         """Return the names of the tasks' functions, and all the names in the code that is sent."""

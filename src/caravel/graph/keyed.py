@@ -24,6 +24,31 @@ def convert_keyed_graph(graph: Mapping[Any, Any], keys: Any, task_options: dict[
     return outputs
 
 
+def bind_keyed_graph(graph: Mapping[Any, Any], keys: Any, task_options: dict[str, Any]) -> Any:
+    """Like `convert_keyed_graph`, and copy the arguments of each node as `bind` does."""
+    outputs = convert_keyed_graph(graph, keys, task_options)
+    visited_ids: set[int] = set()
+    # A node is bound after its inputs, whose code it needs. The compiler reports a cycle.
+    stack: list[tuple[Any, bool]] = [(outputs, False)]
+    while stack:
+        value, has_bound_inputs = stack.pop()
+        if has_bound_inputs:
+            node = value.task.bind(*value.arguments)
+            value.arguments, value.binding = node.arguments, node.binding
+            value.output_roots = node.output_roots
+        elif id(value) not in visited_ids:
+            visited_ids.add(id(value))
+            if is_node := type(value) is Node:
+                stack.append((value, True))
+            items = value.arguments if is_node else value
+            stack += [(item, False) for item in reversed(items) if _is_unbound_input(item)]
+    return outputs
+
+
+def _is_unbound_input(value: Any) -> bool:
+    return type(value) is list or (type(value) is Node and value.binding is None)
+
+
 class _KeyedGraphConverter:
     """Creates each node before its arguments, so that it never recurses along dependencies."""
 

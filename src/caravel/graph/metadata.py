@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import pkgutil
+import sys
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
@@ -14,6 +15,7 @@ from caravel.protocol.errors import SerializationError
 from caravel.protocol.run_metadata import decode_metadata
 from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.classes import resolve_global_class
+from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.task_state.constants import create_client_table
 from caravel.serialization.values import deserialize_value
 
@@ -42,20 +44,23 @@ def _resolve_run_class(definitions: bytes, token: str) -> type | None:
     return resolve_run_class(definitions, token)
 
 
-def list_run_classes(metadata: bytes) -> tuple[dict[str, type], list[type]]:
-    """Return the user's classes that the run's outputs may refer to, as far as they load here.
+def list_run_code(metadata: bytes) -> tuple[dict[str, type], list[type | GlobalPath]]:
+    """Return the user's code that the run's outputs may refer to, as far as it loads here.
 
-    The first are by their tokens in that run, and the outputs refer to the others by name.
+    The first has classes by their tokens in that run. The outputs refer to the others by name.
     """
-    decoded, copied_classes, local_classes = decode_metadata(metadata), {}, []
+    decoded, copied_classes = decode_metadata(metadata), {}
+    local_roots: list[type | GlobalPath] = [
+        GlobalPath(*item) for item in decoded.local_paths if item[0] in sys.modules
+    ]
     with create_run_scope(metadata):
         for token in decoded.class_tokens:
             with contextlib.suppress(SerializationError, ImportError, AttributeError):
                 copied_classes[token] = resolve_global_class(token)
     for name in decoded.local_class_names:
         with contextlib.suppress(ImportError, AttributeError):
-            local_classes.append(pkgutil.resolve_name(name))
-    return copied_classes, local_classes
+            local_roots.append(pkgutil.resolve_name(name))
+    return copied_classes, local_roots
 
 
 def load_result_shape(metadata: bytes) -> Any:

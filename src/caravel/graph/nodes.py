@@ -21,6 +21,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.plan import ConcurrencyLimit
 from caravel.protocol.structs import convert_to_exact_str
+from caravel.serialization.arguments.decoder import get_nested_item
 from caravel.serialization.arguments.linking import StaleCaptureError, link_arguments
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import (
@@ -36,6 +37,7 @@ from caravel.serialization.reducers import get_global_name, is_installed
 from caravel.serialization.task_state.capture import FunctionCapture, RootSet, capture_function
 from caravel.serialization.task_state.live_state import exclude_isolated_state, excluded_threads
 from caravel.serialization.task_state.snapshot import UntrackedState
+from caravel.serialization.task_state.state_reducers import Call
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -130,7 +132,7 @@ class Node(Dependency, Generic[R_co]):
         raise GraphError(f"{self!r} cannot be pickled; build the graph where it is submitted")
 
 
-_IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date, datetime.datetime}
+_IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date}
 _NODE_TYPES = frozenset({Node})
 _MAX_SCANNED_TUPLE_LENGTH = 128
 
@@ -183,6 +185,8 @@ class Task(Generic[P, R_co]):
             self._check_call(len(args), keyword_names)
         if _IMMUTABLE_TYPES.issuperset(map(type, args)):
             return Node(self, args, keyword_names, None, self.create_binding(()))
+        if len(args) > 1 and _item_nodes:
+            args = _select_items(args)
         arguments, root_sets = _capture_arguments(args, {})
         args, binding = _link_copies(args, arguments, self.create_binding(root_sets))
         return Node(self, args, keyword_names, None, binding)
@@ -336,6 +340,26 @@ def reduce(function: Callable[[list[Any]], R], nodes: Iterable[Any], arity: int 
     return combine.bind(level)
 
 
+def _select_items(values: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Take an item from its container if that is an argument too, so that they share it."""
+    node_ids = {id(value) for value in values if type(value) is Node}
+    if len(node_ids) < 2:
+        return values
+
+    def select_item(value: Any) -> Any:
+        node, keys = value, list[Any]()
+        while type(node) is Node and node.task is _get_item:
+            node, key = node.arguments
+            if type(key) not in (int, str):
+                break
+            keys.insert(0, key)
+            if id(node) in node_ids:
+                return Call(get_nested_item, node, *keys)
+        return value
+
+    return tuple(map(select_item, values))
+
+
 def _capture_arguments(
     values: tuple[Any, ...], root_sets: dict[Any, None]
 ) -> tuple[list[Any], tuple[RootSet, ...]]:
@@ -367,6 +391,8 @@ def _link_copies(
 def _capture_argument(value: Any, root_sets: dict[RootSet | None, None]) -> Any:
     """Return an equivalent of `value` that later changes do not affect, and add its code."""
     value_type = type(value)
+    if value_type is datetime.datetime and value.tzinfo in (None, datetime.UTC):
+        return value  # Another `tzinfo` may be of the user's class.
     if value_type is Node:
         root_sets[value.output_roots] = None
         return value

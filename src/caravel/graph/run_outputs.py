@@ -11,6 +11,7 @@ from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.serialization.classes import is_imported_class, register_class
 from caravel.serialization.task_state.capture import intern_roots
 from caravel.serialization.task_state.class_state import assign_class_tokens
+from caravel.serialization.task_state.references import Root
 from caravel.serialization.task_state.state_reducers import Call
 
 T = TypeVar("T")
@@ -37,10 +38,10 @@ def rename_classes(class_tokens: object, value: T) -> T:
 
 
 def create_output_nodes(
-    sources: Iterable[OutputSource], copied_classes: dict[str, type], local_classes: list[type]
+    sources: Iterable[OutputSource], copied_classes: dict[str, type], local_roots: Iterable[Root]
 ) -> list[Node[Any]]:
-    """The outputs may have instances of the classes, so those are sent with their readers."""
-    roots = intern_roots([*copied_classes.values(), *local_classes])
+    """The outputs may refer to the classes and roots, so those are sent with their readers."""
+    roots = intern_roots([*copied_classes.values(), *local_roots])
     binding = get_output.create_binding(tuple(filter(None, [roots])))
     nodes: list[Node[Any]] = []
     for source in sources:

@@ -16,6 +16,8 @@ class RunMetadata(Record):
     local_class_names: list[str] = []  # Each is "module:qualified_name".
     constant_names: list[str] = []  # Each stands for one object in all outputs.
     constants_key: bytes = b""  # With it, the submitting client finds its own objects.
+    # The globals of local modules that outputs may refer to: a module's name, and attributes.
+    local_paths: list[tuple[str, tuple[str, ...]]] = []
 
 
 def encode_metadata(metadata: RunMetadata) -> bytes:

@@ -7,7 +7,7 @@ import gc
 import mmap
 import operator
 import sys
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -22,10 +22,17 @@ from caravel.serialization.array_overlaps import (
 )
 from caravel.serialization.array_overlaps import get_bounds as get_bounds
 from caravel.serialization.array_overlaps import may_overlap as may_overlap
+from caravel.serialization.buffer_views import (
+    find_buffer_owner,
+    reduce_arrow_buffers,
+    reduce_buffer_view,
+)
+from caravel.serialization.pandas_blocks import uses_copy_on_write
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_state.buffers import (
     find_memory_owner,
     group_by_owner,
+    is_arrow_type,
     private_mappings,
 )
 
@@ -106,18 +113,24 @@ class AliasTable:
     def __init__(
         self,
         arrays: Iterable[Array],
-        pandas_objects: Iterable[object] = (),
+        pandas_objects: Collection[object] = (),
         overrides: Collection[Override] = (),
         wrap_array: Callable[[Array], object] = operator.methodcaller("view"),
+        buffers: Mapping[int, object] | None = None,
     ) -> None:
-        """`wrap_array` returns another object that loads as a copy of an array."""
+        """`wrap_array` returns another object that loads as a copy of an array.
+
+        `buffers` has by `id` the pickle's objects that may share memory with an array.
+        """
         self._wrap_array = wrap_array
         self._overridden_layouts = {_get_layout(array) for array, _ in overrides}
         self._reductions: dict[object, tuple[Any, ...]] = {}
         self._arrays = list_plain_arrays(arrays)  # Keeps their addresses in use.
         self._independent_ids: set[int] = set()
-        if groups := list(find_overlapping_groups(self._arrays)):
+        arrays = self._link_buffers(buffers) if buffers else self._arrays
+        if groups := list(find_overlapping_groups(arrays)):
             self._independent_ids = set(map(id, list_pandas_arrays(pandas_objects)))
+            self._independent_ids -= set(map(id, list_unprotected_blocks(pandas_objects)))
         for group in groups:
             members = [item for item in group if id(item) not in self._independent_ids]
             wrapped_arrays = [item for item in group if id(item) in self._independent_ids]
@@ -128,16 +141,35 @@ class AliasTable:
                 self._add_group(subgroup)
         self._reductions |= {_get_layout(array): reduction for array, reduction in overrides}
 
+    def _link_buffers(self, buffers: Mapping[int, Any]) -> list[Array]:
+        """Return the arrays that are no views of `buffers`."""
+        arrays = []
+        for array in self._arrays:
+            if (owner := find_buffer_owner(array)) is not None and id(owner) in buffers:
+                self._reductions[_get_layout(array)] = reduce_buffer_view(array, owner)
+            else:
+                arrays.append(array)
+        if arrow_buffers := list(filter(_is_arrow_buffer, buffers.values())):
+            bases = (x for x in arrays if type(x) is np.ndarray and _can_be_base(x))
+            self._reductions |= reduce_arrow_buffers(arrow_buffers, bases)
+        return arrays
+
     def __bool__(self) -> bool:
         return bool(self._reductions)
 
     def find_reduction(self, array: Any) -> tuple[Any, ...] | None:
+        if _is_arrow_buffer(array):
+            return self._reductions.get((array.address, array.size))
         if not isinstance(array, np.ndarray) or id(array) in self._independent_ids:
             return None
         return self._reductions.get(_get_layout(array))
 
-    def has_aliases(self, arrays: Iterable[Any]) -> bool:
-        return any(map(self.find_reduction, list_plain_arrays(arrays)))
+    def has_aliases(self, part: object, arrays: Iterable[Any]) -> bool:
+        """Return whether `part` cannot be stored by itself. A base can, unless it is an item."""
+        return any(
+            self.find_reduction(item) if item is part else _get_layout(item) in self._reductions
+            for item in list_plain_arrays(arrays)
+        )
 
     def _add_read_only_array(self, array: Array) -> None:
         self._independent_ids.add(id(substitute := self._wrap_array(array)))
@@ -166,6 +198,10 @@ class AliasTable:
                 np.ndarray(item.shape, item.dtype, base, offset, strides)[...] = item
             arguments = base, offset, item.dtype, item.shape, strides, item.flags.writeable
             self._reductions[_get_layout(item)] = build_view, arguments
+
+
+def _is_arrow_buffer(value: object) -> bool:
+    return type(value).__name__ == "Buffer" and is_arrow_type(type(value))
 
 
 def _is_sparse(group: list[Array], layout: GroupLayout) -> bool:
@@ -217,6 +253,20 @@ def list_blocks(frame: Any) -> list[tuple[int, Array]]:
     """Return the NumPy arrays that hold the data of a pandas object, with their indices."""
     arrays = (getattr(block.values, "_ndarray", block.values) for block in frame._mgr.blocks)
     return [(index, item) for index, item in enumerate(arrays) if isinstance(item, np.ndarray)]
+
+
+def list_unprotected_blocks(pandas_objects: Iterable[Any]) -> list[Array]:
+    """Return the arrays of frames to which pandas writes in place, whoever else sees them."""
+    frames = [item for item in pandas_objects if "_mgr" in getattr(item, "__dict__", ())]
+    if not (frames and uses_copy_on_write()):
+        return []
+    return [
+        block.values
+        for frame in frames
+        for block in frame._mgr.blocks
+        if type(block.values) is np.ndarray
+        and not (block.values.dtype.hasobject or block.refs.has_reference())
+    ]
 
 
 def list_pandas_arrays(pandas_objects: Iterable[object]) -> list[Array]:

@@ -7,16 +7,22 @@ from typing import Any, Literal
 import numpy as np
 
 from caravel.serialization.array_memory import Array, build_map_copy, is_writable_map
+from caravel.serialization.instances import set_raw_attributes
 
 _X87_MANTISSA_BITS = 63
 _X87_VALUE_SIZE = 10
+_PICKLING_METHOD_NAMES = "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
+_MASKED_ARRAY_FIELDS = frozenset(
+    {"_baseclass", "_basedict", "_fill_value", "_hardmask", "_isfield", "_mask", "_optinfo"}
+    | {"_sharedmask"}
+)
 
 
 def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any:
     """Return a reduction that omits writability, strides and padding, or `NotImplemented`."""
     value_type = type(value)
     if value.dtype.hasobject or not value.dtype.itemsize:
-        return NotImplemented
+        return reduce_masked_array(value)
     if value_type is np.ndarray or value_type is np.memmap:
         if axes := _list_axes_in_memory_order(value):
             build, arguments = reduce_array(value.transpose(axes), wrap_buffer)
@@ -34,11 +40,23 @@ def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any
 
 
 def reduce_masked_array(value: Any) -> Any:
-    value_type: type = type(value)
-    if value_type is not np.ma.MaskedArray:
+    """NumPy's own pickle omits the attributes of an instance, and whether its mask is hard."""
+    cls: Any = type(value)
+    if not issubclass(cls, np.ma.MaskedArray) or any(
+        getattr(cls, name) is not getattr(np.ma.MaskedArray, name)
+        for name in _PICKLING_METHOD_NAMES
+    ):
+        return NotImplemented
+    if cls is not np.ma.MaskedArray and cls.__module__.startswith("numpy."):
         return NotImplemented
     # The public `fill_value` is a default that may not fit the dtype, such as 999999 in uint8.
-    return build_masked_array, (value.data, value.mask, value._fill_value, value.hardmask)
+    arguments = value.data, value.mask, value._fill_value, value.hardmask
+    attributes = {k: item for k, item in vars(value).items() if k not in _MASKED_ARRAY_FIELDS}
+    if value._optinfo:
+        attributes["_optinfo"] = attributes["_basedict"] = value._optinfo
+    if cls is np.ma.MaskedArray and not attributes:
+        return build_masked_array, arguments
+    return build_masked_subclass, (cls, *arguments), attributes, None, None, set_raw_attributes
 
 
 def _list_axes_in_memory_order(array: Array) -> list[int] | None:
@@ -85,6 +103,13 @@ def build_masked_array(data: Array, mask: Array, fill_value: Any, is_hard_mask: 
     )
     masked_array._fill_value = fill_value
     return masked_array
+
+
+def build_masked_subclass(cls: type, *arguments: Any) -> Any:
+    masked_array = build_masked_array(*arguments)
+    view: Any = np.ndarray.view(masked_array, cls)
+    vars(view).update(vars(masked_array))
+    return view
 
 
 def get_dtype_code(dtype: np.dtype[Any]) -> str | None:

@@ -21,6 +21,7 @@ import xxhash
 
 from caravel.serialization.classes import (
     TASK_TOKEN_SUFFIX,
+    get_copied_class_token,
     loaded_class_digests,
     loaded_class_tokens,
 )
@@ -35,12 +36,17 @@ from caravel.serialization.columns import (
 )
 from caravel.serialization.columns import NUMBER_TYPES as NUMBER_TYPES
 from caravel.serialization.generators import SHARED_GENERATOR_KEY, reduce_generator
+from caravel.serialization.instances import has_plain_instances
 from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.nan_objects import NanTable, has_nan
 from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
+from caravel.serialization.set_layout import find_insertion
 from caravel.serialization.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
+from caravel.serialization.task_classes import fill_class_constant, load_class_constant
+from caravel.serialization.task_state.buffers import is_buffer_type
+from caravel.serialization.task_state.state_reducers import collect_attributes
 from caravel.serialization.tensors import TensorReducer, is_torch_type
 
 SCALAR_TYPES = NUMBER_TYPES | {complex, str, bytes}
@@ -187,7 +193,9 @@ class ValuePickler(CanonicalPickler):
 
     def __init__(self, references: CodeReferences | None, flattens_mutable_items: bool) -> None:
         super().__init__(references)
-        self._encoder = ColumnEncoder(flattens_mutable_items, self._nans)
+        # In an output, the identity of tuples would make the bytes depend on interning.
+        self._encoder = ColumnEncoder(flattens_mutable_items, self._nans, references is not None)
+        self.buffer_objects: dict[int, object] = {}  # By `id`, those of `is_buffer_type`.
         self._first_collections: dict[Hashable, _LargeCollection | None] = {}
         self._class_tokens: dict[type, str] = {}
         self._unused_tokens: dict[str, Iterator[str]] = {}
@@ -206,10 +214,12 @@ class ValuePickler(CanonicalPickler):
         if self.aliases:
             return None
         table, tensor_reducer = None, vars(self).get("_tensor_reducer")
-        if len(self.arrays) > 1:
+        # A function's state and an argument's part have guards for their buffers instead.
+        buffers = self.buffer_objects if self.references is None or self.linker else {}
+        if len(self.arrays) > 1 or (self.arrays and buffers):
             from caravel.serialization.array_memory import AliasTable
 
-            table = AliasTable(self.arrays, self.pandas_objects) or None
+            table = AliasTable(self.arrays, self.pandas_objects, buffers=buffers) or None
         keys = frozenset(tensor_reducer.list_overlapping_keys() if tensor_reducer else ())
         return _Aliases(table, keys, tensor_reducer) if table or keys else None
 
@@ -220,6 +230,8 @@ class ValuePickler(CanonicalPickler):
         if value_type is str:
             return self._representatives.setdefault(value, value)
         if value_type is not list and value_type is not dict:
+            if is_buffer_type(value_type):  # type: ignore[arg-type]
+                self.buffer_objects[id(value)] = value
             return CanonicalPickler.persistent_id(self, value)
         if id(value) in self._encoder.flattened_ids:
             raise SharedContainerError
@@ -241,6 +253,11 @@ class ValuePickler(CanonicalPickler):
             self.arrays.append(value)
             reduction = self.aliases and self.aliases.find_reduction(value)
             return reduction or super().reducer_override(value)
+        if self.aliases and id(value) in self.buffer_objects:
+            if reduction := self.aliases.find_reduction(value):
+                return reduction
+        elif (reduction := self._reduce_class_constant(value)) is not NotImplemented:
+            return reduction
         if str(value_type.__module__).startswith("pandas"):
             self.pandas_objects.append(value)
             if (reduction := self._block_separator.reduce_object(value)) is not NotImplemented:
@@ -252,6 +269,18 @@ class ValuePickler(CanonicalPickler):
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         return super().reducer_override(value)
+
+    def _reduce_class_constant(self, value: object) -> Any:
+        """The values that share a class must share its constants, such as `Tile.EMPTY`."""
+        cls = type(value)
+        is_local = "<locals>" in cls.__qualname__ and not get_copied_class_token(cls)
+        if not (is_local or (loaded_class_tokens and cls in loaded_class_tokens)):
+            return NotImplemented
+        name = next((name for name, item in vars(cls).items() if item is value), None)
+        if name is None or self.references is not None or not has_plain_instances(cls):
+            return NotImplemented
+        state = collect_attributes(value)
+        return load_class_constant, (cls, name), state, None, None, fill_class_constant
 
     def _assign_class_token(self, cls: type) -> str | None:
         if token := self._class_tokens.get(cls):
@@ -269,6 +298,11 @@ class ValuePickler(CanonicalPickler):
         return self._class_tokens[cls]
 
     def _replace_collection(self, value: Any) -> object:
+        # The bytes of an output must not depend on the order of a set.
+        is_sent_set = self.references is not None and type(value) is not tuple
+        if is_sent_set and (insertion := find_insertion(value)):
+            keys = Reduction(dict.fromkeys, (insertion.items,))
+            return Reduction(type(value), (keys if insertion.is_presized else insertion.items,))
         if len(value) < MIN_COLUMN_LENGTH:
             return super()._replace_collection(value)
         cls: type = type(value)
@@ -306,7 +340,8 @@ def _has_identity_constants(cls: type) -> bool:
     if issubclass(cls, enum.Enum):
         constants = [member._value_ for member in cls.__members__.values()]
     else:
-        constants = [item for item in vars(cls).values() if type(item) is cls]
+        is_linked = "<locals>" in cls.__qualname__ and has_plain_instances(cls)
+        constants = [item for item in vars(cls).values() if type(item) is cls and not is_linked]
     identity_hash: object = object.__hash__
     return any(
         item is not None and not isinstance(item, type) and type(item).__hash__ is identity_hash

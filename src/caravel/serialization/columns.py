@@ -48,7 +48,9 @@ class SharedContainerError(Exception):
 class ColumnEncoder:
     """Every choice depends only on values and on which mutable objects they share."""
 
-    def __init__(self, flattens_mutable_items: bool, nans: NanTable) -> None:
+    def __init__(self, flattens_mutable_items: bool, nans: NanTable, keeps_tuples: bool) -> None:
+        """With `keeps_tuples`, a tuple that a column repeats loads as one object."""
+        self._keeps_tuples = keeps_tuples
         self._nans = nans
         self._flattened_types = (tuple, list, dict) if flattens_mutable_items else (tuple,)
         self.flattened_ids: set[int] = set()
@@ -106,6 +108,8 @@ class ColumnEncoder:
         max_length = max(lengths)
         if item_type is tuple:
             expansion *= max_length
+            if self._keeps_tuples and len(set(map(id, items))) < len(items):
+                return _encode_objects(items)
             if expansion > _MAX_EXPANSION or (
                 expansion > _MAX_REPEATED_TUPLE_LENGTH and _has_many_repetitions(items)
             ):

@@ -89,6 +89,13 @@ def reduce_without_hooks(value: Any, keeps_singletons: bool = False) -> Any:
     return create_object, (cls, arguments, hashed_attributes), state, None, None, fill_object
 
 
+def has_plain_instances(cls: type) -> bool:
+    """Return whether the attributes of an instance are its whole state."""
+    bases = cls.__mro__[:-1]
+    has_own_pickle = not all(map(PICKLING_METHOD_NAMES.isdisjoint, map(vars, bases)))
+    return not (has_own_pickle or any(map(is_native_class, bases)))
+
+
 def _is_plain(value: Any) -> bool:
     if type(value) is tuple or type(value) is frozenset:
         return all(map(_is_plain, value))

@@ -11,12 +11,14 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import get_package_name
+from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.pickler import PICKLE_PROTOCOL
 
 # The 8-byte fields of SciPy's `ckdtreenode` are split_dim, children, split, start_idx, end_idx,
 # the pointers less and greater, and the indices from which a load recomputes those pointers.
 _TREE_NODE_FIELD_COUNT = 9
 _PICKLING_METHOD_NAMES = "__reduce__", "__reduce_ex__", "__setstate__"
+_FRAME_FIELD_NAMES = "_attrs", "_geometry_column_name", "_sindex", "_crs"
 
 
 def load_storage(data: Any, dtype: Any, device: str) -> Any:
@@ -82,7 +84,9 @@ def _reduce_data_frame(frame: Any) -> Any:
     attributes = {
         name: value
         for name, value in vars(frame).items()
-        if not name.startswith("_") and not hasattr(type(frame), name)
+        if name not in frame._internal_names_set
+        and name not in _FRAME_FIELD_NAMES
+        and not hasattr(type(frame), name)
     }
     if not attributes:
         return NotImplemented
@@ -117,4 +121,8 @@ def find_stable_reducer(cls: type) -> Callable[[Any], Any] | None:
         reducer = _REDUCERS.get((base.__module__, base.__name__))
         if reducer is not None and get_package_name(base) == package_name:
             return reducer
+        if reducer is _reduce_data_frame and get_module_kind(cls.__module__) in USER_KINDS:
+            names = "__getstate__", *_PICKLING_METHOD_NAMES
+            if all(getattr(cls, name, None) is getattr(base, name, None) for name in names):
+                return reducer
     return None

@@ -38,11 +38,11 @@ class BlockSeparator:
 
     def reduce_object(self, value: Any) -> Any:
         """Return a reduction of a pandas object, or `NotImplemented` if its own is right."""
-        if type(value).__name__ in _MANAGER_CLASS_NAMES and _uses_copy_on_write():
+        if type(value).__name__ in _MANAGER_CLASS_NAMES and uses_copy_on_write():
             blocks = tuple(map(self._separate_block, value.blocks))
             if list(map(id, blocks)) != list(map(id, value.blocks)):
                 return value.from_blocks(blocks, value.axes).__reduce_ex__(PICKLE_PROTOCOL)
-        elif isinstance(value, sys.modules["pandas"].Index) and _uses_copy_on_write():
+        elif isinstance(value, sys.modules["pandas"].Index) and uses_copy_on_write():
             if (references := getattr(value, "_references", None)) is None:
                 return NotImplemented
             if self._block_arrays.may_share_array(references, value._data):
@@ -60,7 +60,7 @@ class BlockSeparator:
         return block
 
 
-def _uses_copy_on_write() -> bool:
+def uses_copy_on_write() -> bool:
     pandas = sys.modules["pandas"]
     is_optional = int(pandas.__version__.partition(".")[0]) < 3
     return not is_optional or pandas.get_option("mode.copy_on_write") is True

@@ -20,6 +20,7 @@ from caravel.serialization.classes import (
     resolve_class,
     resolve_global_class,
 )
+from caravel.serialization.custom_states import reduce_custom_state
 from caravel.serialization.function_values import reduce_function_value
 from caravel.serialization.instances import reduce_without_hooks
 from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
@@ -95,7 +96,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         if type(value) is not types.FunctionType:
-            return reduce_without_hooks(value, keeps_singletons=references is None)
+            reduction = reduce_without_hooks(value, keeps_singletons=references is None)
+            return reduce_custom_state(value) if reduction is NotImplemented else reduction
         if get_global_name(value) and value.__module__ not in SCRIPT_NAMES:
             return NotImplemented
         if value.__code__ is SINGLE_DISPATCH_CODE:

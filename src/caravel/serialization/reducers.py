@@ -15,6 +15,7 @@ import cloudpickle
 from caravel.serialization.annotations import ANNOTATION_REDUCERS
 from caravel.serialization.container_views import CONTAINER_REDUCERS
 from caravel.serialization.enum_classes import create_enum, list_member_rows
+from caravel.serialization.geometry_objects import GEOMETRY_REDUCERS
 from caravel.serialization.modules.locations import (
     SCRIPT_NAMES,
     USER_KINDS,
@@ -194,6 +195,7 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
 # For the types of packages that may not be imported.
 REDUCERS_BY_TYPE_NAME: dict[str, Callable[[Any], Any]] = {
     **dict.fromkeys(_PROCESS_SINGLETONS, _reduce_process_singleton),
+    **GEOMETRY_REDUCERS,
     **STORAGE_REDUCERS,
     **ANNOTATION_REDUCERS,
 }

@@ -7,10 +7,12 @@ from typing import Any
 
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.classes import loaded_class_tokens
+from caravel.serialization.instances import set_raw_attributes
 from caravel.serialization.task_state.live_state import active
 
 scope_classes = contextvars.ContextVar[dict[str, type]]("scope_classes")
 _empty_classes = weakref.WeakSet[type]()
+_empty_constant_ids: set[int] = set()
 
 
 def load_task_class(
@@ -34,3 +36,17 @@ def fill_task_class(cls: type, state: tuple[Callable[[type, Any], object], Any])
         _empty_classes.remove(cls)
         set_content, content = state
         set_content(cls, content)
+
+
+def load_class_constant(cls: type, name: str) -> object:
+    """Return the attribute of a class that an earlier value has loaded, or else an empty one."""
+    if cls not in _empty_classes and type(value := vars(cls).get(name)) is cls:
+        return value
+    _empty_constant_ids.add(id(value := object.__new__(cls)))
+    return value
+
+
+def fill_class_constant(value: object, attributes: dict[str, Any]) -> None:
+    if id(value) in _empty_constant_ids:
+        _empty_constant_ids.remove(id(value))
+        set_raw_attributes(value, attributes)

@@ -1,14 +1,15 @@
-# case: K10 known-issue: K10
-# case: K11 known-issue: K11
-# case: K12 known-issue: K12
-# case: K13 known-issue: K13
-# case: K14 known-issue: K14
-# case: K15 known-issue: K15
-# case: K16 known-issue: K16
-# case: K17 known-issue: K17
+# case: K10
+# case: K10_other_objects known-issue: K10
+# case: K11
+# case: K12
+# case: K13
+# case: K14
+# case: K15
+# case: K16
+# case: K17
 # case: K18
-# case: K19 known-issue: K19
-# case: K39 known-issue: K39
+# case: K19
+# case: K39
 """K10 to K19 and K39: data that a direct call shares becomes separate copies in a task.
 
 With --control, each program passes data that is not shared, or shared in a supported way.
@@ -20,13 +21,16 @@ from _support import run_programs
 PROGRAMS = {
     "K10": """
         import numpy as np, pandas as pd
-        from PIL import Image
         array = np.zeros((2, 2))
         first, second = (pd.DataFrame(array, copy=IS_CONTROL) for _ in range(2))
         def write_frame(first, second):
             first.iloc[0, 0] += 1
             return float(second.iloc[0, 0])
         compare_call("K10 two frames", client, write_frame, first, second)
+    """,
+    "K10_other_objects": """
+        import numpy as np, pandas as pd
+        from PIL import Image
         pixels = np.zeros((2, 2), np.uint8)
         image = Image.frombuffer("L", (2, 2), pixels.copy() if IS_CONTROL else pixels, "raw", "L", 0, 1)
         def write_pixels(pixels, image):

@@ -4,12 +4,12 @@
 # case: K21_callback
 # case: K22 known-issue: K22
 # case: K23
-# case: K29 known-issue: K29
+# case: K29
 # case: K31
 # case: K32 known-issue: K32
 # case: K33 known-issue: K33
 # case: K79 known-issue: K79
-# case: K83 known-issue: K83
+# case: K83
 """K20 to K23, K29, K31 to K33, K79 and K83: a task's result differs from the direct call's.
 
 With --control, each program uses the supported form of the same operation.

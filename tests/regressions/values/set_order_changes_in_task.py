@@ -1,4 +1,3 @@
-# known-issue: N207
 """A set of integers iterates in another order in a task, so it no longer matches its list.
 
 `PYTHONHASHSEED` does not affect integers. The control uses a tuple.

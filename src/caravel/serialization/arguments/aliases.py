@@ -14,7 +14,9 @@ from caravel.serialization.array_memory import (
     build_read_only_view,
     build_view,
     describe_view,
+    find_overlapping_groups,
     list_blocks,
+    list_unprotected_blocks,
     may_overlap,
 )
 from caravel.serialization.shared_state import shared_state
@@ -39,6 +41,11 @@ def reduce_aliases(
         global_arrays = capture.arrays_by_owner.get(owner_id, ())
         groups_by_owner.setdefault(owner_id, [global_arrays]).append(arrays)
     wrapped_arrays: dict[int, list[Any]] = {}  # pandas itself separates two frames at a write.
+    # It does not separate those that were built on one array with `copy=False`.
+    unprotected_blocks = list_unprotected_blocks(
+        {id(item): item for item in itertools.chain(*argument_frames.values())}.values()
+    )
+    shared_ids = set(map(id, itertools.chain(*find_overlapping_groups(unprotected_blocks))))
     for key, frames in argument_frames.items():
         for frame in frames:
             block_indices, global_views = [], []
@@ -52,7 +59,7 @@ def reduce_aliases(
                     global_views.append(view)
                     continue
                 candidates = itertools.chain(*groups_by_owner.get(owner_id, ())[1:])
-                if any(may_overlap(block, item) for item in candidates):
+                if id(block) in shared_ids or any(may_overlap(block, x) for x in candidates):
                     block_indices.append(index)
                     wrapped_arrays.setdefault(owner_id, []).append(block)
             if global_views:

@@ -171,13 +171,15 @@ def link_rows(collection: Any, links: bytes) -> Any:
     if active.state is None:
         return collection
     rows = list_rows(collection)  # It keeps each `id` in use.
+    old_tuples = []  # So does this.
     replacements = {id(rows[index]): resolve_path(path) for index, path in deserialize_value(links)}
 
     def replace_items(value: Any) -> Any:
         if id(value) in replacements:
             return replacements[id(value)]
         if type(value) is tuple:
-            return tuple(map(replace_items, value))
+            old_tuples.append(value)
+            return replacements.setdefault(id(value), tuple(map(replace_items, value)))
         if type(value) in (dict, list):
             replacements[id(value)] = value
             for key, item in value.items() if type(value) is dict else enumerate(value):

@@ -20,6 +20,7 @@ from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.capture import FunctionCapture
 from caravel.serialization.task_state.global_paths import ObjectPath, resolve_global_object
 from caravel.serialization.task_state.references import is_plain_user_class
+from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.values import serialize_value
 
 T = TypeVar("T")
@@ -45,9 +46,16 @@ def find_global_path(value: object, capture: FunctionCapture) -> ObjectPath | No
 
 
 def is_linkable(argument: ArgumentSnapshot, capture: FunctionCapture) -> bool:
-    # Each task holds all of the globals, so a generator among them would count as shared.
-    if argument.references and argument.references.generators:
-        return False
+    """Return whether the whole argument may load as an object of the function's state."""
+    return not _list_generator_ids(argument) and _has_no_node(argument, capture)
+
+
+def _list_generator_ids(argument: ArgumentSnapshot) -> list[int]:
+    """Each task holds all of the globals, so a generator among them would count as shared."""
+    return [id(item) for _, item in argument.references.generators] if argument.references else []
+
+
+def _has_no_node(argument: ArgumentSnapshot, capture: FunctionCapture) -> bool:
     parts = argument.parts if capture.has_refused_nodes else None  # Only arguments have outputs.
     return not (parts and any(isinstance(part, Dependency) for part in parts))
 
@@ -58,14 +66,26 @@ def reduce_global_objects(
     """`groups` has the objects of the argument's own pickle, then those of its large parts."""
     if (cached_overrides := _read_cache(argument.global_links, capture)) is not None:
         return cached_overrides.copy()
-    if not is_linkable(argument, capture):
+    if not _has_no_node(argument, capture):
         return []
-    overrides: dict[int, Override] = {
-        id(item): (item, (resolve_global_object, (path, _copy_object(item, argument))))
-        for item, path in _iterate_global_objects(groups[0], capture)
-    }
+    overrides: dict[int, Override] = {}
+    generator_ids = _list_generator_ids(argument)
+
+    def link_objects(objects: Objects) -> None:
+        for item, path in _iterate_global_objects(objects, capture):
+            if not generator_ids or StateSnapshot([item]).mutable_ids.isdisjoint(generator_ids):
+                arguments = path, _copy_object(item, argument)
+                overrides[id(item)] = item, (resolve_global_object, arguments)
+
+    link_objects(groups[0])
     for key, item in groups[0].items() if any(groups[1:]) else ():
-        if key not in overrides and (links := _serialize_row_links(item, capture)):
+        if key in overrides or (part := _find_collection_part(item)) is None:
+            continue
+        if (links := _serialize_row_links(item, part, capture)) is None:
+            overrides[key] = item, None
+            link_objects(containers := part.collect_containers(item))
+            overrides |= {k: (x, None) for k, x in containers.items() if k not in overrides}
+        elif links:
             overrides[key] = item, (link_rows, (SharedValue(item), links))
     if argument.is_repeated:
         argument.global_links = capture, list(overrides.values())
@@ -88,16 +108,22 @@ def _iterate_global_objects(
                 yield objects[key], path
 
 
-def _serialize_row_links(value: Any, capture: FunctionCapture) -> bytes:
-    """Return the `links` of `link_rows`, or b"" unless `value` is a large part that needs them."""
-    if type(value) not in _COLLECTION_TYPES or len(value) < MIN_SHARED_COLLECTION_LENGTH:
-        return b""
-    if (part := find_part_snapshot(value)) is None:
-        return b""
+def _find_collection_part(value: Any) -> ArgumentSnapshot | None:
+    is_small = type(value) in _COLLECTION_TYPES and len(value) < MIN_SHARED_COLLECTION_LENGTH
+    return None if is_small else find_part_snapshot(value)
+
+
+def _serialize_row_links(
+    value: Any, part: ArgumentSnapshot, capture: FunctionCapture
+) -> bytes | None:
+    """Return the `links` of `link_rows`, b"" if `value` needs none, or None if they cannot help."""
     if (links := _read_cache(part.row_links, capture)) is None:
         links = b""
         if items := list(_iterate_global_objects(part.collect_containers(value), capture)):
-            indices = {id(row): index for index, row in enumerate(list_rows(value))}
+            rows = list_rows(value) if type(value) in _COLLECTION_TYPES else []
+            indices = {id(row): index for index, row in enumerate(rows)}
+            if any(id(row) not in indices for row, _ in items):
+                return None
             links = b"".join(serialize_value([(indices[id(row)], path) for row, path in items]))
         part.row_links = (capture, links) if part.is_repeated else None
     return links

@@ -54,6 +54,7 @@ def _link_to_capture(
 ) -> None:
     copies: _Copies = {}
     has_state = has_global = has_buffers = False
+    frame_count = 0
     holders: _Copies = {}  # The arguments that hold an object of the function's state.
     for index, argument in enumerate(arguments):
         if type(argument) is ArgumentSnapshot:
@@ -67,6 +68,7 @@ def _link_to_capture(
                 argument.arrays
                 or (argument.references and capture.instance_indices)
                 or (argument.frames and _wraps_global_array(argument, capture))
+                or (frame_count := frame_count + len(argument.frames)) > 1
             ):
                 has_state = True
             if argument.has_buffers:
@@ -82,6 +84,8 @@ def _link_to_capture(
     if holders and not (is_current or _has_same_objects(capture)):
         raise StaleCaptureError
     has_state |= has_buffers or bool(capture.buffers)
+    if has_buffers and len(copies) > 1:
+        _add_buffer_owners(copies)
     joint_values = _find_sharing_values(copies) if len(copies) > 1 else ()
     links = _link_globals(copies, joint_values, capture) if has_global else None
     if links and joint_values and id(joint_values[0]) in links:
@@ -109,6 +113,17 @@ def _link_to_capture(
         replacements |= links
     if replacements:
         arguments[:] = map(replacements.get, map(id, values), arguments)
+
+
+def _add_buffer_owners(copies: _Copies) -> None:
+    """An array stays a view of a `bytearray` only if one pickle has both."""
+    for key, (value, argument, groups) in copies.items():
+        if type(argument) is ArgumentSnapshot and argument.arrays:
+            from caravel.serialization.buffer_views import find_buffer_owner
+
+            owners = map(find_buffer_owner, _dereference(argument.arrays))
+            owner_group = {id(item): item for item in owners if item is not None}
+            copies[key] = value, argument, (*groups, owner_group)
 
 
 def _wraps_global_array(argument: ArgumentSnapshot, capture: FunctionCapture) -> bool:
@@ -191,7 +206,12 @@ def _link_state(
             if argument.frames:
                 frames[key] = _dereference(argument.frames)
                 wraps_global_array |= _wraps_global_array(argument, capture)
-    if len(arrays) + bool(capture.arrays_by_owner or frames) > 1 or wraps_global_array:
+    has_several_frames = sum(map(len, frames.values())) > 1
+    if (
+        len(arrays) + bool(capture.arrays_by_owner or frames) > 1
+        or wraps_global_array
+        or has_several_frames
+    ):
         from caravel.serialization.arguments.aliases import reduce_aliases
 
         for key, *override in reduce_aliases(arrays, frames, capture):

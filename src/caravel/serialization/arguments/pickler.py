@@ -5,6 +5,7 @@ import functools
 import pickle
 import types
 import weakref
+from array import ArrayType
 from collections.abc import Collection
 from typing import Any
 
@@ -12,7 +13,9 @@ from caravel.protocol.limits import MAX_INLINE_LITERAL_SIZE
 from caravel.serialization.canonical import NUMBER_TYPES
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.columns import Reduction
+from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.nan_objects import NanTable
+from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
@@ -53,6 +56,9 @@ class ArgumentPickler(CodePickler):
         self._aliases: Any = None
         self._tensor_reducer: TensorReducer | None = None
         self._nans: NanTable | None = None
+        # For a dataframe that is no part, because its cells hold objects of the rest of its call.
+        self._block_separator: BlockSeparator | None = None
+        self._pandas_objects: list[object] = []
         self._replacements: dict[int, Call | None] = {}
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
@@ -68,21 +74,28 @@ class ArgumentPickler(CodePickler):
             self._replacements = {
                 id(item): Call(reduction[0], *reduction[1]) if reduction else None
                 for item, reduction in overrides
-                if not is_array(item)
+                if not (reduction and is_array(item))
             }
         data, parts = self._pickle_parts(value)
+        pandas_objects, self._pandas_objects = self._pandas_objects, []
         arrays = parts and [array for part in parts for array in self.list_arrays(part)]
         self.arrays = arrays and list(map(weakref.ref, arrays))
-        if len(arrays) < 2 and not overrides:
+        buffers = self._collect_buffers() if arrays and self.has_buffers else {}
+        if len(arrays) < 2 and not (overrides or buffers):
             return data, parts
         from caravel.serialization.array_memory import AliasTable
 
-        array_overrides: Any = [item for item in overrides if is_array(item[0])]
-        self._aliases = AliasTable(arrays, (), array_overrides, SharedValue)
+        array_overrides: Any = [item for item in overrides if is_array(item[0]) and item[1]]
+        self._aliases = AliasTable(arrays, pandas_objects, array_overrides, SharedValue, buffers)
         try:
             return self._pickle_parts(value) if self._aliases else (data, parts)
         finally:
-            self._aliases = None
+            self._aliases, self._pandas_objects = None, []
+
+    def _collect_buffers(self) -> dict[int, object]:
+        """Omit those of Arrow, for which an argument has guards."""
+        items = self.objects.items()
+        return {key: item for key, item in items if type(item) in (bytearray, ArrayType)}
 
     def list_arrays(self, part: object) -> list[Any]:
         """Return the arrays of a value for which `is_shareable` was true."""
@@ -94,7 +107,7 @@ class ArgumentPickler(CodePickler):
         return _is_frame_type(type(value))  # type: ignore[arg-type]
 
     def _has_aliases(self, part: object) -> bool:
-        return bool(self._aliases) and self._aliases.has_aliases(self.list_arrays(part))
+        return bool(self._aliases) and self._aliases.has_aliases(part, self.list_arrays(part))
 
     def reducer_override(self, value: Any) -> Any:
         cls: type = type(value)
@@ -104,6 +117,13 @@ class ArgumentPickler(CodePickler):
             self._tensor_reducer = self._tensor_reducer or TensorReducer(None)
             if (reduction := self._tensor_reducer.reduce_value(value)) is not NotImplemented:
                 return reduction
+        if self._replacements and str(cls.__module__).startswith("pandas"):
+            self._pandas_objects.append(value)
+            self._block_separator = self._block_separator or BlockSeparator()
+            if (reduction := self._block_separator.reduce_object(value)) is not NotImplemented:
+                return reduction
+            if reducer := find_stable_reducer(cls):
+                return reducer(value)
         if not (self._aliases and is_array(value)):
             return super().reducer_override(value)
         from caravel.serialization.arrays import reduce_masked_array
@@ -112,6 +132,7 @@ class ArgumentPickler(CodePickler):
 
     def _pickle_parts(self, value: object) -> tuple[bytes, list[Any]]:
         self.objects, self.has_buffers, self._nans = {}, False, None
+        self._block_separator, self._pandas_objects = None, []
         self.dump(value)
         result = b"".join(self._chunks), self._parts
         # `clear_memo` would keep, and each time wipe, the largest table so far.
@@ -162,7 +183,8 @@ class ArgumentPickler(CodePickler):
             if value_type is types.FunctionType:
                 is_by_value = value.__module__ == "__main__" or "<" in value.__qualname__
                 return is_by_value and (not _has_state(value) or bool(get_global_name(value)))
-            return _is_array_type(value_type)
+            is_cells = self._pandas_objects and is_array(value) and value.dtype.hasobject
+            return _is_array_type(value_type) and not is_cells
         if len(value) < MIN_SHARED_COLLECTION_LENGTH:
             return False
         entry = self.checked_collections.get(id(value))

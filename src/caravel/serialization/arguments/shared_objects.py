@@ -10,12 +10,15 @@ from typing import Any
 
 from caravel.serialization.classes import has_base_class, is_frozen_dataclass
 from caravel.serialization.reducers import get_global_name
+from caravel.serialization.task_state.buffers import is_array
+from caravel.serialization.task_state.references import is_plain_user_class
 from caravel.serialization.task_state.snapshot import is_skipped_type
 
 Objects = dict[int, object]
 """Objects by their `id`."""
 
 _CONTAINER_TYPES = frozenset({dict, list, tuple, set, bytearray})
+_ARRAY_BASE_CLASSES = frozenset({("numpy", "ndarray"), ("pandas", "NDFrame")})
 _IMMUTABLE_BASE_CLASSES = (
     *(tuple, frozenset, slice, enum.Enum, types.ModuleType),
     *(types.FunctionType, types.BuiltinFunctionType, types.MethodType),
@@ -53,14 +56,13 @@ def _is_mutable_type(cls: type) -> bool:
 
 
 def collect_containers(value: object) -> Objects:
-    """Return the built-in containers that are nested in `value`, if it is one itself."""
+    """Return the containers that are nested in `value`, which may be stored as one part."""
     containers: Objects = {}
-    level = [value] if type(value) in _CONTAINER_TYPES else []
+    level = [value] if _is_container_type(type(value)) else []  # type: ignore[arg-type]
     while level:
-        items = gc.get_referents(*level)
-        items = list(
-            itertools.compress(items, map(_CONTAINER_TYPES.__contains__, map(type, items)))
-        )
+        items = _list_items(level)
+        container_types = set(filter(_is_container_type, set(map(type, items))))
+        items = list(itertools.compress(items, map(container_types.__contains__, map(type, items))))
         known_count = len(containers)
         containers.update(zip(map(id, items), items, strict=True))
         level = list(itertools.islice(reversed(containers.values()), len(containers) - known_count))
@@ -68,14 +70,44 @@ def collect_containers(value: object) -> Objects:
     return containers
 
 
+@functools.lru_cache(1024)
+def _is_container_type(cls: type) -> bool:
+    """An instance can be in a part as an item of an array or a dataframe."""
+    return (
+        cls in _CONTAINER_TYPES
+        or issubclass(cls, tuple)
+        or has_base_class(cls, _ARRAY_BASE_CLASSES)
+        or (is_plain_user_class(cls) or is_frozen_dataclass(cls))
+    )
+
+
+def _list_items(containers: list[Any]) -> list[Any]:
+    array_types = {
+        cls for cls in set(map(type, containers)) if has_base_class(cls, _ARRAY_BASE_CLASSES)
+    }
+    if not array_types:
+        return gc.get_referents(*containers)
+    items = gc.get_referents(*(item for item in containers if type(item) not in array_types))
+    for container in containers:
+        if type(container) in array_types:
+            arrays = (
+                [container] if is_array(container) else [x.values for x in container._mgr.blocks]
+            )
+            for array in arrays:
+                if is_array(array) and array.dtype.kind == "O":
+                    items += array.__array__().ravel().tolist()
+    return items
+
+
 def find_container_paths(value: object) -> dict[int, tuple[Any, ...]]:
-    """Return the keys that lead to each object of `collect_containers(value)`, by its `id`."""
+    """Return by `id` the keys that lead to objects in `value`, through built-in containers."""
     paths: dict[int, tuple[Any, ...]] = {id(value): ()}
     pending: list[Any] = [value]
     for container in pending:
         if type(container) in (dict, list, tuple):
             for key, item in container.items() if type(container) is dict else enumerate(container):
-                if type(item) in _CONTAINER_TYPES and id(item) not in paths:
+                is_reached = type(item) in _CONTAINER_TYPES and type(key) in (int, str)
+                if is_reached and id(item) not in paths:
                     paths[id(item)] = *paths[id(container)], key
                     pending.append(item)
     return paths

@@ -245,8 +245,12 @@ def _link_containers(
     overrides: dict[int, Override] = {id(item): (item, None) for item in others}
     paths = snapshot.find_container_paths(owner)
     for object_id, _, _ in conflicts:
-        if (item := groups[owner_index].get(object_id)) is not None:
-            overrides[object_id] = item, (get_nested_item, (owner, *paths[object_id]))
+        if (item := groups[owner_index].get(object_id)) is None:
+            continue
+        if object_id not in paths:  # Then the owner becomes part of that pickle too.
+            items = (collections[index - 1][0] for index in indices)
+            return {id(item): (item, None) for item in items}
+        overrides[object_id] = item, (get_nested_item, (owner, *paths[object_id]))
     return overrides
 
 

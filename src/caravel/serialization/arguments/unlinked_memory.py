@@ -7,6 +7,7 @@ import numpy as np
 
 from caravel.serialization.arguments.aliases import collect_owner_ids, reduce_global_view
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot
+from caravel.serialization.buffer_views import find_buffer_owner
 from caravel.serialization.memory_guards import (
     Region,
     RegionTable,
@@ -62,6 +63,8 @@ def guard_arguments(
         add_global_overlaps(key, table.find_overlaps(capture.buffer_regions))
         for buffer_key, buffer_table in buffers.items():
             for region, buffer_region in table.find_overlaps(buffer_table):
+                if buffer_key == key and find_buffer_owner(region[0]) is buffer_region[0]:
+                    continue  # It loads as a view.
                 add_region(key, *region)
                 add_region(buffer_key, *buffer_region)
         if values := [item for item in values if _may_overlap_unlinked(item, capture)]:

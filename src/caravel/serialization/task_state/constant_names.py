@@ -10,10 +10,10 @@ from caravel.protocol.code_limits import MAX_CONSTANT_COUNT
 from caravel.protocol.identifiers import compute_digest
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.canonical import SCALAR_TYPES
-from caravel.serialization.classes import is_native_class
+from caravel.serialization.instances import has_plain_instances
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.task_state.live_state import find_constant_table, resolve_namespace
-from caravel.serialization.task_state.state_reducers import collect_attributes, has_default_pickling
+from caravel.serialization.task_state.state_reducers import collect_attributes
 
 _AMBIGUOUS = object()  # The value of a name that two tasks have given to distinct objects.
 
@@ -71,7 +71,7 @@ def name_constants(
 def _describe_instance(value: object, global_names: dict[str, dict[int, str]]) -> str | None:
     """Return text that equal programs give to `value`, or None if it needs no name."""
     cls: Any = type(value)
-    if not has_default_pickling(cls) or any(map(is_native_class, cls.__mro__[:-1])):
+    if not has_plain_instances(cls):
         return None
     for module_name in (cls.__module__, "__main__"):
         if get_module_kind(module_name) in (ModuleKind.SCRIPT, ModuleKind.LOCAL):

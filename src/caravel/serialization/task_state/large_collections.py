@@ -76,7 +76,6 @@ class StatePickler(ValuePickler):
         super().__init__(references, flattens_mutable_items=False)
         self._instances = references.instances
         self._indexed_ids = set(indexed_ids)
-        self.buffer_objects: dict[int, object] = {}  # By `id`.
         self.copies: list[CollectionCopy] = []
         self._shared_types = _COLLECTION_TYPES if shares_collections else frozenset()
         self._reduction_parts: dict[int, object] = {}  # Each entry keeps its `id` in use.

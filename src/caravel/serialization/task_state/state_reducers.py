@@ -255,13 +255,6 @@ def _reduce_mock_call(call: Any) -> Any:
     return operator.call, arguments, (vars(call), None), None, None, set_instance_state
 
 
-def _reduce_crs(crs: Any) -> Any:
-    """Rasterio's own pickle has only the WKT, which changes the `repr`."""
-    if (code := getattr(crs, "_epsg", None)) and crs.from_epsg(code).to_wkt() == crs.to_wkt():
-        return operator.methodcaller("from_epsg", code), (type(crs),)
-    return NotImplemented
-
-
 _STATE_REDUCERS: dict[type, Callable[[Any], Any]] = {
     type(threading.Lock()): lambda _: (create_lock, ()),
     type(threading.RLock()): lambda _: (threading.RLock, ()),
@@ -283,7 +276,6 @@ _LIBRARY_REDUCERS: dict[tuple[str, str], Callable[[Any], Any]] = {
     ("joblib", "_Sentinel"): _reduce_joblib_default,
     ("loguru", "Core"): lambda _: (pkgutil.resolve_name, ("loguru:logger._core",)),
     ("unittest", "_Call"): _reduce_mock_call,
-    ("rasterio", "CRS"): _reduce_crs,
 }
 
 

@@ -91,6 +91,7 @@ def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
             class_definitions=b"",
             constant_names=[],
             constants_key=b"",
+            local_paths=[],
         )
     )
     return replace(reply, info=redact_code(principal, owner, reply.info), metadata=metadata)

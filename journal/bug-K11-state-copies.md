@@ -1,0 +1,9 @@
+# K11: An object that `__getstate__` copied was no longer shared
+
+- **Found by:** Model testers of an earlier release, which documented it as a limit.
+- **Symptom:** An append to one argument did not reach the catalog in another.
+- **Cause:** The pickle held the copy, to which no link could refer.
+- **Fix:** `custom_states.py` puts the attribute itself in place of a copy with identical items. A `__setstate__` that copies, or a state
+  with converted items, still separates them.
+- **Tests:** The case K11 of `shared_data_becomes_separate_copies.py`.
+- **Cost:** One comparison of each copied container. Not measured.

@@ -1,0 +1,9 @@
+# K15: A node and its item were separate copies
+
+- **Found by:** Model testers of an earlier release, which documented it as a limit.
+- **Symptom:** In `f.bind(node, node["bands"])`, an append to the second argument did not reach the first.
+- **Cause:** An item is a task with its own output.
+- **Fix:** `bind` selects an item from its container inside the call, if that container is an argument too. Two items without their
+  container, items inside other arguments, and `map` still give copies.
+- **Tests:** The case K15 of `shared_data_becomes_separate_copies.py`.
+- **Cost:** One set per `bind` with several arguments, while any item node exists. The graph of such a call has one task fewer.

@@ -1,0 +1,9 @@
+# K16: A tuple that many rows shared became many tuples
+
+- **Found by:** Model testers of an earlier release, which documented it as a limit.
+- **Symptom:** `rows[0]["origin"] is rows[1]["origin"]` was false.
+- **Cause:** Columns flatten tuples.
+- **Fix:** In arguments and globals, a column that repeats a tuple is stored as objects, and `link_rows` rebuilds each tuple once. Outputs
+  still omit the identity of tuples, on which their bytes must not depend.
+- **Tests:** The case K16 of `shared_data_becomes_separate_copies.py`.
+- **Cost:** One set of IDs per column of tuples. Not measured.
