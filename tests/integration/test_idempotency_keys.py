@@ -1,3 +1,5 @@
+import abc
+import collections
 import dataclasses
 import enum
 import functools
@@ -5,6 +7,7 @@ import operator
 import os
 import subprocess
 import sys
+import typing
 
 import dask.array as da
 import dask.utils
@@ -208,3 +211,27 @@ def test_retry_with_a_key_starts_one_run(client):
     assert run.retry(idempotency_key="retry").id == retry_id != run.retry().id
     with pytest.raises(caravel.IdempotencyKeyError, match=retry_id):
         other_run.retry(idempotency_key="retry")
+
+
+@pytest.mark.parametrize("kind", ["dataclass", "named_tuple", "generic", "exception", "abstract"])
+def test_local_classes_repeat_only_with_equal_literals(kind):
+    def compute_fingerprint(threshold):
+        @dataclasses.dataclass(frozen=True, order=True, slots=True)
+        class Settings:
+            names: list = dataclasses.field(default_factory=list)
+
+        base = {
+            "dataclass": Settings,
+            "named_tuple": collections.namedtuple("Point", "x", defaults=[0]),
+            "generic": typing.Generic[typing.AnyStr],
+            "exception": ValueError,
+            "abstract": abc.ABC,
+        }[kind]
+
+        class Classifier(base):
+            def __call__(self):
+                return super().__repr__(), threshold
+
+        return compute_graph_fingerprint(caravel.task(repr).bind(Classifier()))
+
+    assert compute_fingerprint(1) == compute_fingerprint(1) != compute_fingerprint(2)

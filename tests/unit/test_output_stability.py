@@ -29,7 +29,7 @@ def build_dataset():
 STABLE = {
     "containers": lambda: [collections.Counter("abc"), {(1, "a"), (2, "b")}, uuid.UUID(int=1)],
     "scalars": lambda: (datetime.date(2020, 1, 1), decimal.Decimal(1), pathlib.Path("a")),
-    "arrays": lambda: [np.ma.array([1, 2], mask=[0, 1]), np.array(["a", None]), np.float32(1)],
+    "arrays": lambda: [np.array([1, 2]), np.array(["a", None]), np.float32(1)],
     "frame": build_frame,
     "groups": lambda: build_frame().groupby(["zone", "kind"], observed=True).area.sum(),
     "series": lambda: build_frame().set_index("time").area,
@@ -40,6 +40,7 @@ STABLE = {
 }
 UNSTABLE = {
     "nullable": lambda: build_frame().convert_dtypes(),
+    "masked": lambda: np.ma.masked_all(3),
     "closure": lambda: lambda value: np.polynomial.Polynomial(value),
     "class": lambda: dataclasses.make_dataclass("Row", ["value"])(1),
     "rows": lambda: list(map(collections.namedtuple("Row", "value"), range(99))),

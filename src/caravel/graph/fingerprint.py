@@ -23,7 +23,7 @@ from caravel.serialization.arguments.decoder import load_with_parts
 from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
 from caravel.serialization.canonical import ValuePickler
-from caravel.serialization.classes import describe_class_layout
+from caravel.serialization.classes import describe_class_layout, get_package_name
 from caravel.serialization.identity.captured_literals import hash_captured_literals, is_library_lock
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.open_datasets import FileIdentity, VerifyingOpener
@@ -36,7 +36,7 @@ from caravel.serialization.reducers import (
 )
 from caravel.serialization.release_0_4 import library_objects
 from caravel.serialization.storage_objects import STORAGE_REDUCERS
-from caravel.serialization.task_state.class_state import select_attributes
+from caravel.serialization.task_state.class_state import get_plain_function, select_attributes
 from caravel.serialization.task_state.resources import describe_resource
 from caravel.serialization.task_state.state_reducers import find_state_reducer
 from caravel.serialization.values import deserialize_value
@@ -46,6 +46,7 @@ _CODE_TYPES = Task, types.ModuleType, types.FunctionType, types.CodeType, types.
 # Later versions record which equal objects are identical.
 _MARSHAL_VERSION = 2
 _FINGERPRINT_PREFIX = b"caravel2"
+_XARRAY_CLASS_NAMES = frozenset({("xarray", "DataArray"), ("xarray", "Dataset")})
 
 
 def compute_graph_fingerprint(outputs: object) -> bytes:
@@ -232,8 +233,12 @@ class _GraphHasher(_BaseHasher):
             return vars(value)["__wrapped__"]
         if isinstance(value, _CODE_TYPES):
             return super()._list_components(value)
+        if type(value) is property:
+            return value.fget, value.fset, value.fdel
         if is_library_lock(type(value)):
             return None
+        if (get_package_name(type(value)), type(value).__name__) in _XARRAY_CLASS_NAMES:
+            return self._list_xarray_components(value)
         try:
             return type(value), self._reduce_object(value)
         except Exception as error:
@@ -243,6 +248,15 @@ class _GraphHasher(_BaseHasher):
                 f"a {type(value).__qualname__} cannot be compared for an idempotency_key "
                 f"({error}); create it inside the task, or submit without a key"
             ) from None
+
+    def _list_xarray_components(self, value: Any) -> object:
+        """xarray fills the dicts of dimensions, coordinates and indexes in hash order."""
+        mappings = value.coords.variables, value.xindexes
+        digests = [sorted(map(self.hash_value, mapping.items())) for mapping in mappings]
+        if type(value).__name__ == "DataArray":
+            return value.name, value.variable, digests
+        variables = [(name, value.variables[name]) for name in value.data_vars]
+        return variables, value.attrs, value.encoding, digests
 
     def _get_function(self, node: Node[Any]) -> object:
         """The client may have changed the function's literals since `bind`."""
@@ -277,12 +291,15 @@ def _describe_class(cls: type) -> object:
     return (
         describe_class_layout(cls),
         [(name, member.value) for name, member in members],
-        {
-            name: item
-            for name, item in attributes.items()
-            if not name.startswith(("__", "_abc_")) and not hasattr(type(item), "__set__")
-        },
+        () if get_global_name(cls) else cls.__bases__,
+        {name: item for name, item in attributes.items() if _is_compared_attribute(name, item)},
     )
+
+
+def _is_compared_attribute(name: str, value: object) -> bool:
+    if type(value) is property or get_plain_function(value):
+        return True
+    return not name.startswith("__") and not hasattr(type(value), "__set__")
 
 
 class _Digest(bytes):

@@ -74,6 +74,8 @@ def _has_stable_instances(cls: type) -> bool:
     if get_module_kind(cls.__module__) in USER_KINDS or get_copied_class_token(cls):
         return all(map(_has_stable_instances, cls.__bases__))
     package_name = get_package_name(cls)
+    if cls.__name__ == "MaskedArray":  # The bytes below its mask may be uninitialized.
+        return False
     return (
         package_name in _STABLE_PACKAGE_NAMES
         or cls.__name__ in _STABLE_CLASS_NAMES.get(package_name, ())
