@@ -270,6 +270,9 @@ class ValuePickler(CanonicalPickler):
             return reduction
         return super().reducer_override(value)
 
+    def has_pickled_dict(self, mapping: object) -> bool:
+        return id(mapping) in self._encoder.pickled_ids
+
     def _reduce_class_constant(self, value: object) -> Any:
         """The values that share a class must share its constants, such as `Tile.EMPTY`."""
         cls = type(value)

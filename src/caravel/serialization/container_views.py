@@ -4,8 +4,11 @@ Stored pickles call the `build_` and `fill_` functions by name.
 """
 
 import collections
+import contextvars
 import gc
+import itertools
 import operator
+import sys
 import types
 import weakref
 from collections.abc import Callable
@@ -13,8 +16,10 @@ from typing import Any
 
 from caravel.protocol.errors import SerializationError
 
-_SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
+PARTIAL_VIEW_TYPES: tuple[type, ...] = type({}.keys()), type({}.values())
 _RETAINED_ITEMS_NAME = "_caravel_retained_items"
+# The weak containers of the value that is being loaded, unless it is a function's state.
+_loaded_containers = contextvars.ContextVar[list[Any] | None]("loaded_containers", default=None)
 
 
 def reduce_dict_view(view: Any) -> Any:
@@ -25,14 +30,11 @@ def reduce_dict_view(view: Any) -> Any:
     return operator.methodcaller(type(view).__name__.partition("_")[2]), (mapping,)
 
 
-def _reduce_partial_view(view: Any) -> Any:
-    """The other half of the mapping may be impossible to send, unless it is plain data."""
+def reduce_partial_view(view: Any, has_pickled_dict: Callable[[object], bool]) -> Any:
+    """The other half of the mapping must not be stored only because of its keys or values."""
     (mapping,) = gc.get_referents(view)
-    hidden_items = (
-        dict.values(mapping) if type(view).__name__ == "dict_keys" else dict.keys(mapping)
-    )
-    is_plain = _SCALAR_TYPES.issuperset(map(type, hidden_items))
-    return reduce_dict_view(view) if is_plain and type(mapping) is dict else NotImplemented
+    is_stored = type(mapping) is dict and has_pickled_dict(mapping)
+    return reduce_dict_view(view) if is_stored else NotImplemented
 
 
 def _reduce_whole_view(view: Any) -> Any:
@@ -54,7 +56,34 @@ def _reduce_weak_container(container: Any) -> Any:
 def fill_weak_container(container: Any, items: list[Any]) -> None:
     """The objects that keep the original's items alive may not be in the pickle."""
     container.update(items)
-    setattr(container, _RETAINED_ITEMS_NAME, items)
+    is_value_weak = type(container) is weakref.WeakValueDictionary
+    weak_items = container.values() if is_value_weak else container
+    setattr(container, _RETAINED_ITEMS_NAME, list(weak_items))
+    if (containers := _loaded_containers.get()) is not None:
+        containers.append(container)
+
+
+def load_and_release_items(load: Callable[..., Any], *arguments: Any) -> Any:
+    """Call `load`. Its weak containers then retain only the items that nothing else holds."""
+    containers: list[Any] = []
+    token = _loaded_containers.set(containers)
+    try:
+        value = load(*arguments)
+    finally:
+        _loaded_containers.reset(token)
+    if containers:
+        _release_held_items([getattr(item, _RETAINED_ITEMS_NAME) for item in containers])
+    return value
+
+
+def _release_held_items(item_lists: list[list[object]]) -> None:
+    list_counts = collections.Counter(id(item) for items in item_lists for item in items)
+    (own_count,) = map(sys.getrefcount, [object()])  # That of an item of one list.
+    for items in item_lists:
+        counts = zip(list(map(sys.getrefcount, items)), map(id, items), strict=True)
+        is_retained = [count - own_count < list_counts[key] for count, key in counts]
+        list_counts.subtract(id(x) for x, flag in zip(items, is_retained, strict=True) if not flag)
+        items[:] = itertools.compress(items, is_retained)
 
 
 def _reduce_memory_view(view: memoryview) -> Any:
@@ -83,8 +112,6 @@ CONTAINER_REDUCERS: dict[type, Callable[[Any], Any]] = {
     memoryview: _reduce_memory_view,
     types.MappingProxyType: _reduce_whole_view,
     type({}.items()): _reduce_whole_view,
-    type({}.keys()): _reduce_partial_view,
-    type({}.values()): _reduce_partial_view,
     weakref.WeakKeyDictionary: _reduce_weak_container,
     weakref.WeakSet: _reduce_weak_container,
     weakref.WeakValueDictionary: _reduce_weak_container,

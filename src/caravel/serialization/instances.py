@@ -14,6 +14,8 @@ import inspect
 import types
 from typing import Any
 
+import cloudpickle
+
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import is_native_class
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
@@ -33,6 +35,7 @@ _SEQUENCE_BASES = list, set, bytearray, collections.deque
 _BASES = frozenset({object, frozenset, *_IMMUTABLE_BASES, *_MAPPING_BASES, *_SEQUENCE_BASES})
 _SCALAR_TYPES = frozenset({type(None), bool, bytes, float, int, str, datetime.date})
 _DEFAULT_FACTORY = vars(collections.defaultdict)["default_factory"]
+_ATTRIBUTELESS_BASES = collections.defaultdict, collections.Counter  # Their pickles omit those.
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
@@ -57,33 +60,36 @@ def _inspect_class(cls: type) -> tuple[Any, frozenset[str]]:
         return base, frozenset()
     if get_module_kind(cls.__module__) is ModuleKind.INSTALLED:  # Its load may rely on the others.
         return base, frozenset(names & {"__getattr__"} if base in (object, dict) else ())
-    if issubclass(cls, collections.defaultdict | collections.Counter):
-        return base, frozenset({"__init__"})  # Their pickles omit the attributes.
+    if issubclass(cls, _ATTRIBUTELESS_BASES):
+        return base, frozenset({"__init__"})
     return base, frozenset(
         names & (_OBJECT_HOOK_NAMES if base is object else _CONTAINER_HOOK_NAMES)
     )
 
 
-def reduce_without_hooks(value: Any, keeps_singletons: bool = False) -> Any:
+def reduce_without_hooks(value: Any, keeps_interning: bool = False) -> Any:
     """Return `NotImplemented` if pickle's own reduction calls no hook, or is the class's choice."""
     cls: Any = type(value)
     base, hook_names = _inspect_class(cls)
     if not hook_names or cls in copyreg.dispatch_table:
         return NotImplemented
-    if keeps_singletons and hook_names == {"__new__"} and base is object and _is_singleton(value):
+    may_be_interned = "__new__" in hook_names and hook_names.isdisjoint(_LOOKUP_HOOK_NAMES)
+    if keeps_interning and may_be_interned and _is_interned(value, base):
         return NotImplemented
     state: Any = object.__getstate__(value)
-    attributes, slots = state if type(state) is tuple else (state, {})
+    slots = state[1] if type(state) is tuple else {}
+    # Another object may refer to the dict itself, or it may be `value`.
+    attributes = object.__getattribute__(value, "__dict__") if cls.__dictoffset__ else None
+    if issubclass(cls, _ATTRIBUTELESS_BASES) and not _is_picklable(attributes, value):
+        return NotImplemented  # Its `__init__` then creates them again.
     hashed_attributes = None
     if "__hash__" in hook_names:  # A set inside its attributes may hash it before they are set.
-        all_attributes = (attributes or {}) | slots
+        all_attributes = dict(() if attributes is None else dict.items(attributes)) | slots
         hashed_attributes = {k: item for k, item in all_attributes.items() if _is_plain(item)}
         if len(hashed_attributes) == len(all_attributes):
             if hook_names <= {"__hash__", "__setattr__"} and not slots:
                 return NotImplemented
             hashed_attributes = None
-    if attributes:  # Another object may refer to the dict itself.
-        attributes = object.__getattribute__(value, "__dict__")
     arguments, content = _split_content(value, base)
     state = attributes, slots or None, content
     return create_object, (cls, arguments, hashed_attributes), state, None, None, fill_object
@@ -102,14 +108,24 @@ def _is_plain(value: Any) -> bool:
     return type(value) in _SCALAR_TYPES or issubclass(type(value), enum.Enum)
 
 
-def _is_singleton(value: object) -> bool:
-    """Return whether `__new__`, called without arguments, returns the reader's own such object."""
-    cls = type(value)
-    holders = (item for base in cls.__mro__[:-1] for item in vars(base).values())
-    items = (item.get(cls) if type(item) is dict else item for item in holders)
-    parameters = list(inspect.signature(cls.__new__).parameters.values())[1:]
-    is_variadic = all(item.kind in (item.VAR_POSITIONAL, item.VAR_KEYWORD) for item in parameters)
-    return not parameters or (is_variadic and any(item is value for item in items))
+def _is_interned(value: Any, base: Any) -> bool:
+    """Return whether pickle's call of `__new__` gives `value`, and so the reader's own object."""
+    if base is not object and base not in _IMMUTABLE_BASES:
+        return False
+    try:
+        return type(value).__new__(type(value), *_split_content(value, base)[0]) is value
+    except Exception:
+        return False
+
+
+def _is_picklable(attributes: Any, owner: object) -> bool:
+    if attributes is None or attributes is owner or all(map(_is_plain, dict.values(attributes))):
+        return True
+    try:
+        cloudpickle.dump(attributes, types.SimpleNamespace(write=lambda _: None))
+    except Exception:
+        return False
+    return True
 
 
 def _split_content(value: Any, base: Any) -> tuple[tuple[Any, ...], Any]:
@@ -148,10 +164,13 @@ def create_object(cls: type, arguments: tuple[Any, ...], attributes: dict[str, A
 def fill_object(value: Any, state: tuple[Any, Any, Any]) -> None:
     attributes, slots, content = state
     base: Any = next(filter(is_native_class, type(value).__mro__))
-    if attributes and not copyreg._slotnames(type(value)):  # type: ignore[attr-defined]
-        base.__setattr__(value, "__dict__", attributes)
-    else:  # The copy of a class may have a `__dict__` where the original has slots.
-        set_raw_attributes(value, attributes or {})
+    if attributes is not None:
+        # The copy of a class may have a `__dict__` where the original has slots.
+        slot_names = copyreg._slotnames(type(value))  # type: ignore[attr-defined]
+        if type(value).__dictoffset__ and dict.keys(attributes).isdisjoint(slot_names):
+            base.__setattr__(value, "__dict__", attributes)
+        else:
+            set_raw_attributes(value, attributes)
     set_raw_attributes(value, slots or {})
     if base in _MAPPING_BASES:
         for key, item in content[1].items():

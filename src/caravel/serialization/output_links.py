@@ -1,20 +1,30 @@
 """Writes into a task's output which of its objects and functions are those of the task's state."""
 
+import itertools
 import types
 from typing import Any
 
 from caravel.serialization.content_digests import ContentDigester, compute_function_digest
 from caravel.serialization.function_values import GlobalsLink
-from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_registered_name
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    get_module_kind,
+    get_namespace,
+    get_registered_name,
+)
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.constants import ConstantTable, fill_constant, load_constant
+from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.task_state.state_reducers import collect_attributes
 
 
 class OutputLinker:
     def __init__(self, table: ConstantTable) -> None:
         self.is_state_unchanged: bool | None = None  # Set once the output depends on it.
+        self.is_enabled = True
         self._table = table
+        self._linked_constants: dict[int, object] = {}
+        self._linked_functions: dict[int, list[object]] = {}  # By `id`, the globals of each.
         self._digester = ContentDigester(table.find_name)
 
     def _check_state(self) -> bool:
@@ -22,14 +32,27 @@ class OutputLinker:
             self.is_state_unchanged = self._table.is_state_unchanged()
         return self.is_state_unchanged
 
+    def splits_shared_objects(self, output: object) -> bool:
+        """Return whether `output` also holds an object that a reader replaces through a link."""
+        roots = [
+            *self._linked_constants.values(),
+            *itertools.chain(*self._linked_functions.values()),
+        ]
+        if not (self.is_enabled and roots) or id(output) in self._linked_constants:
+            return False
+        outer_ids = StateSnapshot([output], skipped_ids=self._linked_constants).mutable_ids
+        outer_ids -= self._linked_functions.keys()
+        return bool(outer_ids) and not outer_ids.isdisjoint(StateSnapshot(roots).mutable_ids)
+
     def reduce_constant(self, value: object) -> Any:
         """Tasks that have changed their copies of one constant return distinct objects."""
-        if (name := self._table.find_name(value)) is None:
+        if not self.is_enabled or (name := self._table.find_name(value)) is None:
             return NotImplemented
         if (digest := self._digester.compute_digest(value)) is None:
             return NotImplemented
         loaded_digest = self._table.find_loaded_digest(value)
         is_unchanged = self._check_state() if loaded_digest is None else loaded_digest == digest
+        self._linked_constants[id(value)] = value
         arguments = name, digest, is_unchanged, type(value)
         return load_constant, arguments, collect_attributes(value), None, None, fill_constant
 
@@ -40,7 +63,11 @@ class OutputLinker:
         is_global = get_global_name(function) == (module_name, function.__name__)
         if get_module_kind(module_name) not in USER_KINDS or not (is_global or global_names):
             return None
-        if not self._check_state():
+        if not (self.is_enabled and self._check_state()):
             return None
+        values = map(function.__globals__.__getitem__, global_names)
+        self._linked_functions[id(function)] = [
+            x for x in values if x is not function and not get_namespace(x)
+        ]
         digest = compute_function_digest(function) if is_global else None
         return module_name, global_names, function.__name__, digest

@@ -20,6 +20,7 @@ from caravel.serialization.classes import (
     resolve_class,
     resolve_global_class,
 )
+from caravel.serialization.container_views import PARTIAL_VIEW_TYPES, reduce_partial_view
 from caravel.serialization.custom_states import reduce_custom_state
 from caravel.serialization.function_values import reduce_function_value
 from caravel.serialization.instances import reduce_without_hooks
@@ -96,13 +97,19 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if reducer is not None and (reduction := reducer(value)) is not NotImplemented:
             return reduction
         if type(value) is not types.FunctionType:
-            reduction = reduce_without_hooks(value, keeps_singletons=references is None)
+            if type(value) in PARTIAL_VIEW_TYPES:
+                return reduce_partial_view(value, self.has_pickled_dict)
+            is_output = references is None or self.linker is not None
+            reduction = reduce_without_hooks(value, keeps_interning=is_output)
             return reduce_custom_state(value) if reduction is NotImplemented else reduction
         if get_global_name(value) and value.__module__ not in SCRIPT_NAMES:
             return NotImplemented
         if value.__code__ is SINGLE_DISPATCH_CODE:
             return reduce_single_dispatch(value)
         return self._reduce_function_value(value)
+
+    def has_pickled_dict(self, mapping: object) -> bool:
+        return False
 
     def _reduce_function_value(self, function: types.FunctionType) -> Any:
         reduction = self._dynamic_function_reduce(evaluate_annotations(function))

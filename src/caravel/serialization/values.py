@@ -24,6 +24,7 @@ from caravel.protocol.errors import IncompatibleVersionError
 from caravel.protocol.limits import KIB
 from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.columns import MIN_OUT_OF_BAND_SIZE, NUMBER_TYPES, SharedContainerError
+from caravel.serialization.container_views import load_and_release_items
 from caravel.serialization.generators import mark_shared_generators
 from caravel.serialization.nan_objects import is_named_nan
 from caravel.serialization.output_links import OutputLinker
@@ -94,6 +95,9 @@ def _pickle_object(
             break
         except SharedContainerError:
             continue
+    if linker is not None and linker.splits_shared_objects(value):
+        linker.is_enabled = False
+        return _pickle_object(value, references, linker)
     if aliases := pickler.find_aliases():
         return _pickle_object(value, references, linker, aliases)
     if references is None:
@@ -188,7 +192,7 @@ def deserialize_value(data: memoryview | bytes, is_shared: bool = False) -> Any:
     if value_format == _BYTES_FORMAT:
         return bytes(data[1:])
     if value_format == _PICKLE_FORMAT:
-        return load_pickle(data[1:], [], is_shared)
+        return load_and_release_items(load_pickle, data[1:], [], is_shared)
     if value_format == _ALIGNED_BYTES_FORMAT:
         return bytes(memoryview(data)[BUFFER_ALIGNMENT:-1])
     if value_format != _BUFFERS_FORMAT:
@@ -197,7 +201,7 @@ def deserialize_value(data: memoryview | bytes, is_shared: bool = False) -> Any:
         )
     pickle_data, views = _split_buffers(memoryview(data))
     buffers = [bytearray(view) if view.readonly else view for view in views]
-    return load_pickle(pickle_data, buffers, is_shared)
+    return load_and_release_items(load_pickle, pickle_data, buffers, is_shared)
 
 
 def split_value(data: memoryview | bytes) -> tuple[memoryview, list[memoryview]] | None:

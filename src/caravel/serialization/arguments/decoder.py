@@ -23,6 +23,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
+from caravel.serialization.container_views import load_and_release_items
 from caravel.serialization.task_state.global_paths import resolve_path
 from caravel.serialization.task_state.live_state import ABSENT, active
 from caravel.serialization.values import deserialize_value, is_plain_value
@@ -143,6 +144,10 @@ class _ArgumentUnpickler(pickle.Unpickler):
 
 
 def load_with_parts(data: bytes | memoryview, referenced_values: list[Any]) -> Any:
+    return load_and_release_items(_unpickle_argument, data, referenced_values)
+
+
+def _unpickle_argument(data: bytes | memoryview, referenced_values: list[Any]) -> Any:
     unpickler = _ArgumentUnpickler(io.BytesIO(data))
     unpickler.referenced_values = referenced_values
     return unpickler.load()

@@ -103,6 +103,9 @@ class ArgumentPickler(CodePickler):
             return [part]
         return self.checked_collections.get(id(part), (None,))[0] or []
 
+    def has_pickled_dict(self, mapping: object) -> bool:
+        return id(mapping) in self.objects
+
     def is_frame(self, value: object) -> bool:
         return _is_frame_type(type(value))  # type: ignore[arg-type]
 
