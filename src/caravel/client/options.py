@@ -1,5 +1,6 @@
 """Validation of the arguments that are sent to the store."""
 
+import contextlib
 import dataclasses
 import math
 from collections.abc import Callable, Mapping
@@ -112,13 +113,15 @@ def parse_time(parameter_name: str, value: object, default: float) -> float:
     """Return the Unix time of a number or a `datetime`, or `default` for None."""
     if value is None:
         return default
-    if isinstance(value, datetime):
-        return value.timestamp()
-    if not isinstance(value, int | float) or isinstance(value, bool) or math.isnan(value):
-        raise InvalidArgumentError(
-            f"{parameter_name}={value!r:.80} must be a datetime or a Unix time in seconds"
-        )
-    return float(value)
+    with contextlib.suppress(OverflowError, ValueError):  # It is outside the platform's range.
+        if isinstance(value, datetime):
+            return value.timestamp()
+        if isinstance(value, int | float) and not isinstance(value, bool) and not math.isnan(value):
+            return float(value)
+    raise InvalidArgumentError(
+        f"{parameter_name}={value!r:.80} must be a datetime of the years 2 to 9998, or a Unix "
+        "time in seconds"
+    )
 
 
 def validate_integer(parameter_name: str, value: object, minimum: int, maximum: int) -> None:

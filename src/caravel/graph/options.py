@@ -3,6 +3,7 @@
 import dataclasses
 import math
 import numbers
+import sys
 from collections.abc import Mapping
 from typing import Any, Self, TypedDict
 
@@ -46,7 +47,7 @@ class TaskOptions:
         if type(retries) is not int or not 0 <= retries <= MAX_RETRY_COUNT:
             raise GraphError(f"{retries=} must be an int from 0 to {MAX_RETRY_COUNT}")
         is_number = isinstance(timeout, int | float) and not isinstance(timeout, bool)
-        if timeout is not None and not (is_number and 0 < timeout < math.inf):
+        if timeout is not None and not (is_number and 0 < timeout <= sys.float_info.max):
             raise GraphError(f"{timeout=} must be a positive, finite number of seconds, or None")
         if type(checkpoint) is not bool:
             raise GraphError(f"{checkpoint=} must be True or False")

@@ -7,10 +7,11 @@ import itertools
 import pickle
 import pkgutil
 import random
+import sys
 import threading
 import types
 import zlib
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any
 
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
@@ -32,8 +33,9 @@ _BASE_CLASSES = frozenset(
         ("torch", "Generator"),
     }
 )
-_HOLDER_TYPES = dict, list, tuple, types.SimpleNamespace
-_MAX_SEARCHED_OBJECT_COUNT = 256  # A cache is searched after each task that adds to it.
+_HOLDER_TYPES = dict, list, tuple, types.SimpleNamespace, collections.deque, functools.partial
+_HOLDER_CLASSES = frozenset({("argparse", "Namespace"), ("collections", "UserDict")})
+_MAX_LIBRARY_OBJECT_COUNT = 256  # The objects of a library may reach all of its state.
 # The key of a generator that was already shared when a task passed it on.
 SHARED_GENERATOR_KEY = -1
 
@@ -91,31 +93,43 @@ def mark_shared_generators(objects: Collection[object]) -> None:
 
 def find_user_generators(roots: Iterable[object]) -> list[object]:
     """Omit a `random.Random` in a library's object: clients draw their retry jitter from one."""
-    values = _list_reachable_values(roots, _list_user_referents)
-    library_values = _list_reachable_values(filter(_is_library_instance, values), _list_members)
+    values = _list_reachable_values(roots, _list_user_referents, sys.maxsize)
+    library_values = _list_reachable_values(
+        filter(_is_library_instance, values), _list_members, _MAX_LIBRARY_OBJECT_COUNT
+    )
     values += [item for item in library_values if not issubclass(type(item), random.Random)]
     return list(filter(is_generator, values))
 
 
 def _list_reachable_values(
-    roots: Iterable[object], list_children: Callable[[object], Iterable[object]]
+    roots: Iterable[object], list_children: Callable[[object], Iterable[object]], max_count: int
 ) -> list[object]:
-    values = list(_select_containers(roots))
+    """The search adds at most about `max_count` values to `roots`."""
+    visited_ids: set[int] = set()
+
+    def select_new_values(items: Iterable[object]) -> Iterator[object]:
+        for item in filter(gc.is_tracked, items):  # Numbers, strings and arrays hold no generator.
+            if id(item) not in visited_ids:
+                visited_ids.add(id(item))
+                yield item
+
+    values = list(select_new_values(roots))
+    root_count = len(values)
     for value in values:
-        if len(values) < _MAX_SEARCHED_OBJECT_COUNT and not issubclass(type(value), type):
-            values += _select_containers(list_children(value))
+        if len(values) - root_count < max_count and not issubclass(type(value), type):
+            values += itertools.islice(select_new_values(list_children(value)), max_count)
     return values
 
 
-def _select_containers(values: Iterable[object]) -> Iterable[object]:
-    """Numbers, strings and arrays hold no generator, so they do not count toward the limit."""
-    return itertools.islice(filter(gc.is_tracked, values), _MAX_SEARCHED_OBJECT_COUNT)
-
-
 def _list_user_referents(value: object) -> list[object]:
-    cls = type(value)
-    is_holder = issubclass(cls, _HOLDER_TYPES) or get_module_kind(cls.__module__) in USER_KINDS
-    return gc.get_referents(value) if is_holder else []
+    cls: type = type(value)
+    return gc.get_referents(value) if _is_holder_type(cls) else []
+
+
+@functools.lru_cache
+def _is_holder_type(cls: type) -> bool:
+    is_container = issubclass(cls, _HOLDER_TYPES) or has_base_class(cls, _HOLDER_CLASSES)
+    return is_container or get_module_kind(cls.__module__) in USER_KINDS
 
 
 def _is_library_instance(value: object) -> bool:

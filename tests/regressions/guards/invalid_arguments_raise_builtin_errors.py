@@ -1,4 +1,3 @@
-# known-issue: N100
 """Some extreme arguments raise a built-in exception instead of a `CaravelError`.
 
 With --control the same calls get ordinary invalid arguments.

@@ -1,4 +1,3 @@
-# known-issue: K28
 """K28: a seeded generator that each executor creates is not detected, so draws repeat.
 
 With --control, the generator is within the limits of the search, and the draw is refused.

@@ -8,7 +8,7 @@
 # case: K31
 # case: K32 known-issue: K32
 # case: K33 known-issue: K33
-# case: K79 known-issue: K79
+# case: K79
 # case: K83
 """K20 to K23, K29, K31 to K33, K79 and K83: a task's result differs from the direct call's.
 

@@ -46,7 +46,9 @@ def _record_statement(event: str, arguments: tuple[Any, ...]) -> None:
 
 
 def _list_prompt_history() -> list[str]:
-    readline: Any = sys.modules.get("_pyrepl.readline") or sys.modules.get("readline")
+    """The prompt of Python 3.13 has its own history, but only on a terminal."""
+    wrapper = get_namespace(sys.modules.get("_pyrepl.readline")).get("_wrapper")
+    readline: Any = wrapper if getattr(wrapper, "reader", None) else sys.modules.get("readline")
     length = readline.get_current_history_length() if readline else 0
     return [(readline.get_history_item(index + 1) or "").strip() for index in range(length)]
 

@@ -101,6 +101,7 @@ class FunctionCapture:
         self._shares_collections = not indexed_ids
         self._copies: list[CollectionCopy] = []
         self._is_shallow = False
+        self._module_count = 0  # An import may change what the function can reach.
         self._is_reusable = True  # Whether `monitor` has the state that was pickled.
         self._class_scope = ""
         self._placeholders = placeholders or {}
@@ -144,11 +145,14 @@ class FunctionCapture:
         )
 
     def is_current(self) -> bool:
-        return self._is_reusable and self.monitor is not None and self.monitor.is_current()
+        return self._allows_reuse() and self.monitor is not None and self.monitor.is_current()
+
+    def _allows_reuse(self) -> bool:
+        return self._is_reusable and self._module_count == len(sys.modules)
 
     def derive_capture(self) -> "FunctionCapture | None":
         """Return a current capture, if only numbers in globals have changed. It has equal bytes."""
-        if self.monitor is None or not (self._is_reusable and self._allows_template()):
+        if self.monitor is None or not (self._allows_reuse() and self._allows_template()):
             return None
         if (successor := self.monitor.snapshot.build_successor()) is None:
             return None
@@ -331,7 +335,7 @@ class FunctionCapture:
                 *(id(setups.values[key]) for key in collector.setup_keys),
             ],
         )
-        snapshot.add_length(sys.modules)
+        self._module_count = len(sys.modules)
         for function in snapshot.cached_functions:
             snapshot.add_cache(function)
         for get_fingerprint in dict.fromkeys(collector.fingerprints):

@@ -20,16 +20,13 @@ from caravel.serialization.task_state.constants import ConstantTable
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
 from caravel.serialization.task_state.purity import PurityProof
 from caravel.serialization.task_state.resources import guard_resources
-from caravel.serialization.task_state.shared_caches import SharedCache
+from caravel.serialization.task_state.shared_caches import GeneratorSearch, SharedCache
 from caravel.serialization.task_state.snapshot import StateSnapshot
-from caravel.serialization.task_state.state_reducers import list_cache_entries
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
 
 BufferLoader = Callable[[], memoryview | bytearray]
 """Returns a private, writable copy of a literal."""
-
-_MAX_SEARCHED_CACHE_SIZE = 64  # Listing the entries takes time in proportion to their number.
 
 
 class PrivateFunction:
@@ -48,8 +45,7 @@ class PrivateFunction:
         # The empty caches of the client, by their position in the pickle. All loads share them.
         self._shared_caches: dict[int, SharedCache] = {}
         self._miss_counts: list[tuple[Any, int]] = []
-        self._persistent_generators: list[object] = []
-        self._search_key: object = None  # What `_persistent_generators` was found for.
+        self._cache_searches: dict[object, GeneratorSearch] = {}  # By cached function.
         self._is_reused = False  # Whether the last `prepare_call` needed no load.
         self._purity_proof: PurityProof | None = None
 
@@ -97,24 +93,16 @@ class PrivateFunction:
 
     def _mark_persistent_generators(self) -> None:
         """Each executor has a copy of a setup function's values and of a cache's new results."""
-        caches = [(function, function.cache_info()) for function, _ in self._miss_counts]
-        if (key := (setups.version, [info.misses for _, info in caches])) != self._search_key:
-            client_ids = set(map(id, self._state.cached_results))  # The compiler checks these.
-            results = [
-                result
-                for function, info in caches
-                if info.currsize <= _MAX_SEARCHED_CACHE_SIZE
-                for _, _, result in list_cache_entries(function)
-                if id(result) not in client_ids
-            ]
-            self._persistent_generators = find_user_generators([*setups.values.values(), *results])
-            self._search_key = key
-        add_shared_generators(self._persistent_generators)
+        add_shared_generators(_find_setup_generators(setups.version))
+        for function, _ in self._miss_counts:
+            if (search := self._cache_searches.get(function)) is None:
+                search = self._cache_searches[function] = GeneratorSearch(function)
+            add_shared_generators(search.find_generators(self._state.cached_results))
 
     def _load_function(self) -> None:
         for cache in self._shared_caches.values():
             cache.discard_aliases(self._snapshot.mutable_ids if self._snapshot else ())
-        self._snapshot = self._function = self._search_key = self._purity_proof = None
+        self._snapshot = self._function = self._purity_proof = None
         state = self._state = LiveState()
         state.activate()
         token = cached_function_hook.set(functools.partial(self._share_cache, itertools.count()))
@@ -176,11 +164,22 @@ class PrivateFunction:
         for resource, _ in state.resources:
             if resource is not None:
                 self._snapshot.add_fingerprint(resource.is_unchanged)
+        self._cache_searches = {
+            function: self._cache_searches[function]
+            for function in self._snapshot.cached_functions
+            if function in self._cache_searches
+        }
         shared_ids = {id(item.cached_function) for item in self._shared_caches.values()}
         self._miss_counts = [
             (function, 0 if id(function) in shared_ids else function.cache_info().misses)
             for function in self._snapshot.cached_functions
         ]
+
+
+@functools.lru_cache(1)
+def _find_setup_generators(setup_version: int) -> list[object]:
+    """`setup_version` is the cache key."""
+    return find_user_generators(setups.values.values())
 
 
 def _register_dask_tokens() -> None:

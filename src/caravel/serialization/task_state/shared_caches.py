@@ -7,10 +7,12 @@ import types
 from collections.abc import Callable, Collection
 from typing import Any
 
+from caravel.serialization.generators import find_user_generators
 from caravel.serialization.task_state.state_reducers import list_cache_entries
 
 _MAX_SEARCHED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
 _MAX_SEARCHED_OBJECT_COUNT = 4096
+_ENTRY_COUNT_PER_MISS = 64
 _DEFINITION_TYPES = type, types.ModuleType, types.FunctionType
 
 
@@ -43,3 +45,27 @@ class SharedCache:
                 type(value), _DEFINITION_TYPES
             ):
                 values += gc.get_referents(value)
+
+
+class GeneratorSearch:
+    """Finds the random generators in a cache's new results. It searches each result once."""
+
+    def __init__(self, cached_function: Any) -> None:
+        self._cached_function = cached_function
+        self._miss_count = 0  # At the last search.
+        # By `id`, a result and the generators in it.
+        self._results: dict[int, tuple[object, list[object]]] = {}
+        self._generators: list[object] = []
+
+    def find_generators(self, client_results: list[object]) -> list[object]:
+        """The compiler checks `client_results`. A large cache is listed only after many misses."""
+        info = self._cached_function.cache_info()
+        if abs(info.misses - self._miss_count) * _ENTRY_COUNT_PER_MISS >= max(info.currsize, 1):
+            self._miss_count, client_ids = info.misses, set(map(id, client_results))
+            self._results = {
+                id(item): self._results.get(id(item)) or (item, find_user_generators([item]))
+                for _, _, item in list_cache_entries(self._cached_function)
+                if id(item) not in client_ids and gc.is_tracked(item)
+            }
+            self._generators = [item for _, items in self._results.values() for item in items]
+        return self._generators

@@ -1,0 +1,11 @@
+# N56: A change during another thread's `bind` stayed lost
+
+- **Found by:** A model tester.
+- **Symptom:** Later binds sent the old value until something else changed.
+- **Cause:** The snapshot was recorded after the pickle, so it included a change that the pickle lacked. A shared collection's stale monitor
+  was also recorded as the expected state.
+- **Fix:** While the program has other threads, a function's state is pickled again after its snapshot, and is reused only if that snapshot
+  is still current. Repeated arguments are verified by a second pickle, and shared collections are recorded first.
+- **Remains:** A thread that `threading` does not list, such as a native library's, does not count.
+- **Tests:** `change_during_another_threads_bind_is_lost.py`; `change_while_another_thread_binds` in `tests/programs/task_state.txt`.
+- **Cost:** With other threads, as in a Jupyter kernel, a `bind` after a change copies the state twice. Not measured.
