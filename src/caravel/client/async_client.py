@@ -202,7 +202,9 @@ class AsyncClient:
             user,
             None if status is None else RunStatus(status),
             name_prefix,
-            None if submitted_before is None else parse_time("submitted_before", submitted_before, 0),
+            None
+            if submitted_before is None
+            else parse_time("submitted_before", submitted_before, 0),
         )
         timeout_s = Deadline(timeout).remaining_s
         runs: list[RunInfo] = []

@@ -144,7 +144,11 @@ def compile_keyed_graph(
     environment_variables: Mapping[str, str] | None = None,
     **task_options: Any,
 ) -> CompiledGraph:
-    return compile_outputs(bind_keyed_graph(graph, keys, task_options), environment_variables)
+    try:
+        outputs = bind_keyed_graph(graph, keys, task_options)
+    except RecursionError:
+        raise GraphError("a list in graph or keys is nested too deeply") from None
+    return compile_outputs(outputs, environment_variables)
 
 
 def list_output_nodes(outputs: Any) -> list[Node[Any]]:
