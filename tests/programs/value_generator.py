@@ -131,6 +131,9 @@ def generate_value_program(generator):
         for index, kind in enumerate(_KINDS)
         for route in generator.sample(list(_ROUTES), 4)
     ]
+    # The storage of an array depends on its size, so every route also gets the largest one.
+    kind = f"np.zeros({max(SIZES) // 8})", *_KINDS[0][1:]
+    cases += [_generate_case(generator, f"create_{name}", kind, *_ROUTES[name]) for name in _ROUTES]
     return _HEADER + "".join(cases) + "print(json.dumps(outcomes))\n", cases
 
 
