@@ -8,5 +8,4 @@
   whose results hold a mutable object of the discarded load.
 - **Remains:** That search covers caches of up to 1,024 entries, and 4,096 objects.
 - **Tests:** `cached_method_reads_an_earlier_tasks_object.py`; `cache_calls_the_current_objects` in `tests/programs/task_state.txt`.
-- **Cost:** A reload searches the results. A cached model that holds a global is loaded again after each task that changes any global. Not
-  measured.
+- **Cost:** A reload searches the results. See N269. Not measured.

@@ -8,4 +8,6 @@
   is still current. Repeated arguments are verified by a second pickle, and shared collections are recorded first.
 - **Remains:** A thread that `threading` does not list, such as a native library's, does not count.
 - **Tests:** `change_during_another_threads_bind_is_lost.py`; `change_while_another_thread_binds` in `tests/programs/task_state.txt`.
-- **Cost:** With other threads, as in a Jupyter kernel, a `bind` after a change copies the state twice. Not measured.
+- **Cost:** With other threads, as in a Jupyter kernel, a `bind` after a change copies the state twice. On a busy machine, that `bind` of a small state
+  took 2.1 ms of CPU time, and 1.6 ms without threads. 0.4.0 took about 0.9 ms. An unchanged one took 26 µs instead of 18.
+  These figures include the other fixes of this release.

@@ -17,6 +17,7 @@ from caravel.serialization.annotations import get_annotations
 from caravel.serialization.canonical import SCALAR_TYPES
 from caravel.serialization.columns import Reduction
 from caravel.serialization.modules.code_paths import (
+    ALL_ITEMS,
     ANY_ITEM,
     ANY_MODULE,
     IDENTIFIER,
@@ -117,6 +118,7 @@ class GlobalReader(ReferenceCollector):
         self._assignments: dict[tuple[int, str], Assignment] = {}
         self._namespace_references: dict[int, Call] = {}
         self._called_ids: set[int] = set()
+        self._has_read_search_path = False
         self._links = installed_changes.collect_links()
         self._link_reductions: dict[int, Reduction | None] = {**collect_context_references()}
         self.attribute_ids: set[int] = set()  # Of the values of class attributes.
@@ -258,6 +260,10 @@ class GlobalReader(ReferenceCollector):
 
     def find_link(self, value: object) -> Reduction | None:
         """Return a reduction if `value` must load as an object of an installed package."""
+        if value is sys.path and not self._has_read_search_path:
+            self._has_read_search_path = True
+            if not self._is_changed_by_code(value):  # Only a copy has the client's entries.
+                del self._link_reductions[id(value)]
         if (link := self._links.pop(id(value), None)) and id(value) not in self._link_reductions:
             is_replaced = self._search is not None and id(value) in self._search.replacements
             if not (is_replaced or find_pickling_error(copy_items(value))):
@@ -265,6 +271,15 @@ class GlobalReader(ReferenceCollector):
                 self.fingerprints.append(lambda: link.find_value() is value)
                 self._link_reductions[id(value)] = reduce_linked_object(value, link)
         return self._link_reductions.get(id(value))
+
+    def _is_changed_by_code(self, value: object) -> bool:
+        """Return whether the code read so far changes the items of a global that is `value`."""
+        return any(
+            names[1:] in ((ANY_ITEM,), (ALL_ITEMS,))
+            and get_namespace(sys.modules.get(module_name)).get(names[0]) is value
+            for code_paths in self.code_paths
+            for module_name, names in code_paths.assigned_paths
+        )
 
     def _read_target(self, target: installed_changes.Target) -> list[object]:
         """Return the assignments that repeat a change to an installed package."""

@@ -100,8 +100,10 @@ class PrivateFunction:
             add_shared_generators(search.find_generators(self._state.cached_results))
 
     def _load_function(self) -> None:
-        for cache in self._shared_caches.values():
-            cache.discard_aliases(self._snapshot.mutable_ids if self._snapshot else ())
+        # Only a cache needs the discarded load, which may be large.
+        caches = (item.cached_function for item in self._shared_caches.values())
+        is_cached = any(cache.cache_info().currsize for cache in caches)
+        discarded = (self._state, self._snapshot) if is_cached and self._snapshot else None
         self._snapshot = self._function = self._purity_proof = None
         state = self._state = LiveState()
         state.activate()
@@ -112,11 +114,25 @@ class PrivateFunction:
             cached_function_hook.reset(token)
         _register_dask_tokens()
         self._take_snapshot([function, *(value for _, _, value in state.assignments)])
+        if discarded is not None:
+            self._update_caches(*discarded)
         if self._stored and (shared_ids := self._stored.shared_generator_keys) is not None:
             function = functools.partial(
                 call_and_check_generators, function, frozenset(shared_ids), ()
             )
         self._function = guard_resources(function, state)
+
+    def _update_caches(self, old_state: LiveState, old_snapshot: StateSnapshot) -> None:
+        assert self._snapshot is not None
+        object_ids = old_snapshot.mutable_ids - self._snapshot.mutable_ids
+        values = {(id(owner), name): value for owner, name, value in self._state.assignments}
+        successors = {
+            id(value): values[id(owner), name]
+            for owner, name, value in old_state.assignments
+            if id(value) in object_ids and (id(owner), name) in values
+        }
+        for cache in self._shared_caches.values():
+            cache.update_aliases(object_ids, successors)
 
     def _share_cache(
         self, positions: Iterator[int], function: Callable[..., Any], parameters: dict[str, Any]

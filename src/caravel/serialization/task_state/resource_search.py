@@ -43,6 +43,10 @@ from caravel.serialization.task_state.state_reducers import (
 )
 
 FUNCTION_PATH = "function"
+_NATIVE_FUNCTION_TYPE_NAMES = frozenset(
+    {"builtin_function_or_method", "ufunc", "_ArrayFunctionDispatcher"}
+    | {"cython_function_or_method", "fused_cython_function"}
+)
 _REMEDY = "create it inside the task, or in a function with @caravel.setup"
 _ADDRESS = re.compile(r" at 0x\w+")  # It would differ between equal programs.
 _ATTRIBUTE_NAMES: dict[type, tuple[str, ...]] = {
@@ -202,7 +206,7 @@ def _list_children(value: Any) -> list[tuple[str, object]] | None:
 
 def _find_patch(value: Any) -> tuple[str, str] | None:
     """Return the module and name of a native function that the user's code has replaced there."""
-    if type(value).__name__ not in ("builtin_function_or_method", "ufunc"):
+    if type(value).__name__ not in _NATIVE_FUNCTION_TYPE_NAMES:
         return None
     module_name = getattr(value, "__module__", None) or ""
     namespace = get_namespace(sys.modules.get(module_name))

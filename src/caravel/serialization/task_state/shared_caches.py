@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection
 from typing import Any
 
 from caravel.serialization.generators import find_user_generators
+from caravel.serialization.task_state.snapshot import get_instance_dict
 from caravel.serialization.task_state.state_reducers import list_cache_entries
 
 _MAX_SEARCHED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
@@ -30,8 +31,11 @@ class SharedCache:
         self.cached_function.cache_parameters = get_parameters
         return functools.update_wrapper(self.cached_function, function)
 
-    def discard_aliases(self, object_ids: Collection[int]) -> None:
-        """Clear the cache if a result holds one of those objects of a discarded load."""
+    def update_aliases(self, object_ids: Collection[int], successors: dict[int, object]) -> None:
+        """Replace the objects of a discarded load in the results, or else clear the cache.
+
+        `successors` has, by the `id` of some of those objects, the new load's equivalent.
+        """
         if self.cached_function.cache_info().currsize > _MAX_SEARCHED_ENTRY_COUNT:
             return
         values = [result for _, _, result in list_cache_entries(self.cached_function)]
@@ -44,7 +48,16 @@ class SharedCache:
             elif len(values) < _MAX_SEARCHED_OBJECT_COUNT and not issubclass(
                 type(value), _DEFINITION_TYPES
             ):
+                _replace_items(value, successors)
                 values += gc.get_referents(value)
+
+
+def _replace_items(holder: Any, successors: dict[int, object]) -> None:
+    container = holder if type(holder) in (dict, list) else get_instance_dict(holder) or {}
+    items = enumerate(container) if type(container) is list else container.items()
+    for key, item in list(itertools.islice(items, _MAX_SEARCHED_OBJECT_COUNT)):
+        if id(item) in successors:
+            container[key] = successors[id(item)]
 
 
 class GeneratorSearch:
