@@ -33,3 +33,22 @@ def test_program_without_shared_files(cluster_directory, name):
     home_directory = cluster_directory / "laptop" / name
     cluster_file = cluster_directory / ".caravel" / "cluster.toml"
     run_program(cluster_file, home_directory / "project", PROGRAMS[name], HOME=str(home_directory))
+
+
+NATIVE_READ_PROGRAM = """
+    import ctypes
+    def has_file(): return ctypes.CDLL(None).access(b"gains.txt", os.F_OK) == 0
+    assert has_file()
+    with contextlib.suppress(caravel.CaravelError):
+        print(client.submit(caravel.task(has_file, retries=0).bind()).result(120))
+    --- gains.txt
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="K34: native code takes a file of the client as absent")
+def test_native_code_finds_a_relative_path_or_is_refused(cluster_directory):
+    home_directory = cluster_directory / "laptop" / "native_code"
+    cluster_file = cluster_directory / ".caravel" / "cluster.toml"
+    directory = home_directory / "project"
+    output = run_program(cluster_file, directory, NATIVE_READ_PROGRAM, HOME=str(home_directory))
+    assert output != "False"

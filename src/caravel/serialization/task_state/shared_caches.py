@@ -53,7 +53,7 @@ class SharedCache:
 
 
 def _replace_items(holder: Any, successors: dict[int, object]) -> None:
-    container = holder if type(holder) in (dict, list) else get_instance_dict(holder) or {}
+    container: Any = holder if type(holder) in (dict, list) else get_instance_dict(holder) or {}
     items = enumerate(container) if type(container) is list else container.items()
     for key, item in list(itertools.islice(items, _MAX_SEARCHED_OBJECT_COUNT)):
         if id(item) in successors:
