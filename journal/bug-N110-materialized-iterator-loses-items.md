@@ -6,14 +6,13 @@
 
 **Cause.** A lazy partition was read into a list before it was pickled. Iterators inside tuples were not read at all.
 
-**Fix.** `graph/dask_iterators.py` records each item's containers, buffers and user records, and reads its nested iterators,
-before it requests the next. An item that has changed by the end is replaced with a copy in its recorded state.
+**Fix.** `graph/dask_iterators.py` reads an item's nested iterators and copies its containers and buffers before it requests the
+next. A copy is used if the same memory is yielded again and changes.
 
-**Rejected.** Copying every item would break the identity of sentinels, and multiply an object that all items share.
+**Rejected.** The first fix traversed whole items and restored each one that changed, which caused N275 and N276.
 
 **Tests.** `tests/regressions/connectors/materialized_iterator_loses_items.py` and `tests/integration/test_dask_values.py`.
 
-**Cost.** Each item of a lazy partition that leaves its task is traversed twice in Python, and its buffers are copied. A large
-object that all items share is compared for each. Not measured.
+**Cost.** A shallow copy of each item of a lazy partition that leaves its task, and a copy of its buffers. Not measured.
 
-**What remains.** A reused object of another library, such as a dataframe or an XML element, is not recorded.
+**What remains.** A reused instance of any other class, such as a user's record or a dataframe, arrives in its last state.

@@ -215,6 +215,14 @@ def update_zarr_by_path(source, target):
     return lambda: da.store(da.from_delayed(values, (8,), float), array, lock=False)
 
 
+def update_zarr_by_group(source, target):
+    for path in {source, target}:
+        zarr.open_group(path).create_array("red", shape=(8,), chunks=(8,), dtype=float)
+    array, group = zarr.open_group(target)["red"], zarr.open_group(source)
+    values = da.map_blocks(lambda: group["red"][:] + 1, chunks=((8,),), meta=np.ones(0))
+    return lambda: da.store(values, array, lock=False)
+
+
 def update_xarray(source, target):
     for path in {source, target}:
         xr.Dataset({"red": ("x", np.ones(8))}).to_zarr(path, encoding={"red": {"chunks": 2}})
@@ -238,6 +246,7 @@ def update_parquet(source, target, **options):
 @pytest.mark.parametrize(
     "prepare_update",
     [
+        update_zarr_by_group,
         *(update_zarr, update_zarr_by_path, update_xarray, update_csv, update_parquet),
         lambda source, target: update_parquet(source, target, filesystem="arrow"),
     ],

@@ -45,7 +45,6 @@ def refill_buffer(buffer, wrap_buffer):
         lambda: refill_buffer({}, lambda buffer: ("tile", buffer)),
         lambda: refill_buffer(bytearray(1), lambda buffer: {"data": buffer}),
         lambda: refill_buffer(np.zeros(4), lambda buffer: buffer[:2]),
-        lambda: refill_buffer([0], Reading),
         lambda: csv.reader(["a,b", "c,d"]),
     ],
 )

@@ -12,7 +12,7 @@ from typing import Any
 
 from dask._task_spec import GraphNode, Task
 
-from caravel.graph.dask_editing import GraphEditor
+from caravel.graph.dask_editing import GraphEditor, select_ancestors
 from caravel.graph.dask_locations import (
     Location,
     is_instance,
@@ -52,7 +52,7 @@ def _list_children(value: Any) -> list[Any]:
     if cls is types.FunctionType:
         if not is_user_file(value.__code__.co_filename):
             return list(value.__closure__ or ())
-        values = map(value.__globals__.get, value.__code__.co_names)
+        values = map(value.__globals__.get, _list_names(value.__code__))
         return [*values, value.__closure__, value.__defaults__, value.__kwdefaults__]
     if is_instance(value, "pyarrow.dataset", "FileFragment"):
         return [value.path]
@@ -64,6 +64,11 @@ def _list_children(value: Any) -> list[Any]:
     return gc.get_referents(value)
 
 
+def _list_names(code: types.CodeType) -> list[str]:
+    inner_codes = [item for item in code.co_consts if type(item) is types.CodeType]
+    return [*code.co_names, *(name for item in inner_codes for name in _list_names(item))]
+
+
 class _WrittenData:
     def __init__(self) -> None:
         self.trees: set[Location] = set()  # Files, and directories with all their contents.
@@ -71,6 +76,7 @@ class _WrittenData:
         self.target_ids: set[int] = set()
         self.has_unknown_array = False
         self._operands: dict[int, tuple[bool, object]] = {}
+        self._array_operands: dict[int, bool] = {}
         self._is_written_path = functools.cache(self._match_path)
 
     def add_target(self, target: Any) -> None:
@@ -91,11 +97,28 @@ class _WrittenData:
             entry = self._operands[id(operand)] = is_found, operand
         return entry[0]
 
+    def has_array(self, operand: object) -> bool:
+        """Whether `operand` holds a written array. A path or a group may give only a handle."""
+        if not self.is_in_operand(operand):
+            return False
+        if id(operand) not in self._array_operands:
+            self._array_operands[id(operand)] = any(map(self._is_array, iterate_parts(operand)))
+        return self._array_operands[id(operand)]
+
+    def _is_array(self, value: Any) -> bool:
+        if not is_zarr_array(value):
+            return id(value) in self.target_ids
+        return (
+            id(value) in self.target_ids
+            or self.has_unknown_array
+            or locate_array(value) in self.trees
+        )
+
     def _is_written(self, value: Any) -> bool:
-        if id(value) in self.target_ids:
+        if self._is_array(value):
             return True
-        if is_zarr_array(value):
-            return self.has_unknown_array or locate_array(value) in self.trees
+        if is_instance(value, "zarr", "Group"):
+            return self.has_unknown_array or locate_store(value.store) in self.store_roots
         is_path = type(value) is str or get_package_name(type(value)) in ("pathlib", "upath")
         return is_path and self._is_written_path(str(value))
 
@@ -137,13 +160,24 @@ def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -
         write_keys.add(key)
     if not write_keys:
         return set()
-    editor.inline_calls(written.is_in_operand, write_keys)
+    editor.inline_calls(written.has_array, write_keys)
     read_keys = {
         key
         for key, entry in editor.entries.items()
         if key not in write_keys and isinstance(entry, Task)
-        if any(map(written.is_in_operand, editor.iterate_operands(entry)))
+        if any(map(written.has_array, editor.iterate_operands(entry)))
         or not target_keys.isdisjoint(map(editor.resolve_key, entry.dependencies))
     }
+    # Any other read may be lazy, so the data that it gives to a write is checkpointed.
+    derived_keys: set[Hashable] = set()
+    for key, entry in select_ancestors(editor.entries, write_keys).items():
+        input_keys = derived_keys.intersection(map(editor.resolve_key, entry.dependencies))
+        if key in write_keys:
+            read_keys |= input_keys - target_keys
+        elif isinstance(entry, Task):
+            operands = () if key in read_keys else editor.iterate_operands(entry)
+            reads_target = not target_keys.isdisjoint(map(editor.resolve_key, entry.dependencies))
+            if input_keys or reads_target or any(map(written.is_in_operand, operands)):
+                derived_keys.add(key)
     editor.keep_keys(read_keys)
     return read_keys

@@ -1,6 +1,7 @@
 """Detects a task whose forks wait for threads that an earlier task started, and that they lack."""
 
 import contextlib
+import re
 from pathlib import Path
 
 import psutil
@@ -8,6 +9,8 @@ import psutil
 _MIN_BLOCKED_CHECK_COUNT = 10
 # Parts of the kernel's function names in /proc/PID/wchan. A sleep or a socket has another one.
 _WAIT_NAMES = "futex", "pipe_read", "pipe_wait", "do_wait"
+# Libraries whose thread pools do not survive a fork.
+_NATIVE_POOL_PATTERN = re.compile(r"polars|/lib[gi]?omp")
 
 
 class ForkDeadlockDetector:
@@ -38,6 +41,10 @@ class ForkDeadlockDetector:
         children = [psutil.Process(int(x)) for path in paths for x in path.read_text().split()]
         executor = psutil.Process(self._pid)
         if not children or any(child.cmdline() != executor.cmdline() for child in children):
+            return None
+        if any(child.children() for child in children):
+            return None  # It may be waiting for a program.
+        if not _NATIVE_POOL_PATTERN.search((directory / "maps").read_text()):
             return None
         threads = [path for child in children for path in Path(f"/proc/{child.pid}/task").iterdir()]
         if not all(map(_is_waiting, threads)):
