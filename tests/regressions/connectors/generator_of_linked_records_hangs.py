@@ -22,13 +22,19 @@ def iterate_fields(sizes, max_distance):
         fields = [Field(row, column) for row in range(size) for column in range(size)]
         for field in fields:
             for other in fields:
-                if 0 < abs(field.row - other.row) + abs(field.column - other.column) <= max_distance:
+                if (
+                    0
+                    < abs(field.row - other.row) + abs(field.column - other.column)
+                    <= max_distance
+                ):
                     field.neighbors.append(other)
         yield from fields
 
 
 def main():
-    fields = db.from_sequence([6, 6]).map_partitions(iterate_fields, int("--control" not in sys.argv))
+    fields = db.from_sequence([6, 6]).map_partitions(
+        iterate_fields, int("--control" not in sys.argv)
+    )
     expected = len(fields.compute(scheduler="sync"))
     with caravel.LocalCluster(1, 1) as cluster, cluster.connect() as client:
         try:

@@ -90,7 +90,9 @@ def main():
         for form in [form for form in FORMS if form.__name__ in sys.argv] or FORMS:
             for index in range(MAX_ROUND_COUNT):
                 path = Path(directory, f"{form.__name__}-{index}.zarr")
-                count = wrong_counts[form.__name__] = count_wrong_chunks(cluster, client, path, form)
+                count = wrong_counts[form.__name__] = count_wrong_chunks(
+                    cluster, client, path, form
+                )
                 if count:
                     break
     print(f"expected no wrong chunks, got {wrong_counts}")
