@@ -64,13 +64,15 @@ def flush_writers(descriptors: Container[int]) -> bool:
         for module_name, class_name, is_writing, write_out_data in writer_types:
             if base := bases[module_name, class_name]:
                 for writer in _filter_objects(is_writing, list_instances(base)):
-                    write_out_data(writer)
+                    with contextlib.suppress(ValueError):  # The task has closed the file below it.
+                        write_out_data(writer)
                     count += 1
         return count
 
     def flush_streams() -> None:
         for stream in _filter_objects(lambda item: _may_write_to(item, descriptors), streams):
-            stream.flush()
+            with contextlib.suppress(ValueError):
+                stream.flush()
 
     streams = list_instances(_STREAM_BASE)
     flush_streams()

@@ -69,7 +69,7 @@ def compile_dask_graph(
     graph, options_by_key = convert_legacy_graph(annotated_graph), annotated_graph.options_by_key
     output_keys = flatten_keys(keys)
 
-    side_effects = SideEffects()
+    side_effects, has_client = SideEffects(), arrange_nodes is None
 
     def convert_graph(
         source: Graph, steps: ClientSteps | None, checkpoint_keys: Iterable[Hashable] = ()
@@ -100,8 +100,8 @@ def compile_dask_graph(
         editor.inline_calls(lambda x: classifier.get_kind(x) is not None or is_writer_operand(x))
         replace_disk_shuffles(editor, classifier)
         checkpoint_keys = separate_updated_reads(editor, classifier)
-        checkpoint_keys |= add_marker_barriers(editor, classifier, side_effects.markers)
-        steps = extract_client_steps(editor, output_keys, classifier, arrange_nodes is None)
+        checkpoint_keys |= add_marker_barriers(editor, classifier, side_effects.markers, has_client)
+        steps = extract_client_steps(editor, output_keys, classifier, has_client)
         source = editor.build_graph(steps.input_keys if steps else output_keys)
         return convert_graph(source, steps, checkpoint_keys)
 

@@ -6,6 +6,7 @@ from typing import Any
 
 from dask._task_spec import Task, TaskRef
 
+from caravel.graph.dask_client_steps import find_client_stores
 from caravel.graph.dask_directories import DirectoryMarkers, remove_marker, select_first
 from caravel.graph.dask_editing import GraphEditor, select_ancestors
 from caravel.graph.dask_locations import locate_array
@@ -24,7 +25,7 @@ _LIBRARY_NAMES = frozenset(
 
 
 def add_marker_barriers(
-    editor: GraphEditor, classifier: OperandClassifier, markers: DirectoryMarkers
+    editor: GraphEditor, classifier: OperandClassifier, markers: DirectoryMarkers, has_client: bool
 ) -> set[Hashable]:
     """Return the keys of the writes to checkpoint, since they cannot repeat without the marker."""
     keys_by_directory = collections.defaultdict[str, list[Any]](list)
@@ -36,7 +37,11 @@ def add_marker_barriers(
             keys_by_directory[directory].append(key)
     checkpoint_keys: set[Hashable] = set()
     for directory, write_keys in keys_by_directory.items():
-        if successor_keys := _list_user_successors(editor, readers, write_keys):
+        if not (successor_keys := _list_user_successors(editor, readers, write_keys)):
+            continue
+        # The client's writes need no marker, and would move the barrier's successors there.
+        client_keys = find_client_stores(editor, classifier, has_client)
+        if write_keys := [key for key in write_keys if key not in client_keys]:
             # A write's result can be its chunk, which the barrier must not hold.
             discard_keys = [editor.create_key("finish-writes") for _ in write_keys]
             for key, write_key in zip(discard_keys, write_keys, strict=True):

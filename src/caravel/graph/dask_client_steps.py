@@ -187,6 +187,16 @@ def _find_appends(
     return keys
 
 
+def find_client_stores(
+    editor: GraphEditor, classifier: OperandClassifier, has_client: bool
+) -> set[Hashable]:
+    kinds = {
+        key: set(map(classifier.get_kind, editor.iterate_operands(entry)))
+        for key, entry in editor.entries.items()
+    }
+    return _find_local_stores(editor, kinds, has_client)
+
+
 def _find_local_stores(
     editor: GraphEditor, kinds: dict[Hashable, set[OperandKind | None]], has_client: bool
 ) -> set[Hashable]:

@@ -11,7 +11,6 @@ from zarr import AsyncGroup
 from zarr.storage import StorePath
 
 _NODE_KEYS = "zarr.json", ".zarray", ".zgroup"
-_ROOT_KEYS = "zarr.json", ".zmetadata"  # They can hold the consolidated metadata of all nodes.
 
 
 class _Node:
@@ -20,7 +19,6 @@ class _Node:
     def __init__(self, store: Any, path: str) -> None:
         self._path = StorePath(store, path)
         self._metadata_paths = [self._path / key for key in _NODE_KEYS]
-        self._metadata_paths += [StorePath(store, key) for key in _ROOT_KEYS]
         self._is_written = False  # If so, this process may have removed the metadata itself.
 
     async def require_metadata(self, is_write: bool) -> None:
