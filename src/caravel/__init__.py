@@ -4,11 +4,10 @@ Public names are imported on first use, so that executors and workers do not loa
 """
 
 import importlib
-import random as _random
 import sys
 from typing import TYPE_CHECKING
 
-_INITIAL_RANDOM_STATE = _random.getstate()  # `reuse` compares it to detect a later `random.seed`.
+from caravel import initial_random_state  # noqa: F401
 
 if TYPE_CHECKING:
     from caravel.atomic_files import write_atomically

@@ -8,7 +8,7 @@ import sys
 from collections import OrderedDict
 from typing import Any
 
-from caravel import _INITIAL_RANDOM_STATE
+from caravel.initial_random_state import INITIAL_RANDOM_STATE
 
 _TWISTER_WORD_COUNT = 624
 # A generator that has advanced further, by about 300,000 floats, counts as seeded.
@@ -18,7 +18,7 @@ _MAX_CHOSEN_TORCH_SEED = 2**32  # Its default seed has 64 random bits.
 
 _States = tuple[Any, Any, Any, bool]
 """The states of `random`, NumPy and PyTorch or None, and whether NumPy was ever seeded."""
-_INITIAL_STATES: _States = _INITIAL_RANDOM_STATE[1][:_TWISTER_WORD_COUNT], None, None, False
+_INITIAL_STATES: _States = INITIAL_RANDOM_STATE[1][:_TWISTER_WORD_COUNT], None, None, False
 
 
 class ReseedingLog:
