@@ -1,16 +1,13 @@
-# N233: a reset connection counted as a worker's exit
+# N233: a reset connection counts as a worker's exit (open)
 
 **Found by.** A model tester, on 0.4.0.
 
-**Symptom.** A firewall reset a live holder's connections for 4 s, and its run failed with `DigestMismatch` at once.
+**Symptom.** A firewall resets a live holder's connections for 4 s, and its run fails with `DigestMismatch` at once.
 
-**Cause.** Any close that the leader had not started skipped the 12 s in which a holder may return.
+**Cause.** Any close that the leader has not started skips the 12 s in which a holder may return.
 
-**Fix.** Only an end of file from the worker does, which the kernel sends for a dead process. After a reset, tasks still move at
-once, but a mismatch waits.
+**Failed attempt.** Only an end of file counted as an exit. But the leader saw none in 12 of 12 kills of a worker, so
+`test_lost_output_that_was_read_fails_the_run_and_its_retry_completes` failed: the function ran 8 times instead of 2, and the error came 12 s later.
+Why the end of file was missing was not traced. The change was reverted, since crashes are more common than resets.
 
-**Tests.** `connection_reset_counts_as_exit.py`.
-
-**Cost.** A crash with unread data also resets its connection, so that run's `DigestMismatch` comes 12 s later.
-
-**Remaining.** A proxy that closes connections gracefully still looks like an exit.
+**Tests.** `connection_reset_counts_as_exit.py`, an expected failure.

@@ -17,7 +17,6 @@ class FakeConnection:
         self.node, self.process = node, process
         self.peer = None
         self.is_closed = False
-        self.has_received_eof = True  # No simulated connection is reset.
         self.on_message = self.on_close = lambda *_: None
         self._clock, self._network = clock, network
         self._decoder = get_decoder(message_type)

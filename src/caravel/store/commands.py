@@ -88,7 +88,6 @@ class ClientCommand(Message):
 class ReleaseWorker(Message):
     worker_id: WorkerId
     has_exited: bool = False  # The worker closed its connection. A silent one may yet return.
-    was_reset: bool = False  # A firewall may have closed it instead, so its outputs may return.
 
 
 class AbandonDeclinedTask(Message):

@@ -1,3 +1,4 @@
+# known-issue: N233
 # requires: root ip nft
 # marks: slow
 """WRK6, DUR10: a firewall resets a live holder's connections for 4 s, and its run fails at once.

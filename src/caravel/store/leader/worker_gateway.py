@@ -93,8 +93,7 @@ class WorkerGateway:
             self._relay.pending_runs,
         )
         self._waiting_workers = WaitingWorkers()
-        # Until its release is proposed: whether each closed connection was reset.
-        self._exited_workers: dict[WorkerId, bool] = {}
+        self._exited_ids: set[WorkerId] = set()  # Until their release is proposed.
         self.running_tasks = RunningTaskReader(self.registry)
         self.reports = WorkerReports(self.registry)
         self.suspicion_count = 0
@@ -268,7 +267,7 @@ class WorkerGateway:
                 self.registry.remove_session(worker_id)
                 self._directed_offers.record_disconnect()
                 if not session.is_suspected and worker_id in self._state.table.worker_ids:
-                    self._exited_workers[worker_id] = not connection.has_received_eof
+                    self._exited_ids.add(worker_id)
                 if len(self._releasing_ids) < MAX_PENDING_RELEASE_COUNT:
                     self._release_worker(worker_id)
 
@@ -277,7 +276,7 @@ class WorkerGateway:
             self._last_return_tick = max(self._last_return_tick, tick)
         if worker_id in self.registry.sessions:
             self.registry.remove_session(worker_id).connection.close()
-        self._exited_workers.pop(worker_id, None)
+        self._exited_ids.discard(worker_id)
         capacity = AddWorkerCapacity(
             registration.pool, registration.slot_count, registration.memory_limit
         )
@@ -379,6 +378,5 @@ class WorkerGateway:
     def _release_worker(self, worker_id: WorkerId) -> None:
         if worker_id in self._state.table.worker_ids:
             self._releasing_ids.add(worker_id)
-            has_exited = worker_id in self._exited_workers
-            was_reset = self._exited_workers.pop(worker_id, False)
-            self._batcher.add_command(ReleaseWorker(worker_id, has_exited, was_reset))
+            self._batcher.add_command(ReleaseWorker(worker_id, worker_id in self._exited_ids))
+            self._exited_ids.discard(worker_id)

@@ -9,12 +9,12 @@ from caravel.store.runs.restores import restore_awaited_output
 from caravel.store.runs.run import ActiveRun
 
 
-def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool, was_reset: bool) -> None:
+def release_worker(run: ActiveRun, worker_id: WorkerId, has_exited: bool) -> None:
     """Make the tasks of a suspected worker unowned. Handles in flight stay valid."""
     run.ownership.released_ids.add(worker_id)
     held_outputs = [item for item in run.record.outputs if item and item.holder == worker_id]
     if held_outputs:
-        run.record.released_holders[worker_id] = has_exited and not was_reset
+        run.record.released_holders[worker_id] = has_exited
     for handle in run.ownership.list_handles(worker_id):
         if handle.task_index in run.record.assignments:  # A restore can end with an earlier one.
             _release_task(run, handle.task_index, worker_id, has_exited)

@@ -130,13 +130,11 @@ class RunTable:
         result.run_id = command.run_id
         self.context.outbox.append((command.worker_id, result))
 
-    def release_worker(
-        self, worker_id: WorkerId, has_exited: bool = False, was_reset: bool = False
-    ) -> None:
+    def release_worker(self, worker_id: WorkerId, has_exited: bool = False) -> None:
         self.worker_ids.discard(worker_id)
         for run in list(self.runs.values()):
             if run.ownership.is_participant(worker_id):
-                recovery.release_worker(run, worker_id, has_exited, was_reset)
+                recovery.release_worker(run, worker_id, has_exited)
                 self._finish_command(run)
 
     def abandon_declined_task(self, run_id: RunId, task_index: int, epoch: int) -> None:
