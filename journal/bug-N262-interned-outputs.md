@@ -3,6 +3,6 @@
 - **Found by:** A model tester, in the fixes of this release.
 - **Symptom:** A `str` subclass with a cache, and two forms of singleton, were no longer the reader's instances.
 - **Cause:** The fix of N206 guessed from the signature of `__new__` whether it interns.
-- **Fix:** The producer makes pickle's call of `__new__`, and keeps the standard reduction if that returns the object itself.
+- **Fix:** An interned instance keeps the standard reduction. The first test for that, a trial call of `__new__`, caused N274.
 - **Tests:** `interned_output_loses_identity.py`.
-- **Cost:** One call of the user's `__new__` per such instance in an output.
+- **Cost:** One search of the class's registries per such instance in an output. Not measured.

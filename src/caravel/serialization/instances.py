@@ -10,8 +10,10 @@ import copyreg
 import datetime
 import enum
 import functools
+import gc
 import inspect
 import types
+import weakref
 from typing import Any
 
 import cloudpickle
@@ -34,6 +36,7 @@ _MAPPING_BASES = dict, collections.OrderedDict, collections.defaultdict
 _SEQUENCE_BASES = list, set, bytearray, collections.deque
 _BASES = frozenset({object, frozenset, *_IMMUTABLE_BASES, *_MAPPING_BASES, *_SEQUENCE_BASES})
 _SCALAR_TYPES = frozenset({type(None), bool, bytes, float, int, str, datetime.date})
+_REGISTRY_TYPES = dict, collections.OrderedDict, weakref.WeakValueDictionary
 _DEFAULT_FACTORY = vars(collections.defaultdict)["default_factory"]
 _ATTRIBUTELESS_BASES = collections.defaultdict, collections.Counter  # Their pickles omit those.
 
@@ -82,6 +85,9 @@ def reduce_without_hooks(value: Any, keeps_interning: bool = False) -> Any:
     attributes = object.__getattribute__(value, "__dict__") if cls.__dictoffset__ else None
     if issubclass(cls, _ATTRIBUTELESS_BASES) and not _is_picklable(attributes, value):
         return NotImplemented  # Its `__init__` then creates them again.
+    is_proxy = keeps_interning and "__getattribute__" in hook_names
+    if is_proxy and not _is_picklable(dict(attributes or ()) | slots, value):
+        return NotImplemented  # It may forward `__reduce_ex__` to its target.
     hashed_attributes = None
     if "__hash__" in hook_names:  # A set inside its attributes may hash it before they are set.
         all_attributes = dict(() if attributes is None else dict.items(attributes)) | slots
@@ -91,7 +97,8 @@ def reduce_without_hooks(value: Any, keeps_interning: bool = False) -> Any:
                 return NotImplemented
             hashed_attributes = None
     arguments, content = _split_content(value, base)
-    state = attributes, slots or None, content
+    # A tuple would add a level of recursion for each object of a chain.
+    state = attributes if content is None and not slots else (attributes, slots or None, content)
     return create_object, (cls, arguments, hashed_attributes), state, None, None, fill_object
 
 
@@ -109,12 +116,30 @@ def _is_plain(value: Any) -> bool:
 
 
 def _is_interned(value: Any, base: Any) -> bool:
-    """Return whether pickle's call of `__new__` gives `value`, and so the reader's own object."""
+    """Return whether a registry has `value` under what pickle passes to `__new__`.
+
+    That call then gives the reader's own object. A trial call could change the output.
+    """
     if base is not object and base not in _IMMUTABLE_BASES:
         return False
+    cls: Any = type(value)
+    holders = [item for owner in cls.__mro__[:-1] for item in vars(owner).values()]
+    if type(function := cls.__new__) is types.FunctionType:
+        holders += map(function.__globals__.get, function.__code__.co_names)
+        holders += gc.get_referents(*function.__closure__ or ())
+    elif base is not object:
+        return hasattr(function, "cache_info")
+    if base is object:
+        # The instances of a "Borg" class have one `__dict__`, which `__new__` assigns.
+        state = object.__getattribute__(value, "__dict__") if cls.__dictoffset__ else value
+        if any(item is value or item is state for item in holders):
+            return True
+    arguments = _split_content(value, base)[0]
+    keys = [*arguments, arguments, (cls, *arguments)] if arguments else [cls, (), (cls,)]
+    registries = [item for item in holders if type(item) in _REGISTRY_TYPES]
     try:
-        return type(value).__new__(type(value), *_split_content(value, base)[0]) is value
-    except Exception:
+        return any(registry.get(key) is value for registry in registries for key in keys)
+    except TypeError:  # A tuple has an unhashable item.
         return False
 
 
@@ -161,8 +186,8 @@ def create_object(cls: type, arguments: tuple[Any, ...], attributes: dict[str, A
     return value
 
 
-def fill_object(value: Any, state: tuple[Any, Any, Any]) -> None:
-    attributes, slots, content = state
+def fill_object(value: Any, state: Any) -> None:
+    attributes, slots, content = state if type(state) is tuple else (state, None, None)
     base: Any = next(filter(is_native_class, type(value).__mro__))
     if attributes is not None:
         # The copy of a class may have a `__dict__` where the original has slots.

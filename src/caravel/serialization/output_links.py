@@ -4,7 +4,11 @@ import itertools
 import types
 from typing import Any
 
-from caravel.serialization.content_digests import ContentDigester, compute_function_digest
+from caravel.serialization.content_digests import (
+    MAX_OUTPUT_DIGEST_COST,
+    ContentDigester,
+    compute_function_digest,
+)
 from caravel.serialization.function_values import GlobalsLink
 from caravel.serialization.modules.locations import (
     USER_KINDS,
@@ -14,6 +18,7 @@ from caravel.serialization.modules.locations import (
 )
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.constants import ConstantTable, fill_constant, load_constant
+from caravel.serialization.task_state.live_state import get_active_state
 from caravel.serialization.task_state.snapshot import StateSnapshot
 from caravel.serialization.task_state.state_reducers import collect_attributes
 
@@ -25,7 +30,7 @@ class OutputLinker:
         self._table = table
         self._linked_constants: dict[int, object] = {}
         self._linked_functions: dict[int, list[object]] = {}  # By `id`, the globals of each.
-        self._digester = ContentDigester(table.find_name)
+        self._digester = ContentDigester(table.find_name, MAX_OUTPUT_DIGEST_COST)
 
     def _check_state(self) -> bool:
         if self.is_state_unchanged is None:
@@ -38,7 +43,11 @@ class OutputLinker:
             *self._linked_constants.values(),
             *itertools.chain(*self._linked_functions.values()),
         ]
-        if not (self.is_enabled and roots) or id(output) in self._linked_constants:
+        if not (self.is_enabled and roots):
+            return False
+        if self._digester.remaining_cost < 0:
+            return True  # Only some of its constants have links.
+        if id(output) in self._linked_constants:
             return False
         outer_ids = StateSnapshot([output], skipped_ids=self._linked_constants).mutable_ids
         outer_ids -= self._linked_functions.keys()
@@ -52,6 +61,8 @@ class OutputLinker:
             return NotImplemented
         loaded_digest = self._table.find_loaded_digest(value)
         is_unchanged = self._check_state() if loaded_digest is None else loaded_digest == digest
+        if self._digester.has_functions and not is_unchanged:
+            return NotImplemented  # The task may have changed their globals.
         self._linked_constants[id(value)] = value
         arguments = name, digest, is_unchanged, type(value)
         return load_constant, arguments, collect_attributes(value), None, None, fill_constant
@@ -63,7 +74,8 @@ class OutputLinker:
         is_global = get_global_name(function) == (module_name, function.__name__)
         if get_module_kind(module_name) not in USER_KINDS or not (is_global or global_names):
             return None
-        if not (self.is_enabled and self._check_state()):
+        # The globals of a returned graph's task may have changes that its outer readers lack.
+        if not self.is_enabled or get_active_state().is_captured_in_task or not self._check_state():
             return None
         values = map(function.__globals__.__getitem__, global_names)
         self._linked_functions[id(function)] = [

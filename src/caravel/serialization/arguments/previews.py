@@ -52,7 +52,8 @@ class _Stub:
         if cls.__name__ == "create_object":
             arguments = arguments[0], *arguments[1]
         if cls.__name__ == "fill_object":
-            attributes, slots, content = arguments[1]
+            state = arguments[1]
+            attributes, slots, content = state if type(state) is tuple else (state, None, None)
             arguments[0].state = (attributes or {}) | (slots or {})
             arguments[0].extend([item for item in content or () if type(item) in (dict, list, set)])
         if cls.__name__ == "load_nan":

@@ -16,6 +16,7 @@ from typing import Any
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
 from caravel.serialization.annotations import TYPE_PARAMETER_CLASSES, reduce_type_parameter
+from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.class_structures import record_class_structure
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
@@ -43,7 +44,7 @@ from caravel.serialization.reducers import (
 from caravel.serialization.task_state import class_state, installed_changes
 from caravel.serialization.task_state.class_refusals import describe_class_error, is_msgspec_struct
 from caravel.serialization.task_state.constant_names import ConstantSet, name_constants
-from caravel.serialization.task_state.constants import set_constants
+from caravel.serialization.task_state.constants import mark_task_capture, set_constants
 from caravel.serialization.task_state.definition_order import (
     set_name_order,
     set_subclass_order,
@@ -108,6 +109,8 @@ class StateCollector(GlobalReader):
     def build_payload(self, function: object) -> object:
         """Return the object to pickle. `instances` and `generators` are complete when it ends."""
         self.values.append(function)
+        if running_task.run_id is not None:
+            self._pending_items.append(Call(mark_task_capture))
         self._called_ids.add(id(function))
         self.lookups.append((vars(setups), "version"))
         self._optional_roots += itertools.chain.from_iterable(setups.callback_roots.values())

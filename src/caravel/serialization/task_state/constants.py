@@ -2,7 +2,7 @@
 
 `bind` names the instances in a function's state, and one object has one name in a task and its
 descendants. An output has the name, a digest and the content. A reader takes its own object of that
-name if the digest is equal. Stored pickles call `load_constant`, `fill_constant`, `set_constants`.
+name if the digest is equal. Stored pickles call some functions of this module by name.
 """
 
 import types
@@ -81,6 +81,10 @@ def load_constant(name: str, digest: bytes, is_unchanged: bool, cls: type) -> ob
 def fill_constant(value: object, attributes: dict[str, Any]) -> None:
     table = find_constant_table()
     (table.fill_constant if table else set_raw_attributes)(value, attributes)
+
+
+def mark_task_capture() -> None:
+    get_active_state().is_captured_in_task = True
 
 
 def set_constants(constants: dict[str, object]) -> None:

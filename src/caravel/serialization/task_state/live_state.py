@@ -46,6 +46,7 @@ class LiveState:
         self.task_classes: dict[str, type] = {}  # Those that a task has defined, by token.
         self.constants: dict[str, object] = {}  # The argument of a `ConstantTable`.
         self.table: Any = None  # The `ConstantTable` of the running task.
+        self.is_captured_in_task = False
         self.resources: list[tuple[Any, object]] = []  # A `RebuiltResource` or None, and its value.
         self.errors: list[Exception] = []  # Of the unavailable resources that a task has used.
         self._object_assignments: list[tuple[Owner, str, object]] = []  # No snapshot has them.

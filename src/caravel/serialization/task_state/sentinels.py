@@ -47,6 +47,11 @@ def find_sentinel_key(value: object) -> _Key | None:
     return name and _register_sentinel(value, name)
 
 
+def get_sentinel_key(value: object) -> _Key | None:
+    """Return None unless this process has sent or loaded `value` as a sentinel."""
+    return _keys_by_id.get(id(value))
+
+
 def _register_sentinel(value: object, name: _Name) -> _Key:
     """A loop variable names many objects, so each gets its own generation."""
     with _registration_lock:
