@@ -20,7 +20,3 @@ plain `StorePath`.
 the frozen pickler of 0.4.0 restores the old ones.
 
 **What remains.** A path that a task opens itself is not checked.
-
-**Follow-up.** A model tester showed that the first fix accepted the metadata of the root, so an array behind a link to a missing
-mount still read as fill values. Only the node's own metadata counts now. The test is
-`tests/regressions/connectors/linked_zarr_array_reads_fill_values.py`.

@@ -14,7 +14,3 @@ the writes.
 **Cost.** Such a task waits for all writes to its directory, and each write gets a small successor.
 
 **What remains.** A task between two writes to one directory still sees the marker.
-
-**Follow-up.** A model tester showed that one partial write, which runs in the client, moved the barrier and all its successors
-there. The barrier now waits only for the writes of workers. The test is
-`tests/regressions/connectors/partial_write_moves_successors_to_client.py`.

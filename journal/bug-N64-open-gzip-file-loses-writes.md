@@ -19,6 +19,3 @@ member in place needs private attributes of each class.
 it, as it always did when two executors ran the tasks.
 
 **What remains.** A native writer of an unlisted library keeps its own buffer. The Zstandard and PyTables rows have no test.
-
-**Follow-up.** A model tester showed that the first fix failed a task whose abandoned `ZipFile` had a closed file below it. That
-`ValueError` is now ignored. The test is `tests/regressions/connectors/abandoned_writer_fails_task.py`.

@@ -16,21 +16,38 @@ from caravel.serialization.classes import get_package_name
 
 _LAZY_ITERATOR_MODULES = ("builtins", "itertools", "cytoolz.itertoolz", "_csv")
 _INFINITE_ITERATOR_TYPES = (itertools.count, itertools.cycle, itertools.repeat)
+_UNPORTABLE_ITERATOR_NAMES = frozenset(
+    {("builtins", "generator"), ("itertools", "_grouper"), ("_csv", "reader")}
+)
 _CONTAINER_TYPES = frozenset({list, dict, set, collections.deque})
 
 
 def materialize_iterators(value: Any) -> Any:
     """A lazy partition, such as a generator, becomes an iterator that can be pickled."""
     cls = type(value)
-    if cls is tuple or (cls is list and value and isinstance(value[0], Iterator)):
-        items = list(map(materialize_iterators, value))
-        return value if _has_same_items(items, value) else cls(items)
+    if cls is tuple:
+        return _materialize_members(value, {})
+    if cls is list and value and isinstance(value[0], Iterator):
+        return list(map(materialize_iterators, value))
     is_lazy = cls.__module__ in _LAZY_ITERATOR_MODULES and isinstance(value, Iterator)
     if not is_lazy or isinstance(value, _INFINITE_ITERATOR_TYPES):
         return value
     history = _History()
     records = [history.record_item(materialize_iterators(item)) for item in value]
     return iter(list(map(history.build_item, records)))
+
+
+def _materialize_members(members: tuple[Any, ...], results: dict[int, Any]) -> tuple[Any, ...]:
+    """Read only the iterators that a pickle cannot keep. Any other may be shared or endless."""
+    for member in members:
+        cls = type(member)
+        if id(member) not in results:
+            if cls is tuple:
+                results[id(member)] = _materialize_members(member, results)
+            elif (cls.__module__, cls.__name__) in _UNPORTABLE_ITERATOR_NAMES:
+                results[id(member)] = materialize_iterators(member)
+    items = tuple(results.get(id(member), member) for member in members)
+    return members if _has_same_items(items, members) else items
 
 
 class _Snapshot(NamedTuple):
