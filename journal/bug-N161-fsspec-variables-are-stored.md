@@ -21,6 +21,8 @@ value. An executor fills such options from its own variables, so passing the var
 Withholding every option from a variable would be an allow list. But `FSSPEC_S3_ENDPOINT_URL` would then be dropped, and a correct
 program would silently read another server. Values from fsspec's configuration files are still sent, as documented.
 
+[N301](bug-N301-option-named-key-is-dropped.md) replaced the substring test by the library's own parser.
+
 ## Test
 
 The script above, and `test_library_options_have_a_shell_credential_only_if_it_is_passed`.

@@ -1,9 +1,13 @@
 """Keeps the client's own secret out of its submissions."""
 
 import base64
+import itertools
+import zlib
 from typing import TYPE_CHECKING
 
 from caravel.protocol.errors import SerializationError
+from caravel.protocol.run_metadata import decode_metadata
+from caravel.serialization.modules.stored_environment import decode_environment
 from caravel.transport.credentials import Credentials
 
 if TYPE_CHECKING:
@@ -14,11 +18,20 @@ def refuse_own_secret(graph: "CompiledGraph", credentials: Credentials) -> None:
     """Raise if `graph` has the secret as bytes, or as the text of a cluster file."""
     plan = graph.plan
     secret_forms = credentials.secret, base64.b64encode(credentials.secret).rstrip(b"=")
-    blobs = *plan.inline_blobs.values(), *graph.stored_blobs.values()
-    for data in (plan.arguments, plan.metadata, *blobs):
+    blobs = plan.inline_blobs | graph.stored_blobs
+    environment_ids = filter(None, {template.environment_blob_id for template in plan.templates})
+    compressed_sources = {
+        module.compressed_source
+        for blob_id in environment_ids
+        if blob_id in blobs
+        for module in decode_environment(blobs[blob_id]).modules.values()
+    }
+    compressed_parts = *compressed_sources, decode_metadata(plan.metadata).compressed_task_keys
+    parts = map(zlib.decompress, filter(None, compressed_parts))
+    for data in itertools.chain([plan.arguments, plan.metadata], blobs.values(), parts):
         if any(secret in data for secret in secret_forms):
             raise SerializationError(
-                "an argument, a global, a variable or a package's data file has the secret of this "
+                "an argument, a global, a variable or a local package has the secret of this "
                 "client's cluster file, which would be stored with the run; remove it, and give a "
                 "task that must connect the path of a file from `caravel user issue`"
             )

@@ -28,6 +28,7 @@ _PR_CAPBSET_DROP = 24
 # SYS_NICE and SYS_RESOURCE. Others reach hidden data by file handles, devices, /proc or umount(2).
 _KEPT_CAPABILITIES = frozenset({0, 1, 3, 4, 5, 6, 7, 10, 13, 14, 23, 24})
 _MAX_CAPABILITY_COUNT = 64
+_CAPABILITY_VERSION_3 = 0x2008_0522
 _OCTAL_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _PR_SET_NO_NEW_PRIVS = 38
 _SYS_LANDLOCK_CREATE_RULESET = 444
@@ -48,8 +49,7 @@ def build_isolated_command(settings: str, command: list[str]) -> list[str]:
 def isolate_process(hidden_paths: list[str], visible_directory: str, uses_landlock: bool) -> None:
     hide_paths = _deny_paths if uses_landlock else _cover_paths
     hide_paths(list_aliases(hidden_paths), visible_directory)
-    if not uses_landlock or os.geteuid() == 0:  # Otherwise it has none, and can gain none.
-        _drop_capabilities()
+    (_restrict_capabilities if uses_landlock else _drop_capabilities)()
 
 
 def read_mounts(pid: int | str = "self") -> list[tuple[bytes, str, str]]:
@@ -92,6 +92,15 @@ def _move_path(path: str, old_directory: str, new_directory: str) -> str:
     return os.path.normpath(os.path.join(new_directory, os.path.relpath(path, old_directory)))
 
 
+def _restrict_capabilities() -> None:
+    """It needs no CAP_SETPCAP. With `no_new_privs`, execve(2) restores none, even for root."""
+    header, sets = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION_3, 0), (ctypes.c_uint32 * 6)()
+    _check_result(_libc.capget(header, sets), "capget")
+    mask = sum(1 << capability for capability in _KEPT_CAPABILITIES)
+    sets[:] = [*(item & mask for item in sets[:3]), 0, 0, 0]  # The low words, then the high ones.
+    _check_result(_libc.capset(header, sets), "capset")
+
+
 def _drop_capabilities() -> None:
     for capability in set(range(_MAX_CAPABILITY_COUNT)) - _KEPT_CAPABILITIES:
         if _libc.prctl(_PR_CAPBSET_READ, ctypes.c_ulong(capability)) == 1:
@@ -100,10 +109,16 @@ def _drop_capabilities() -> None:
 
 def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
     """Allow every other path that exists now. Landlock also denies ptrace access to the nodes."""
-    temporary_directory = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
-    if any(contains_path(temporary_directory, path) for path in hidden_paths):
-        # No rule can allow new entries in an ancestor of a hidden path.
-        os.environ["TMPDIR"] = os.path.join(visible_directory, ".tmp")
+
+    def is_usable(directory: str) -> bool:
+        """No rule can allow new entries in an ancestor of a hidden path."""
+        is_ancestor = any(contains_path(os.path.realpath(directory), x) for x in hidden_paths)
+        return not is_ancestor and os.access(directory, os.W_OK)
+
+    if not is_usable(os.environ.get("TMPDIR") or "/tmp"):
+        # A short path comes first, since that of a Unix socket has at most 107 bytes.
+        private_directory = os.path.join(visible_directory, ".tmp")
+        os.environ["TMPDIR"] = next(filter(is_usable, ["/tmp", "/var/tmp"]), private_directory)
         os.makedirs(os.environ["TMPDIR"], mode=0o700, exist_ok=True)
     version = _call_landlock(_SYS_LANDLOCK_CREATE_RULESET, 0, 0, _LANDLOCK_CREATE_RULESET_VERSION)
     file_access = _FILE_ACCESS | (_TRUNCATE_ACCESS if version >= 3 else 0)
@@ -124,7 +139,9 @@ def _deny_paths(hidden_paths: list[str], visible_directory: str) -> None:
 
 def _list_other_paths(directory: str, hidden_paths: list[str]) -> Iterator[str]:
     """Yield the topmost paths below `directory` that contain none of `hidden_paths`."""
-    for path in (os.path.join(directory, name) for name in os.listdir(directory)):
+    # The entries of a directory that this account cannot list stay denied.
+    names = os.listdir(directory) if os.access(directory, os.R_OK) else []
+    for path in (os.path.join(directory, name) for name in names):
         if not any(contains_path(path, hidden_path) for hidden_path in hidden_paths):
             yield path
         elif path not in hidden_paths:

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import gc
 import itertools
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
 from typing import Any
 
@@ -44,6 +45,8 @@ from caravel.serialization.task_state.constants import register_constants
 from caravel.serialization.task_state.references import ReferenceCollector
 
 _CACHED_DEFINITIONS_COUNT = 16
+# Dask's key for a callable instance is its `repr` and a token.
+_DASK_CALLABLE_STATE = re.compile(r"(?<=\w)\(.*(?=-[0-9a-f]{8})")
 _ARRAY_MODULE_NAME = b"caravel.serialization.arrays"
 _save_output = task(return_value, name="save_output")
 
@@ -299,7 +302,8 @@ def _build_templates(
 def _encode_keys(graph: OrderedGraph) -> bytes | None:
     if graph.nodes[-1].key is None:
         return None
-    keys = [str(node.key)[: limits.MAX_NAME_LENGTH] for node in graph.nodes]
+    texts = (_DASK_CALLABLE_STATE.sub("", str(node.key)) for node in graph.nodes)
+    keys = [text[: limits.MAX_NAME_LENGTH] for text in texts]
     return compress_task_keys([key if key.isprintable() else ascii(key) for key in keys])
 
 

@@ -233,7 +233,8 @@ class _GraphConverter:
 
     def _finish_chain(self, key: Hashable) -> Node[Any]:
         if key not in self._nodes:
-            name = ascii(key_split(key))[1:-1][:MAX_NAME_LENGTH] or "task"
+            # Dask names a callable instance by its `repr`, and readers of a shared run see names.
+            name = ascii(key_split(key).partition("(")[0])[1:-1][:MAX_NAME_LENGTH] or "task"
             overrides = {"name": name, **self._options_by_key.get(key, {})}
             if (task_key := tuple(overrides.items())) not in self._tasks:
                 self._tasks[task_key] = Task(run_steps, self._options.apply_overrides(overrides))

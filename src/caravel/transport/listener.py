@@ -71,6 +71,8 @@ class Listener:
         enlarge_receive_buffer(server_socket)
         self.address = join_address(split_address(address)[0], server_socket.getsockname()[1])
         self.accept_connections(server_socket)
+        if reuses_port:  # Otherwise another server with that option could share the port.
+            server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 0)
 
     def accept_connections(self, server_socket: socket.socket) -> None:
         context = create_server_context(self.credentials)

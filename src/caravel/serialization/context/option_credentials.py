@@ -1,9 +1,9 @@
 """Finds the credentials that libraries copy from the environment into their options."""
 
-import json
 import os
 import re
-from collections.abc import Collection
+import sys
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 from caravel.serialization.context.observed_environ import get_process_variables
@@ -20,19 +20,53 @@ def is_private_option(option_name: str, value: object, private_names: Collection
 
     `option_name` is the library's module and the option's keys, joined by dots.
     """
-    if isinstance(value, bool) or not isinstance(value, str | int | float):
-        return False
     key = option_name.rpartition(".")[2]
-    if os.fsencode(key) in private_names and os.environ.get(key) == value:  # As rasterio does.
-        return True
-    # Dask, fsspec and Zarr parse the variables that start with their names, some of them as JSON.
-    prefix = option_name.partition(".")[0].upper() + "_"
-    return bool(_CREDENTIAL_NAME.search(option_name)) and any(
-        name.startswith(prefix)
-        and os.fsencode(name) in private_names
-        and (str(value) in text or json.dumps(value) in text)
+    if isinstance(value, str) and os.fsencode(key) in private_names:  # As rasterio copies them.
+        return os.environ.get(key) == value
+    if type(value) in (dict, bool) or not _CREDENTIAL_NAME.search(option_name):
+        return False
+    module_name = next((item for item in _PARSERS if option_name.startswith(f"{item}.")), None)
+    if module_name is None:
+        return False
+    variables = {
+        name: text
         for name, text in get_process_variables().items()
+        if os.fsencode(name) in private_names
+    }
+    options = _PARSERS[module_name](sys.modules[module_name], variables)
+    return any(
+        _normalize_name(name) == _normalize_name(option_name) and repr(item) == repr(value)
+        for name, item in _iterate_options(options, module_name)
     )
+
+
+def parse_fsspec_variables(config: Any, variables: dict[str, str]) -> dict[str, Any]:
+    options: dict[str, Any] = {}
+    config.set_conf_env(options, variables)
+    return options
+
+
+# By the module in `OPTION_TABLE`: the options that the library derives from variables.
+_PARSERS: dict[str, Callable[[Any, dict[str, str]], dict[str, Any]]] = {
+    "dask": lambda dask, variables: dask.config.collect_env(variables),
+    "fsspec.config": parse_fsspec_variables,
+    "zarr.core.config": lambda _, variables: sys.modules["donfig.config_obj"].collect_env(
+        "ZARR_", variables
+    ),
+}
+
+
+def _iterate_options(value: Any, name: str) -> Iterator[tuple[str, Any]]:
+    if type(value) is not dict:
+        yield name, value
+        return
+    for key, item in value.items():
+        yield from _iterate_options(item, f"{name}.{key}")
+
+
+def _normalize_name(name: str) -> str:
+    """Dask takes a hyphen and an underscore as equal."""
+    return name.replace("-", "_")
 
 
 def add_credentials(

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from caravel.serialization.context.gdal_options import read_gdal_options, write_gdal_options
 from caravel.serialization.context.observed_environ import get_process_variables
-from caravel.serialization.context.option_credentials import add_credentials
+from caravel.serialization.context.option_credentials import add_credentials, parse_fsspec_variables
 from caravel.serialization.context.torch_options import read_torch_options, write_torch_options
 
 Options = dict[str, Any]
@@ -158,8 +158,7 @@ def _write_dask_config(dask: Any, options: Options) -> None:
 
 def _write_fsspec_config(config: Any, options: Options) -> None:
     """A credential that stayed on the client comes from the run's or the worker's variables."""
-    variable_options: Options = {}
-    config.set_conf_env(variable_options, get_process_variables())
+    variable_options = parse_fsspec_variables(config, get_process_variables())
     _replace_items(config.conf, add_credentials(options, variable_options))
 
 

@@ -1,0 +1,39 @@
+"""A shell credential is stored with a run of `abs(-1)` if the library parses it as a list or tuple.
+
+FSSPEC_WEBDAV has webdav4's `auth` pair. With --control the same passwords are plain strings.
+"""
+
+import json
+import os
+import subprocess
+import sys
+
+from _cluster import IS_CONTROL, report_outcome, start_cluster
+
+SUBMIT_SOURCE = """
+import dask, fsspec
+import caravel
+
+with caravel.connect() as client:
+    assert client.submit(caravel.task(abs).bind(-1)).result(timeout=90) == 1
+"""
+
+
+def main():
+    names = "FSSPEC_WEBDAV", "DASK_CATALOG__CREDENTIALS"
+    passwords = {name: "example" + os.urandom(8).hex() for name in names}
+    values = [text if IS_CONTROL else ("ada", text) for text in passwords.values()]
+    variables = dict(zip(names, (json.dumps({"auth": values[0]}), repr(values[1])), strict=True))
+    with start_cluster(workers=1) as (cluster, directory):
+        script = directory / "submit.py"
+        script.write_text(SUBMIT_SOURCE)
+        environment = {**os.environ, **variables, "CARAVEL_CLUSTER": str(cluster.cluster_file)}
+        subprocess.run([sys.executable, script], env=environment, cwd=directory, check=True)
+        paths = [path for path in cluster.directory.glob("store-0-0/**/*") if path.is_file()]
+        data = b"".join(path.read_bytes() for path in paths)
+    stored_names = [name for name, text in passwords.items() if text.encode() in data]
+    report_outcome("no password on a replica's disk", stored_names or "none", not stored_names)
+
+
+if __name__ == "__main__":
+    main()
