@@ -158,13 +158,14 @@ def build_stored_graph(size):
     def scale_value(value):
         return value * size
 
-    table = pd.DataFrame({"b": [1.5], "a": [2]}).to_dict("list")
-    node = caravel.task(scale_value).bind(np.arange(size))
+    # No library's object: its pickle, and so the stored fingerprint, depends on the version.
+    table = {"b": [1.5], "a": [2]}
+    node = caravel.task(scale_value).bind(bytearray(size))
     return {"sum": add.bind(node, Window({"x", "y"})), "table": add.bind(table, right=node)}
 
 
 def test_fingerprint_of_0_4_0_matches_only_its_graph():
-    fingerprint = bytes.fromhex("8b7baca99ffca40fe0ed5729a6f4ee165ae48d77dc10baf4b78de76258391c07")
+    fingerprint = bytes.fromhex("d29dd755d6d3d1edea4fed41b8afd5e599257d5958e4f0519a3ce4fae8808389")
     assert matches_earlier_fingerprint(build_stored_graph(3), fingerprint)
     assert not matches_earlier_fingerprint(build_stored_graph(4), fingerprint)
 
