@@ -11,6 +11,7 @@ import caravel
 from caravel.cluster import provisioning
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.shard_map import ShardMap
+from caravel.raft.wire import RetirementNotice
 from caravel.transport.addresses import bind_socket, join_address
 from tests.support import submit_sum
 
@@ -41,6 +42,20 @@ def test_older_addresses_replace_newer_ones_only_if_their_own_leader_sent_them()
     older_map = ShardMap([["old:1"], ["old:2"], ["old:3"]], [(0, 9)] * 3)
     assert shard_map.merge_newer_entries(older_map, sender_index=0) == [0, 2]
     assert shard_map.shards == [["old:1"], ["new:2"], ["old:3"]]
+
+
+def test_address_version_alone_does_not_replace_the_entry_of_a_connected_shard():
+    shard_map = ShardMap([["own:1"], ["own:2"], ["own:3"]], [(0, 7)] * 3)
+    other_map = ShardMap([["file:1"], ["file:2"], ["log:3"]], [(1, 0), (1, 0), (0, 8)])
+    assert shard_map.merge_newer_entries(other_map, connected_indices={0, 2}) == [1, 2]
+    assert shard_map.shards == [["own:1"], ["file:2"], ["log:3"]]
+
+
+@pytest.mark.parametrize(
+    ("member_id", "expected"), [(0, True), (2, True), (10, True), (18, False), (3, False)]
+)
+def test_retirement_notice_does_not_apply_to_members_that_joined_later(member_id, expected):
+    assert RetirementNotice("shard", 5, [0, 1, 10]).is_applicable_to(member_id) is expected
 
 
 @pytest.mark.parametrize("interrupted_function", ["initialize_replica", "save_cluster_config"])

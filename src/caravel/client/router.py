@@ -203,7 +203,8 @@ class ShardRouter:
     def _adopt_shard_map(self, leader_shard_index: int | None, shard_map: ShardMap) -> None:
         if self.is_closed:
             return
-        for index in self._shard_map.merge_newer_entries(shard_map, leader_shard_index):
+        connected = set(filter(self.has_leader, range(len(self._connections))))
+        for index in self._shard_map.merge_newer_entries(shard_map, leader_shard_index, connected):
             if index == len(self._connections):
                 self._connections.append(self._create_connection(index))
             else:

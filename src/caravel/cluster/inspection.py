@@ -173,7 +173,13 @@ def probe_cluster(config: ClusterConfig) -> tuple[ClusterConfig, list[ReplicaRep
     for status in statuses:
         if status.shard_index not in config.unadded_shards:
             current = merge_shard_map(current, status.get_shard_map())
-    all_reports = list(reports)
+    # Another `caravel shard init` of the same index can have been added instead of this file's.
+    all_reports = [
+        report
+        for report in reports
+        if report.shard_index not in config.unadded_shards
+        or report.address in current.shards[report.shard_index]
+    ]
     # An old cluster file can name retired machines, which know only their own successors.
     while True:
         for shard_index in range(len(current.shards)):

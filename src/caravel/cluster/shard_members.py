@@ -89,18 +89,26 @@ def grow_shard(cluster_file: Path, shard_index: int, addresses: list[str]) -> ra
 def _probe_shard(
     cluster_file: Path, shard_index: int
 ) -> tuple[ClusterConfig, list[ReplicaReport], Membership]:
-    config = load_cluster_config(cluster_file)
-    require_node_role(config.credentials, "change the replicas of a shard")
-    config, reports = probe_cluster(config)
+    saved_config = load_cluster_config(cluster_file)
+    require_node_role(saved_config.credentials, "change the replicas of a shard")
+    config, reports = probe_cluster(saved_config)
     config.validate_replica(shard_index, 0)
+    if shard_index in saved_config.unadded_shards:
+        addresses, added_addresses = saved_config.shards[shard_index], config.shards[shard_index]
+        if set(addresses).isdisjoint(added_addresses):
+            raise ConfigurationError(
+                f"shard={shard_index} is already added, at addresses={added_addresses}, not at "
+                f"this file's addresses={addresses}; use the cluster file that added it"
+            )
     if (membership := find_membership(reports, shard_index)) is None:
         raise ClusterUnavailableError(
             f"no replica of shard={shard_index} answers; start its other replicas first"
         )
     config.shards[shard_index] = membership.list_addresses()
-    # A follower can have restarted with a higher version than this file's or the leader's.
+    # Any replica can have restarted with a higher version than this file's or the leader's.
+    # One of another shard announces its file's addresses for this shard under that version.
     for report in reports:
-        if report.status is not None and report.shard_index == shard_index:
+        if report.status is not None:
             replica_version = report.status.membership.address_version
             config.address_version = max(config.address_version, replica_version)
     return config, reports, membership

@@ -14,7 +14,8 @@ async def send_retirement_notices(identity: str, credentials: Credentials, log: 
     """Run until cancelled. No acknowledgement is final, since a recipient can lose its disk."""
     while True:
         membership = log.get_committed_membership()
-        notice = RetirementNotice(identity, membership.version)
+        newest_ids = [member.member_id for member in membership.list_newest_members()]
+        notice = RetirementNotice(identity, membership.version, newest_ids)
         await asyncio.gather(
             asyncio.sleep(RETIREMENT_NOTICE_INTERVAL_S),
             *(_send_notice(item, credentials, notice) for item in membership.retired_addresses),

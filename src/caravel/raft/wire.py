@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from caravel.protocol.membership import get_replica_index
 from caravel.raft.messages import Message, SnapshotRequest
 
 CHANNEL = "raft"
@@ -34,6 +35,12 @@ class RetirementNotice(Struct, array_like=True, tag=True):
 
     identity: str
     membership_version: int
+    newest_member_ids: list[int]  # By replica index.
+
+    def is_applicable_to(self, member_id: int) -> bool:
+        """False for a member that joined later: the sender may run on a restored backup."""
+        replica_index, newest_ids = get_replica_index(member_id), self.newest_member_ids
+        return replica_index < len(newest_ids) and member_id <= newest_ids[replica_index]
 
 
 class BusyNotice(Struct, array_like=True, tag=True):

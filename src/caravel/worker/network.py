@@ -60,7 +60,9 @@ class WorkerNetwork:
         )
 
     def update_shards(self, shard_map: ShardMap, sender_index: int | None = None) -> None:
-        for shard_index in self._shard_map.merge_newer_entries(shard_map, sender_index):
+        connected_indices = {index for index, link in enumerate(self._links) if link.is_connected}
+        changed = self._shard_map.merge_newer_entries(shard_map, sender_index, connected_indices)
+        for shard_index in changed:
             addresses = self.shards[shard_index]
             if shard_index < len(self._links):
                 self._links[shard_index].addresses = addresses
