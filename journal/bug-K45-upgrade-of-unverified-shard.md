@@ -11,6 +11,6 @@
 **Attempts and limits.** If 0.2.1 had restarted both again before they caught up, that nonce is in no log, and `force-verify` is still
 needed.
 
-**Tests.** `tests/simulation/test_upgraded_logs.py`.
+**Tests.** `tests/simulation/test_upgraded_logs.py`, with an expected failure for the remaining case.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ that the task's code creates on first use is removed, as in 0.3.0.
 **Attempts and limits.** A run still fails if its module's top level makes a call that may have an effect, such as opening a connection, or
 if the object is in an `lru_cache`. Repeating such calls is what 0.4.0 ended.
 
-**Tests.** `unfinished_run_with_unpicklable_global.py`.
+**Tests.** `unfinished_run_with_unpicklable_global.py`, with an expected failure for the remaining case.
 
 **Cost.** None.

@@ -16,7 +16,8 @@ starts, and a `caravel delete` in it deletes the shared object. A directory that
 as a copy if its path has changed, or if the change time of `origin.v1` differs from its modification time. That misses a copy without
 preserved times at the same path of another machine.
 
-**Tests.** `undetected_copy_deletes_original_blobs.py`, `bucket_upgrade_and_restore.py`.
+**Tests.** `undetected_copy_deletes_original_blobs.py`, `bucket_upgrade_and_restore.py`. An expected failure in
+`tests/unit/test_directory_origin.py` shows the missed copy.
 
 **Cost.** Two GET requests per replica every 10 s and per batch of deletions, not measured. After a restore or a move to another file
 system, even of one replica, space in the bucket is freed only after one manual step.

@@ -9,8 +9,8 @@ from tests.simulation.raft_scenario import CONVERGENCE_TIMEOUT_S, ChecksumApplic
 from tests.simulation.shard import Shard
 
 
-@pytest.mark.parametrize("are_superseded", [False, True])
-def test_replicas_whose_logs_lack_their_last_nonces_count_unless_superseded(are_superseded):
+def restart_shard_and_wait_for_leader(nonces):
+    """Return whether a leader is elected after the replicas have stopped with `nonces`."""
     shard = Shard(0, lambda replica: ChecksumApplication(replica, {}))
     shard.create_replicas(3)
     shard.network.stop_faults()
@@ -19,7 +19,7 @@ def test_replicas_whose_logs_lack_their_last_nonces_count_unless_superseded(are_
     later_entries = [Entry(1, None, index, 20 + index) for index in (1, 2)]
     for index, replica in enumerate(shard.replicas):
         # Replica 0 has logged later nonces: of these two replicas, or of their successors.
-        nonce = index + (20 if index and not are_superseded else 10)
+        nonce = nonces[index]
         log = entries if index else entries + later_entries
         wal = WriteAheadLog(replica.disk.wal_files)
         wal.recover()
@@ -28,4 +28,15 @@ def test_replicas_whose_logs_lack_their_last_nonces_count_unless_superseded(are_
         replica.start()
         replica.lose_power()
     shard.start_replicas()
-    assert bool(shard.clock.run_until(shard.get_leaders, CONVERGENCE_TIMEOUT_S)) != are_superseded
+    return bool(shard.clock.run_until(shard.get_leaders, CONVERGENCE_TIMEOUT_S))
+
+
+@pytest.mark.parametrize("are_superseded", [False, True])
+def test_replicas_whose_logs_lack_their_last_nonces_count_unless_superseded(are_superseded):
+    nonces = [10, 11, 12] if are_superseded else [10, 21, 22]
+    assert restart_shard_and_wait_for_leader(nonces) != are_superseded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K45: their nonces are in no log")
+def test_replicas_that_restarted_again_before_they_caught_up_count():
+    assert restart_shard_and_wait_for_leader([10, 31, 32])

@@ -20,3 +20,12 @@ def test_copy_is_recognized_without_its_original(tmp_path, copy_name):
     backup = shutil.copytree(directory, tmp_path / "backup")
     shutil.rmtree(directory)
     assert may_be_copy(backup.rename(tmp_path / copy_name))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N27: it equals an original")
+def test_copy_without_preserved_times_is_recognized_at_the_original_path(tmp_path):
+    (directory := tmp_path / "store-0-0").mkdir()
+    claim_directory(directory)
+    copy = shutil.copytree(directory, tmp_path / "copy", copy_function=shutil.copyfile)
+    shutil.rmtree(directory)
+    assert may_be_copy(copy.rename(directory))

@@ -32,7 +32,8 @@ def main():
         copies = [Machine(cluster, 0, index) for index in range(3)]
         machines[0].stop_replica()
         shutil.copytree(machines[0].replica_directory, copies[0].replica_directory)
-        (copies[0].replica_directory / "origin.v1").unlink()  # As on a machine without the original.
+        # As on a machine without the original.
+        (copies[0].replica_directory / "origin.v1").unlink()
         machines[0].start_replica()
         cluster.wait_until_healthy()
 

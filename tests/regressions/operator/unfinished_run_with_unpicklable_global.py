@@ -1,8 +1,11 @@
 # requires: CARAVEL_030_PYTHON
 # marks: slow
+# case: --lazy-connection
+# case: --top-level-connection known-issue: K72
 """An unfinished run of 0.3.0 fails after the upgrade if a task uses an unpicklable global (UPG2).
 
 One global is a `struct.Struct` of the top level, and one a dict of connections that tasks fill.
+With --top-level-connection, the top level opens the connection.
 With --control, 0.3.0 finishes the runs.
 """
 
@@ -28,6 +31,8 @@ def query_number():
         CONNECTIONS["main"] = sqlite3.connect(":memory:")
     return CONNECTIONS["main"].execute("SELECT 7").fetchone()[0]
 """
+if "--top-level-connection" in sys.argv:
+    MODULE += 'CONNECTIONS["main"] = sqlite3.connect(":memory:", check_same_thread=False)\n'
 PIPELINE = """
 import caravel
 import records
