@@ -1,5 +1,7 @@
 import contextlib
 import struct
+import subprocess
+import sys
 from itertools import pairwise
 
 import pytest
@@ -58,3 +60,32 @@ def test_failed_encoding_leaves_the_frame_intact():
         encoder.add_message([2, object()])
     encoder.add_message([3])
     assert FrameDecoder(list[int]).decode_messages(bytes(encoder.take_frame())) == [[1], [3]]
+
+
+CONCURRENT_DECODERS_SCRIPT = """
+import sys, threading, msgspec
+from caravel.transport.framing import get_decoder
+
+sys.setswitchinterval(1e-6)
+for _ in range(300):
+    inner = msgspec.defstruct("Inner", [(f"item_{index}", int, 0) for index in range(30)])
+    outer = msgspec.defstruct("Outer", [("first", list[inner]), ("second", dict[str, inner])])
+    data = msgspec.msgpack.encode([outer([inner()], {"key": inner()})])
+    barrier = threading.Barrier(3)
+
+    def decode_message():
+        barrier.wait()
+        get_decoder(outer).decode(data)
+
+    threads = [threading.Thread(target=decode_message) for _ in range(3)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+"""
+
+
+def test_threads_can_build_the_decoder_of_one_type_at_once():
+    command = [sys.executable, "-c", CONCURRENT_DECODERS_SCRIPT]
+    process = subprocess.run(command, capture_output=True)
+    assert (process.returncode, process.stderr) == (0, b"")

@@ -6,6 +6,7 @@ call.
 
 import functools
 import struct
+import threading
 from typing import Any
 
 import msgspec
@@ -22,6 +23,7 @@ _MSGPACK_ARRAY32 = 0xDD
 _MAX_COPIED_FRAME_SIZE = 4096
 _unpack_length = _LENGTH.unpack_from
 _encode_into = msgspec.msgpack.Encoder().encode_into
+_decoder_lock = threading.Lock()
 
 
 class FrameError(ValueError):
@@ -30,7 +32,9 @@ class FrameError(ValueError):
 
 @functools.lru_cache(maxsize=256)
 def get_decoder(message_type: Any) -> msgspec.msgpack.Decoder[list[Any]]:
-    return msgspec.msgpack.Decoder(list[message_type])
+    # While msgspec analyzes a struct, another thread would use the incomplete result, and crash.
+    with _decoder_lock:
+        return msgspec.msgpack.Decoder(list[message_type])
 
 
 class FrameEncoder:
