@@ -42,7 +42,8 @@ def refill_buffer(buffer, wrap_buffer):
     "create_iterator",
     [
         lambda: refill_buffer([0], lambda buffer: buffer),
-        lambda: refill_buffer({}, lambda buffer: ("tile", buffer)),
+        lambda: refill_buffer({}, lambda buffer: buffer),
+        lambda: refill_buffer(bytearray(1), lambda buffer: ("tile", buffer)),
         lambda: refill_buffer(bytearray(1), lambda buffer: {"data": buffer}),
         lambda: refill_buffer(np.zeros(4), lambda buffer: buffer[:2]),
         lambda: csv.reader(["a,b", "c,d"]),

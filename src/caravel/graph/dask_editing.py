@@ -47,6 +47,9 @@ class GraphEditor:
         function, arguments = unpack_call(task)
         return function, list(map(self.resolve_argument, arguments))
 
+    def is_inlined(self, key: Hashable) -> bool:
+        return key in self._inlined_keys
+
     def keep_keys(self, keys: set[Hashable]) -> None:
         """Exclude inlined calls from the fusion of `build_graph`."""
         self._inlined_keys -= keys

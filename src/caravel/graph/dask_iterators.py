@@ -63,7 +63,11 @@ class _History:
 
     def record_item(self, item: Any) -> Any:
         if (cls := type(item)) is tuple:
-            return _Snapshot(item, None, list(map(self.record_item, item)))
+            # A container in a tuple is usually a table that all items share.
+            parts = [
+                (self.record_item if type(x) is tuple else self._record_buffer)(x) for x in item
+            ]
+            return _Snapshot(item, None, parts)
         if cls not in _CONTAINER_TYPES:
             return self._record_buffer(item)
         self._yield_counts[id(item)] += 1

@@ -3,6 +3,7 @@
 A repeat of such a read could see the new data, and apply an update twice. So it is checkpointed.
 """
 
+import collections
 import functools
 import gc
 import os
@@ -64,6 +65,15 @@ def _list_children(value: Any) -> list[Any]:
     return gc.get_referents(value)
 
 
+def _iterate_groups(location: Location) -> Iterator[Location]:
+    """Yield the groups above an array, which may have been opened by its own path."""
+    while (parent := os.path.dirname(location.path)) != location.path:
+        location = location._replace(path=parent)
+        paths = (os.path.join(parent, name) for name in ("zarr.json", ".zgroup"))
+        if any(map(os.path.exists, paths)) if location.is_local else ".zarr" in parent:
+            yield location
+
+
 def _list_names(code: types.CodeType) -> list[str]:
     inner_codes = [item for item in code.co_consts if type(item) is types.CodeType]
     return [*code.co_names, *(name for item in inner_codes for name in _list_names(item))]
@@ -88,6 +98,7 @@ class _WrittenData:
                 if location := locate_array(array):
                     self.trees.add(location)
                     self.store_roots.add(locate_store(array.store))
+                    self.store_roots.update(_iterate_groups(location))
 
     def is_in_operand(self, operand: object) -> bool:
         if type(operand) in _SKIPPED_TYPES:
@@ -168,13 +179,22 @@ def separate_updated_reads(editor: GraphEditor, classifier: OperandClassifier) -
         if any(map(written.has_array, editor.iterate_operands(entry)))
         or not target_keys.isdisjoint(map(editor.resolve_key, entry.dependencies))
     }
-    # Any other read may be lazy, so the data that it gives to a write is checkpointed.
+    # Any other read may be lazy, so each derived value that leaves its task is checkpointed.
     derived_keys: set[Hashable] = set()
-    for key, entry in select_ancestors(editor.entries, write_keys).items():
-        input_keys = derived_keys.intersection(map(editor.resolve_key, entry.dependencies))
+    reader_counts = collections.Counter[Hashable]()
+    for key, entry in select_ancestors(editor.entries, list(editor.entries)).items():
+        if not isinstance(entry, Task):
+            continue
+        source_keys = set(map(editor.resolve_key, entry.dependencies))
+        input_keys = derived_keys & source_keys
+        is_join = sum(isinstance(editor.entries[item], Task) for item in source_keys) > 1
+        reader_counts.update(input_keys)
+        for item in input_keys:
+            if (is_join or reader_counts[item] > 1) and not editor.is_inlined(item):
+                read_keys.add(item)
         if key in write_keys:
             read_keys |= input_keys - target_keys
-        elif isinstance(entry, Task):
+        else:
             operands = () if key in read_keys else editor.iterate_operands(entry)
             reads_target = not target_keys.isdisjoint(map(editor.resolve_key, entry.dependencies))
             if input_keys or reads_target or any(map(written.is_in_operand, operands)):

@@ -59,13 +59,14 @@ def kill_worker_during_writes(cluster, chunk_directory, is_finished):
 
 
 def count_wrong_chunks(cluster, client, path, read_array):
-    target = zarr.open_group(path, mode="w").create_array(
+    zarr.open_group(path, mode="w").create_array(
         "flood_days",
         shape=(CHUNK_COUNT, CHUNK_LENGTH),
         chunks=(1, CHUNK_LENGTH),
         dtype="int32",
         dimension_names=("y", "x"),
     )
+    target = zarr.open_array(path / "flood_days")
     is_finished = threading.Event()
     arguments = cluster, path / "flood_days" / "c", is_finished
     killer = threading.Thread(target=kill_worker_during_writes, args=arguments)

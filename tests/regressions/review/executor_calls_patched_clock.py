@@ -3,7 +3,6 @@
 `--control` replaces `time.time_ns`, which the executor does not call.
 """
 
-import itertools
 import time
 from unittest import mock
 
@@ -11,7 +10,7 @@ from _support import IS_CONTROL, exit_with_verdict, start_cluster
 
 import caravel
 
-TICKS = itertools.count(100, 60)
+TICKS = iter(range(100, 10**6, 60))
 
 
 def read_fake_clock():
