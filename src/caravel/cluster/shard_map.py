@@ -64,10 +64,15 @@ def _refresh_and_check_shard(
     for added_addresses in published.shards[shard_index : shard_index + 1]:
         # A minority may have been replaced since an earlier `caravel shard add`.
         if 2 * len(set(added_addresses) & set(addresses)) <= len(addresses):
-            raise ConfigurationError(
-                f"shard={shard_index} is already added, at addresses={added_addresses}; if "
-                f"addresses={addresses} are from another `caravel shard init`, stop those "
+            remedy = (
+                f"if addresses={addresses} are from another `caravel shard init`, stop those "
                 "replicas, delete their directories, and run `caravel shard init` again"
+                if shard_index in config.unadded_shards
+                else f"if it has moved to addresses={addresses}, list those in every node's "
+                "cluster file, and restart the nodes"
+            )
+            raise ConfigurationError(
+                f"shard={shard_index} is already added, at addresses={added_addresses}; {remedy}"
             )
     return merge_shard_map(config, published)
 
