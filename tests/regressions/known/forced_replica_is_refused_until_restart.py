@@ -12,6 +12,7 @@ import tempfile
 import tomllib
 from pathlib import Path
 
+import psutil
 from _support import IS_CONTROL, exit_with_verdict, get_outcome, wait_until
 
 import caravel
@@ -54,6 +55,22 @@ def stop_node(name):
     process = processes.pop(name)
     process.terminate()
     process.wait()
+
+
+def has_exited(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def kill_nodes():
+    """Also wait for the descendants, which write to `directory` while they stop."""
+    nodes = [psutil.Process(process.pid) for process in processes.values()]
+    descendants = [child for node in nodes for child in node.children(recursive=True)]
+    for process in processes.values():
+        process.kill()
+        process.wait()
+    assert wait_until(lambda: all(map(has_exited, descendants))), descendants
 
 
 def wait_until_healthy():
@@ -124,9 +141,7 @@ with tempfile.TemporaryDirectory() as parent_directory:
             start_worker("second")
             got["new client, new worker"] = compute_value(client)
     finally:
-        for process in processes.values():
-            process.kill()
-            process.wait()
+        kill_nodes()
         cluster_id = tomllib.loads((directory / "cluster.toml").read_text())["cluster_id"]
         for marker_path in Path("/dev/shm").glob(f"caravel-{cluster_id}*.marker"):
             marker_path.unlink()
