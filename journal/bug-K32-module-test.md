@@ -3,7 +3,8 @@
 - **Found by:** Known before this release; a model tester reproduced it.
 - **Symptom:** A module that the client had imported was absent.
 - **Cause:** Local modules load on use.
-- **Fix:** A literal name in such a test counts as an import of the function.
+- **Fix:** A literal name in such a test counts as an import of the function, if the client has that module. A first version
+  lacked that condition, and made the executor import NumPy for a client without it; CI found that.
 - **Remains:** A computed name, and modules that only the executor has imported, such as `caravel.executor`.
 - **Tests:** `tested_module_is_imported` in `tests/programs/task_state.txt`. Case `K32` of `task_differs_from_direct_call.py` still fails.
 - **Cost:** None known.

@@ -83,11 +83,14 @@ def reduce_single_dispatch(function: Any) -> tuple[Any, ...]:
 
 def collect_wrapper_attributes(wrapper: Any, own_names: tuple[str, ...]) -> dict[str, Any]:
     """Return those that the decorator, which assigns `own_names`, would not assign again."""
+    # `update_wrapper` also copies the dict of a class, whose descriptors `getattr` would bind.
+    copied_items = getattr(wrapper.__wrapped__, "__dict__", {})
     return {
         name: value
         for name, value in vars(wrapper).items()
         if name not in ("__wrapped__", "__annotate__", *own_names)
         and getattr(wrapper.__wrapped__, name, vars) is not value
+        and copied_items.get(name, vars) is not value
     }
 
 

@@ -49,7 +49,7 @@ def read_into_registered_buffer(ring_descriptor, parameters, file_descriptor, ta
 
 
 def main():
-    file_descriptor = os.memfd_create("samples")
+    file_descriptor = libc.memfd_create(b"samples", 0)  # Some builds lack `os.memfd_create`.
     os.write(file_descriptor, np.ones(ITEM_COUNT).tobytes())
     target = SAMPLES[START_INDEX : START_INDEX + ITEM_COUNT]
     with start_cluster() as cluster, cluster.connect() as client:

@@ -80,6 +80,7 @@ class CodePaths:
         self.closure_paths: dict[GlobalPath, None] = {}  # Those of functions that it may return.
         self.quoted_names: dict[str, None] = {}  # The globals that its strings may name.
         self.imported_names: dict[str, None] = {}  # `from a import b` gives `a` and `a.b`.
+        self.tested_names: dict[str, None] = {}  # Those of `"name" in sys.modules`.
         self.stored_names: set[str] = set()
         self.stored_globals: set[str] = set()
         # The attributes that the code assigns. A last name `ANY_ITEM` stands for items.
@@ -127,6 +128,7 @@ class CodePaths:
         )
         self.imported_names |= nested.imported_names
         self.quoted_names |= nested.quoted_names
+        self.tested_names |= nested.tested_names
         self.stored_names |= nested.stored_names
         self.stored_globals |= nested.stored_globals
         self.assigned_paths |= nested.assigned_paths
@@ -243,7 +245,7 @@ class CodePaths:
     def _add_tested_module(self, item: dis.Instruction) -> None:
         """For `"name" in sys.modules`, an executor imports the module if its client has."""
         if item.opname == "LOAD_CONST" and type(item.argval) is str:
-            self.imported_names[item.argval] = None
+            self.tested_names[item.argval] = None
 
     def _add_dynamic_import(self, next_items: list[dis.Instruction]) -> list[str]:
         operations = [(item.opname, item.argval) for item in next_items]

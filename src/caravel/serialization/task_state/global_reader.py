@@ -178,7 +178,8 @@ class GlobalReader(ReferenceCollector):
             items += self._read_global(vars(sys), "argv")
         if _may_unpickle(code_paths):
             self._add_user_classes()
-        for name in code_paths.imported_names:
+        tested_names = filter(sys.modules.__contains__, code_paths.tested_names)
+        for name in (*code_paths.imported_names, *tested_names):
             self._add_root(name)
         for path, is_value in code_paths.paths.items():
             if not path.module_name:
