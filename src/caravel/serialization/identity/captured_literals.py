@@ -23,6 +23,7 @@ _LOCK_PACKAGE_NAMES = frozenset({"dask", "distributed", "rioxarray", "xarray"})
 _OMITTED_KEYS = frozenset({"__annotations__", "__globals__", "_cloudpickle_submodules"})
 _CACHE_FUNCTION_NAMES = frozenset({"_create_cached_function", "create_filled_cache"})
 _FILE_MANAGER_NAMES = frozenset({"CachingFileManager"})
+_MANAGER_ID_INDEX = 5  # Of the random ID in its state. The items before it identify the file.
 
 
 def is_library_lock(cls: type) -> bool:
@@ -79,8 +80,8 @@ def _select_content(
     module_name = str(node.children[0].children[0].value) if name else ""
     if _is_library_lock_name(module_name, name) or name == "FileIdentity":
         return name, []
-    if name in _FILE_MANAGER_NAMES and len(node.children) > 2:  # Its state ends in a random ID.
-        return name, node.children[2].children[:-1]
+    if name in _FILE_MANAGER_NAMES and len(node.children) > 2:
+        return name, node.children[2].children[:_MANAGER_ID_INDEX]
     if module_name.startswith("cloudpickle.") and name == "_make_function":
         return name, state
     if not module_name.startswith("caravel."):
