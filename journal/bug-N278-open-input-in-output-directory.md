@@ -10,4 +10,4 @@
 
 **Tests.** `tests/regressions/connectors/open_input_in_output_directory_fails.py`.
 
-**Cost.** A large output between such a read and several writes can still be recomputed from new data.
+**Cost.** This fix caused N286, whose fix completes it.
