@@ -6,4 +6,5 @@
 - **Fix:** `custom_states.py` puts the attribute itself in place of a copy with identical items. A `__setstate__` that copies, or a state
   with converted items, still separates them.
 - **Tests:** The case K11 of `shared_data_becomes_separate_copies.py`.
+  The case K11 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
 - **Cost:** One comparison of each copied container. Not measured.

@@ -6,4 +6,5 @@
 - **Fix:** `bind` selects an item from its container inside the call, if that container is an argument too. Two items without their
   container, items inside other arguments, and `map` still give copies.
 - **Tests:** The case K15 of `shared_data_becomes_separate_copies.py`.
+  The case K15 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
 - **Cost:** One set per `bind` with several arguments, while any item node exists. The graph of such a call has one task fewer.

@@ -6,4 +6,5 @@
 - **Fix:** In arguments and globals, a column that repeats a tuple is stored as objects, and `link_rows` rebuilds each tuple once. Outputs
   still omit the identity of tuples, on which their bytes must not depend.
 - **Tests:** The case K16 of `shared_data_becomes_separate_copies.py`.
+  The case K16 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
 - **Cost:** One set of IDs per column of tuples. Not measured.

@@ -6,4 +6,5 @@
 - **Fix:** Among the arguments, the array now stays a view, so it needs no guard. **Still open:** the remaining guards, for Arrow arrays
   and for buffers in globals, still fail a task only after its side effects.
 - **Tests:** The case K19 of `shared_data_becomes_separate_copies.py`; `arrays_on_buffers` in `tests/programs/value_fidelity.txt`.
+  The case K19 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
 - **Cost:** The two arguments are pickled together.

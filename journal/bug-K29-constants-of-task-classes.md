@@ -6,4 +6,5 @@
 - **Fix:** An instance that is an attribute of its own class loads as that attribute. An enum whose values compare by identity is still
   copied for each output.
 - **Tests:** The case K29 of `task_differs_from_direct_call.py`.
+  The case K29 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
 - **Cost:** One test per object in an output. Not measured.

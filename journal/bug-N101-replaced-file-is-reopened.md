@@ -25,4 +25,4 @@ ambiguous dataset is read once in full. Not measured.
 
 **What remains.** An output has no identity, because an inode would vary its digest. A file that was renamed to an unrelated name
 is missed if the same process also has its replacement open. Two files of equal size that differ only between the samples count as
-copies. GDAL's subdataset names are not checked.
+copies. GDAL's subdataset names are not checked; the case N101 of `partly_fixed_values_differ.py` is an expected failure.

@@ -8,4 +8,7 @@
   assigning their `__bases__`. A function that names `__subclasses__` gets copies that only functions with the same classes share. Classes in
   outputs and results keep their order too. A base class that a setup function created is still shared by all functions.
 - **Tests:** `class_attributes_are_reordered.py`; `order_of_names_and_subclasses` in `tests/programs/value_fidelity.txt`.
+- **Still open:** The base class of a module that a setup function imports keeps the subclasses of earlier runs. A script's subclass of a
+  class that a setup function defines is no subclass of the executor's class, as in 0.4.0. The cases N50 and N50_base_in_setup of
+  `partly_fixed_values_differ.py` are expected failures.
 - **Cost:** A function that names `__subclasses__` is pickled twice. Not measured.

@@ -11,5 +11,6 @@
   as an argument.
 - **Tests:** `returned_constant_is_not_the_readers_global.py`; `returned_constants` and `returned_functions` in
   `tests/programs/value_fidelity.txt`.
+  The case N58 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
 - **Cost:** A returned constant is pickled twice, and once more by a reader that has it. Its output is stored durably. A script function
   that a task uses as a value is now sent, with its globals, to that task's descendants, as a local module's already was. Not measured.

@@ -6,4 +6,6 @@
 - **Fix:** `enum_classes.create_enum` creates each member from the data of its native base class, without the user's hooks. A mixin with
   slots or another native base keeps the earlier way.
 - **Tests:** `enum_with_own_constructor_is_rebuilt_wrongly.py`; `enums_with_constructors` in `tests/programs/value_fidelity.txt`.
+- **Still open:** Values that `__new__` adds to `_value2member_map_` are lost. The case N77 of `partly_fixed_values_differ.py` is an
+  expected failure.
 - **Cost:** None that was measured.
