@@ -4,6 +4,14 @@ Each entry records one decision: the problem, the options with their figures, an
 its time; [docs/](../README.md#documentation) describes the present. Losing designs and scripts are in `experiments/`, under the
 entry's name.
 
+## Bugs of 0.4.0
+
+Each file `bug-ID-name.md` records one bug: who found it, its cause, the fix with its failed attempts and its cost, and its test. The testers and
+the authors of the fixes were models. IDs with K were known at the release of 0.4.0. Those from N240 on were found by testing the fixes, and many are
+regressions that a fix caused. The README lists the [open ones](../README.md#known-issues).
+
+- [cost-of-fixes-0.5](cost-of-fixes-0.5.md): The main job before and after all fixes.
+
 ## Scheduling
 
 - [placement-under-overload](placement-under-overload.md): Moves, reservations and fairness on a busy cluster.
