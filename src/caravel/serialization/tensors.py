@@ -10,6 +10,7 @@ import itertools
 import pickle
 import sys
 import warnings
+import weakref
 from collections.abc import Collection
 from typing import Any
 
@@ -117,23 +118,58 @@ def wrap_storage(storage: Any, dtype: Any) -> Any:
 def read_autograd_state(tensor: Any) -> tuple[Any, ...] | None:
     """Return what PyTorch's own pickle omits: the gradient, and the two kinds of hook."""
     gradient = tensor.grad if tensor.is_leaf or tensor.retains_grad else None
-    hooks = list((tensor._backward_hooks or {}).values())
-    final_hooks = list((getattr(tensor, "_post_accumulate_grad_hooks", None) or {}).values())
+    hooks = _read_hooks(tensor._backward_hooks)
+    final_hooks = _read_hooks(getattr(tensor, "_post_accumulate_grad_hooks", None))
     if not tensor.is_leaf:
-        final_hooks.append(refuse_gradient)
+        final_hooks = [refuse_gradient]  # Only a leaf can have such hooks of its own.
     return (gradient, hooks, final_hooks) if gradient is not None or hooks or final_hooks else None
 
 
+def _read_hooks(hooks: dict[int, Any] | None) -> Any:
+    """Return `hooks` itself if a `RemovableHandle` refers to it, and otherwise its values.
+
+    The keys come from a counter of the process, so they are sent only if a handle needs them.
+    """
+    if not hooks:
+        return []
+    return hooks if weakref.getweakrefcount(hooks) else list(hooks.values())
+
+
 def set_autograd_state(tensor: Any, state: tuple[Any, ...]) -> None:
-    tensor.grad, hooks, final_hooks = state
+    gradient, hooks, final_hooks = state
+    _set_gradient(tensor, gradient)
     requires_grad = tensor.requires_grad
-    if hooks or final_hooks:  # A parameter may have been frozen after their registration.
-        tensor.requires_grad_(True)
-        for hook in hooks:
-            tensor.register_hook(hook)
-        for hook in final_hooks:
-            tensor.register_post_accumulate_grad_hook(hook)
+    if hooks != [] or final_hooks != []:  # In a reference cycle, a dict may still be empty.
+        tensor.requires_grad_(True)  # A parameter may have been frozen after their registration.
+        _set_hooks(tensor, hooks, "_backward_hooks", "register_hook")
+        _set_hooks(
+            tensor, final_hooks, "_post_accumulate_grad_hooks", "register_post_accumulate_grad_hook"
+        )
         tensor.requires_grad_(requires_grad)
+
+
+def _set_gradient(tensor: Any, gradient: Any) -> None:
+    """The setter of `grad` checks the shape and dtype, which an assignment to `data` can change."""
+    if gradient is None or (
+        gradient.dtype == tensor.dtype and (tensor.is_nested or gradient.shape == tensor.shape)
+    ):
+        tensor.grad = gradient
+        return
+    data = tensor.data
+    tensor.data = data.new_empty(gradient.shape, dtype=gradient.dtype)
+    tensor.grad = gradient
+    tensor.data = data
+
+
+def _set_hooks(tensor: Any, hooks: Any, attribute_name: str, method_name: str) -> None:
+    if type(hooks) is list:
+        for hook in hooks:
+            getattr(tensor, method_name)(hook)
+        return
+    setattr(tensor, attribute_name, hooks)
+    # A later registration must not reuse a key of `hooks`.
+    handle_class = importlib.import_module("torch.utils.hooks").RemovableHandle
+    handle_class.next_id = max(handle_class.next_id, max(hooks, default=-1) + 1)
 
 
 def refuse_gradient(tensor: Any) -> None:

@@ -1,0 +1,18 @@
+# N317: `with torch.device(...)` around `bind` does not reach the task
+
+## Found by
+
+A model tester. 0.4.0 has it too. This bug is open.
+
+## How it showed
+
+A task that was bound under `with torch.device("meta")` created its tensors on the CPU, without an error. EXC22 admits such a
+loss. It breaks P2 and VAL1 (a task equals the direct call).
+
+## Cause
+
+`read_torch_options` lacks the default device, and the check of configuration calls matches only `set_default_device` by its name.
+
+## Test
+
+`tests/regressions/client/torch_device_context_is_dropped.py`, an expected failure.

@@ -1,0 +1,26 @@
+# known-issue: N317
+# requires: CARAVEL_TORCH_TESTS
+# marks: slow
+"""`with torch.device(...)` around `bind` does not reach the task.
+
+A `SerializationError` counts as correct. The control selects the default device.
+"""
+
+import torch
+from _support import IS_CONTROL, TIMEOUT_S, describe_outcome, exit_with_comparison, start_cluster
+
+import caravel
+
+DEVICE = torch.device("cpu" if IS_CONTROL else "meta")
+
+
+def get_weight_device():
+    return str(torch.nn.Linear(2, 2).weight.device)
+
+
+with start_cluster() as cluster, cluster.connect() as client, DEVICE:
+    got = describe_outcome(
+        lambda: client.submit(caravel.task(get_weight_device).bind()).result(TIMEOUT_S)
+    )
+    expected = get_weight_device()  # After the run, so that its effects are not sent.
+exit_with_comparison(expected, expected if "SerializationError" in got else got)
