@@ -1,0 +1,204 @@
+# case: K23 known-issue: K23
+# case: K28 known-issue: K28
+# case: K31 known-issue: K31
+# case: K79 known-issue: K79
+# case: N54 known-issue: N54
+# case: N56 known-issue: N56
+# case: N70 known-issue: N70
+# case: N70_later_task known-issue: N70
+# case: N90 known-issue: N90
+# case: N91 known-issue: N91
+# case: N186 known-issue: N186
+# case: N269 known-issue: N269
+# marks: slow
+"""The remaining forms of partly fixed bugs, in which a task gets the wrong state.
+
+With --control, each program uses a form that is fixed, or state that is not shared.
+"""
+
+from _support import run_programs
+
+PROGRAMS = {
+    "K23": """
+        import numba, numpy as np
+        SCALES = np.ones(1, "int64")
+        @numba.njit
+        def add_odd(count):
+            if count == 0:
+                return 0
+            return SCALES[0] + add_even(count - 1)
+        @numba.njit
+        def add_even(count):
+            if count == 0:
+                return 0
+            return add_odd(count - 1)
+        add_even(4)
+        if not IS_CONTROL:
+            SCALES[0] = 10
+        compare_call("K23 array that changed in place", client, lambda: add_even(4))
+    """,
+    "K28": """
+        import optparse, os, random
+        @caravel.setup
+        def load_options():
+            global OPTIONS
+            options = {"generator": random.Random(0)}
+            OPTIONS = options if IS_CONTROL else optparse.Values(options)
+        def draw_number():
+            return (OPTIONS if IS_CONTROL else vars(OPTIONS))["generator"].random()
+        def draw_in_new_executor():
+            client.submit(caravel.task(lambda: os._exit(1), retries=0).bind()).wait(TIMEOUT_S)
+            return client.submit(caravel.task(draw_number, retries=0).bind()).result(TIMEOUT_S)
+        got = get_outcome(lambda: len({draw_in_new_executor() for _ in range(2)}))
+        report_case("K28 distinct draws inside a library's object", 2, got)
+    """,
+    "K31": """
+        import hashlib
+        def get_name():
+            return "scene-17"
+        def build_path(name):
+            text = str(name) if IS_CONTROL else "scenes/" + str(name)
+            return hashlib.sha256(text.encode()).hexdigest()[:8] + ".tif"
+        def submit_path(path):
+            return client.submit(caravel.task(lambda path: path).bind(path)).result(TIMEOUT_S)
+        got = get_outcome(lambda: submit_path(build_path(caravel.task(get_name).bind())))
+        report_case("K31 label that is joined and then hashed", build_path(get_name()), got)
+    """,
+    "K79": """
+        BANDS, SETTINGS = ["red"], {"scale": 1}
+        @caravel.task
+        def read_scale(job):
+            return SETTINGS["scale"] * len(BANDS)
+        def iterate_jobs():
+            for scale in 1, 2, 3:
+                SETTINGS["scale"] = scale
+                yield {"bands": list(BANDS) if IS_CONTROL else BANDS}
+        got = get_outcome(lambda: client.submit(read_scale.map(iterate_jobs())).result(TIMEOUT_S))
+        report_case("K79 iterator that changes a global dict", [1, 1, 1], got)
+    """,
+    "N54": """
+        import functools
+        SETTINGS = {"rows": []}
+        @functools.cache
+        def get_rows(index):
+            return SETTINGS["rows"]
+        def append_row(row):
+            for index in range(10 if IS_CONTROL else 1100):
+                get_rows(index)
+            SETTINGS["rows"].append(row)
+            return list(get_rows(0))
+        got = get_outcome(lambda: client.submit(caravel.task(append_row).map("abc")).result(TIMEOUT_S))
+        report_case("N54 cache of 1,100 entries", [["a"], ["b"], ["c"]], got)
+    """,
+    "N56": """
+        import _thread, threading
+        has_paused, has_changed = threading.Event(), threading.Event()
+        class PausingValue:
+            def __reduce__(self):
+                has_paused.set()
+                assert has_changed.wait(TIMEOUT_S)
+                return int, ()
+        VALUES = [*[0] * 2000, PausingValue()]  # A large collection is pickled separately.
+        def change_first_value():
+            has_paused.wait()
+            VALUES[0] = 1
+            has_changed.set()
+        if IS_CONTROL:
+            threading.Thread(target=change_first_value, daemon=True).start()
+        else:
+            _thread.start_new_thread(change_first_value, ())
+        read_first = caravel.task(lambda: VALUES[0])
+        first_node = read_first.bind()  # Keeps the first copy of the globals alive.
+        got = get_outcome(lambda: client.submit(read_first.bind()).result(TIMEOUT_S))
+        report_case("N56 thread that threading does not list", read_first(), got)
+    """,
+    "N70": """
+        import pathlib
+        base_name = "object" if IS_CONTROL else "pydantic.BaseModel"
+        pathlib.Path("sensors.py").write_text(f"import pydantic\\nclass Sensor({base_name}): __registry__ = {{}}")
+        @caravel.setup
+        def import_sensors():
+            import sensors
+        from sensors import Sensor
+        @caravel.task
+        def get_gain():
+            return Sensor.__registry__.get("oli", 1.0)
+        first_node = get_gain.bind()  # Keeps the first copy of the globals alive.
+        Sensor.__registry__["oli"] = 2.5
+        got = get_outcome(lambda: client.submit(get_gain.bind()).result(TIMEOUT_S))
+        report_case("N70 underscored attribute of a Pydantic model", get_gain(), got)
+    """,
+    "N70_later_task": """
+        import pydantic
+        class Sensor(object if IS_CONTROL else pydantic.BaseModel):
+            __registry__ = {}
+        def add_sensor(name):
+            Sensor.__registry__[name] = 1.0
+            return len(Sensor.__registry__)
+        got = get_outcome(lambda: client.submit(caravel.task(add_sensor).map("abc")).result(TIMEOUT_S))
+        report_case("N70 entries of an earlier task", [1, 1, 1], got)
+    """,
+    "N90": """
+        NAME = "_gain" if IS_CONTROL else "__gain__"
+        class Sensor:
+            pass
+        def set_gain():
+            setattr(Sensor, NAME, 2.5)
+        caravel.run_sequential(caravel.task(set_gain).bind())
+        report_case("N90 attribute in the caller's class", False, hasattr(Sensor, NAME))
+    """,
+    "N91": """
+        import pathlib, threading
+        pathlib.Path("events.py").write_text(
+            "import threading; has_started, has_read = threading.Event(), threading.Event()"
+        )
+        @caravel.setup
+        def import_events():
+            import events
+        import events
+        SCALE = 1
+        def get_scale():
+            events.has_started.set()
+            events.has_read.wait(TIMEOUT_S)
+            return SCALE
+        thread = threading.Thread(target=caravel.run_sequential, args=[caravel.task(get_scale).bind()])
+        SCALE = 2
+        thread.start()
+        assert events.has_started.wait(TIMEOUT_S)
+        if IS_CONTROL:
+            events.has_read.set()
+            thread.join()
+        got = SCALE
+        events.has_read.set()
+        thread.join()
+        report_case("N91 global that another thread reads", 2, got)
+    """,
+    "N186": """
+        import shapely
+        FOOTPRINT = shapely.box(0, 0, 1, 1)
+        def prepare_footprint(index):
+            footprint = shapely.box(0, 0, 1, 1) if IS_CONTROL else FOOTPRINT
+            was_prepared = bool(shapely.is_prepared(footprint))
+            shapely.prepare(footprint)
+            return was_prepared
+        nodes = caravel.task(prepare_footprint).map(range(3))
+        got = get_outcome(lambda: client.submit(nodes).result(TIMEOUT_S))
+        report_case("N186 prepared geometry of an earlier task", [False] * 3, got)
+    """,
+    "N269": """
+        import functools, uuid
+        SETTINGS, ROWS = {"scale": 1}, []
+        @functools.cache
+        def load_model():
+            return (list if IS_CONTROL else tuple)([SETTINGS, uuid.uuid4().hex])
+        def append_row(row):
+            ROWS.append(row)
+            return load_model()[1]
+        run = client.submit(caravel.task(append_row).map(range(4)))
+        got = get_outcome(lambda: len(set(run.result(TIMEOUT_S))))
+        report_case("N269 load count of a tuple that holds a global", 1, got, allows_refusal=False)
+    """,
+}
+
+if __name__ == "__main__":
+    run_programs(PROGRAMS, slots=1)  # Several cases need one executor for all of their tasks.
