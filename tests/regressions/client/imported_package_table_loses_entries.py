@@ -1,4 +1,3 @@
-# known-issue: N318
 # marks: slow
 """An imported table of a package loses its lazily added entries in the executor.
 

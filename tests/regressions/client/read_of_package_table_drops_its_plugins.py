@@ -1,4 +1,3 @@
-# known-issue: N311
 # marks: slow
 """A read of a package's table removes its lazily added entries in the executor.
 

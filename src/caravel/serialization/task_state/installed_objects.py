@@ -29,6 +29,9 @@ _CONTEXT_OBJECT_NAMES = (
     *(("dask.config", "config"), ("xarray.core.options", "OPTIONS"), ("fsspec.config", "conf")),
 )
 
+# By `id`, the containers that grew while a task imported modules of their package.
+_extended_containers: dict[int, object] = {}
+
 
 class ObjectLink(NamedTuple):
     module_name: str
@@ -94,7 +97,8 @@ def fill_object(value: object, state: tuple[tuple[Any, ...], Any]) -> None:
     # A package may fill its table on first use, and only once in each process.
     if not link.is_exact and (not items or _has_imported_plugins(own_items, items)):
         items = _merge_items(own_items, items)
-    get_active_state().assign_value(owner, "content", _Content(items, owner.count_modules()))
+    content = _Content(items, owner.count_modules(), is_exact=link.is_exact)
+    get_active_state().assign_value(owner, "content", content)
 
 
 def _has_imported_plugins(own_items: Any, items: Any) -> bool:
@@ -102,6 +106,16 @@ def _has_imported_plugins(own_items: Any, items: Any) -> bool:
     if type(items) is dict:
         return any(callable(item) for key, item in own_items.items() if key not in items)
     return len(own_items) > len(items) and any(map(callable, own_items))
+
+
+def _is_extended_by_import(value: Any, items: Any) -> bool:
+    """Return whether a task's import has added to `value`, and a merge keeps all of `items`."""
+    if id(value) not in _extended_containers:
+        return False
+    return type(items) is not list or all(
+        _select_item(own_item, item) is own_item
+        for own_item, item in zip(value, items, strict=False)
+    )
 
 
 def copy_items(value: Any) -> Any:
@@ -123,8 +137,9 @@ def _merge_items(own_items: Any, items: Any) -> Any:
 
 
 class _Content:
-    def __init__(self, items: Any, module_count: int) -> None:
+    def __init__(self, items: Any, module_count: int, is_exact: bool = True) -> None:
         self.items = items
+        self.is_exact = is_exact  # If not, a container that an import has extended keeps its items.
         self.module_count = module_count
 
     def __eq__(self, other: Any) -> bool:
@@ -156,9 +171,15 @@ class _ContentOwner:
     @content.setter
     def content(self, content: _Content) -> None:
         items = content.items
-        is_extended = not self._is_written or content.module_count != self.count_modules()
+        has_new_modules = content.module_count != self.count_modules()
+        is_extended = not self._is_written or has_new_modules
         if self._written_items is not None and is_extended:  # The package keeps its additions.
-            items = _merge_items(_select_additions(self._container, self._written_items), items)
+            additions = _select_additions(self._container, self._written_items)
+            if additions and has_new_modules:
+                _extended_containers[id(self._container)] = self._container
+            items = _merge_items(additions, items)
+        if not content.is_exact and _is_extended_by_import(self._container, items):
+            items = _merge_items(self._container.copy(), items)
         self._written_items = content.items
         if type(items) is list:
             self._container[:] = items
