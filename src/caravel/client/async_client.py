@@ -21,7 +21,6 @@ from caravel.client.options import (
     validate_text,
 )
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
-from caravel.client.secret_check import refuse_own_secret
 from caravel.configuration.cluster_file import (
     ClusterConfig,
     load_cluster_config,
@@ -138,6 +137,7 @@ class AsyncClient:
         return run
 
     async def _submit_graph(self, graph: "CompiledGraph", options: SubmitOptions) -> AsyncRun:
+        from caravel.client.secret_check import refuse_own_secret
         from caravel.client.submission import find_keyed_run, submit_compiled_graph
         from caravel.serialization.random_seeds import task_seeder
 
