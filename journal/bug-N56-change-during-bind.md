@@ -11,3 +11,8 @@
 - **Cost:** With other threads, as in a Jupyter kernel, a `bind` after a change copies the state twice. On a busy machine, that `bind` of a small state
   took 2.1 ms of CPU time, and 1.6 ms without threads. 0.4.0 took about 0.9 ms. An unchanged one took 26 µs instead of 18.
   These figures include the other fixes of this release.
+
+## An intermittent test
+
+`test_long_list_of_paths_in_each_argument_is_serialized_a_few_times` failed once, with three pickles instead of two. The verification adds one
+whenever another thread exists, as after some earlier tests. The test now sets that condition: its limit is still two without a thread, and three with one.

@@ -11,6 +11,7 @@ import pytest
 
 import caravel
 from caravel.graph.compiler import compile_outputs
+from caravel.serialization.arguments import snapshots
 from caravel.serialization.task_state import buffers, change_monitor
 
 return_value = caravel.task(lambda value: value)
@@ -79,7 +80,13 @@ def disable_write_tracking(monkeypatch):
     monkeypatch.setattr(buffers, "protect_range", lambda start, stop: None)
 
 
-def test_long_list_of_paths_in_each_argument_is_serialized_a_few_times():
+@pytest.mark.parametrize("other_thread_count", [0, 1])
+def test_long_list_of_paths_in_each_argument_is_serialized_a_few_times(
+    monkeypatch, other_thread_count
+):
+    # Earlier tests may have left threads. With one, a snapshot is verified by one more pickle.
+    monkeypatch.setattr(snapshots, "list_other_threads", lambda: [None] * other_thread_count)
+
     class CountedPath(pathlib.PurePosixPath):
         def __reduce__(self):
             reductions.append(None)
@@ -89,7 +96,7 @@ def test_long_list_of_paths_in_each_argument_is_serialized_a_few_times():
     paths = [CountedPath(f"{index}.tif") for index in range(500)]
     nodes = [return_value.bind({"paths": paths, "index": index}) for index in range(500)]
     assert len(compile_outputs(nodes).plan.literal_blob_ids) == 1
-    assert len(reductions) <= 2 * len(paths)
+    assert len(reductions) <= (2 + other_thread_count) * len(paths)
     assert caravel.run_sequential(nodes[7]) == {"paths": paths, "index": 7}
 
 
