@@ -89,8 +89,8 @@ class RunnerHarness:
     def reserve_upload(self, run_id, size):
         return False
 
-    def confirm_run(self, run_id, on_confirmed):
-        on_confirmed()
+    def confirm_run(self, spec, on_answer):
+        on_answer(True)
 
     def handle_link_idle(self):
         pass

@@ -1,11 +1,14 @@
+import functools
 import itertools
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import rasterio
 
 import caravel
+from caravel.task_hooks import task_hooks
 
 
 def test_overlapping_writers_leave_only_a_whole_file(tmp_path):
@@ -117,3 +120,44 @@ def test_failure_at_any_step_leaves_the_old_files(
         if not has_hard_links:
             monkeypatch.setattr(os, "link", refuse_link)
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == old_files
+
+
+def write_shapefile(path, text, extensions=(".shp", ".dbf")):
+    with caravel.write_atomically(path) as temporary_path:
+        for extension in extensions:
+            temporary_path.with_suffix(extension).write_text(text)
+
+
+@pytest.mark.parametrize("paused_call_index", range(3))
+def test_writer_that_resumes_after_its_confirmation_changes_no_later_file(
+    tmp_path, monkeypatch, paused_call_index
+):
+    """It is paused before the removal of `.prj`, or before the rename of `.dbf` or `.shp`."""
+
+    def confirm_run():
+        if state["is_replaced"]:
+            raise SystemExit
+        state["call_indices"] = state["call_indices"] or itertools.count()
+
+    def replace_after_pause(*args):
+        if state["call_indices"] and next(state["call_indices"]) == paused_call_index:
+            write_shapefile(path, "later", extensions)
+            state["is_replaced"] = True
+        replace(*args)
+
+    path, replace, extensions = tmp_path / "fields.shp", os.replace, (".shp", ".dbf", ".prj")
+    state = {"is_replaced": False, "call_indices": None}
+    write_shapefile(path, "first", extensions)
+    monkeypatch.setattr(task_hooks, "confirm_run", confirm_run)
+    monkeypatch.setattr(os, "replace", replace_after_pause)
+    with pytest.raises(SystemExit):
+        write_shapefile(path, "stale")
+    assert [item.read_text() for item in tmp_path.iterdir()] == ["later"] * 3
+
+
+def test_concurrent_writers_of_one_path_all_succeed(tmp_path):
+    texts = list(map(str, range(200)))
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(functools.partial(write_shapefile, tmp_path / "fields.shp"), texts))
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["fields.dbf", "fields.shp"]
+    assert len({path.read_text() for path in tmp_path.iterdir()}) == 1

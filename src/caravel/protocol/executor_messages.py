@@ -75,6 +75,7 @@ class ExecuteTask(Message):
     random_seed: bytes = b""
     shared_input_positions: set[int] = set()  # Other tasks read these inputs too.
     literal_blob_ids: list[BlobId] = []
+    task_index: int = 0
 
 
 class ExecuteBatch(Message):
@@ -121,11 +122,11 @@ class TaskFailed(Message):
 
 
 class ConfirmRun(Message):
-    """The task waits for `RunConfirmed`. If its run has ended, it is killed instead."""
+    """The task waits for `RunConfirmed`. If its worker no longer owns it, it is killed instead."""
 
 
 class RunConfirmed(Message):
-    """Since `ConfirmRun`, the run's shard has reported it as unfinished."""
+    """Since `ConfirmRun`, the run's shard has reported that this worker owns the task."""
 
 
 class ReleaseSlot(Message):

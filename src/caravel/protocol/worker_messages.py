@@ -83,6 +83,8 @@ class Heartbeat(Message):
     is_starved: bool = False  # Its event loop has just run a timer late.
     # The outputs that count against its budget. `OutputsConsumed` answers those that need not.
     held_outputs: dict[RunId, list[int]] = {}
+    # The tasks that wait for `RunConfirmed`. See `RunOwnership`.
+    checked_tasks: dict[RunId, list[int]] = {}
 
 
 class Delegation(Record):
@@ -235,6 +237,8 @@ class RunOwnership(Record):
     delegated_count: int  # Of those tasks, the ones whose delegation has no result yet.
     handles: list[TaskHandle] | None = None
     memory_need: MemoryNeed | None = None
+    # Whether the worker owns each of the heartbeat's `checked_tasks`. None before protocol 5.
+    is_owner_by_index: dict[int, bool] | None = None
 
 
 class Ownership(Message):

@@ -1,4 +1,3 @@
-# known-issue: K84
 """K84: the `.caravel-*` directory of a killed execution remains after the retry has completed.
 
 With --control, the first execution raises an exception instead of being killed.
@@ -27,6 +26,6 @@ def write_map(directory, is_killed):
 with start_cluster() as (cluster, directory), cluster.connect() as client:
     client.submit(write_map.bind(directory, not IS_CONTROL)).result(TIMEOUT_S)
     assert (directory / "map.txt").read_text() == "monday"
-    wait_until(lambda: not any(directory.glob(".caravel-*")), timeout_s=2)
+    wait_until(lambda: not any(directory.glob(".caravel-*")))
     got = [path.name for path in directory.glob(".caravel-*")]
 exit_with_verdict([], got)

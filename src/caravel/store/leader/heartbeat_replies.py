@@ -54,6 +54,11 @@ def build_ownership(
         report = RunOwnership(hints.get_summary(), task_count, session.delegated_counts[run_id])
         if heartbeat.is_complete or run_id in heartbeat.audited_run_ids:
             report.handles = hints.run.ownership.list_handles(worker_id)
+        assignments = hints.run.record.assignments
+        report.is_owner_by_index = {
+            index: index in assignments and assignments[index].owner == worker_id
+            for index in heartbeat.checked_tasks.get(run_id, ())
+        }
         if run_id in heartbeat.deferred_run_ids:
             report.memory_need = hints.build_memory_need(len(session.group.sessions))
         if remaining_count > 0 and (outputs := list_needed_outputs(hints.run, worker_id)):

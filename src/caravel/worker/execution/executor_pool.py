@@ -257,6 +257,7 @@ class ExecutorPool(Generic[ExecutionT]):
             spec.random_seed,
             {index for index, item in enumerate(spec.inputs) if item.reader_count > 1},
             spec.literal_blob_ids,
+            spec.task_index,
         )
 
     def _start_execution(self, executor: ExecutorConnection, execution: ExecutionT) -> None:

@@ -171,7 +171,16 @@ class TaskRunner:
         return self._pool.submit_batch(build_executions())
 
     def confirm_run(self, execution: PinnedExecution, on_confirmed: Callable[[], None]) -> None:
-        self.events.confirm_run(execution.spec.run_id, on_confirmed)
+        def handle_answer(is_owner: bool) -> None:
+            if execution.executor is None:
+                return
+            if is_owner:
+                on_confirmed()
+            else:
+                failure = TaskFailure("cancelled", "CancelledError", "the task has another owner")
+                self._pool.abort_execution(execution, failure)
+
+        self.events.confirm_run(execution.spec, handle_answer)
 
     def release_slot(self, execution: PinnedExecution) -> None:
         self.events.handle_slot_released(execution.spec)

@@ -43,7 +43,7 @@ TIMER_MARGIN_S = 0.001  # The event loop rounds delays to milliseconds.
 class Dispatcher:
     """Implements `RunnerListener`. It calls `on_change` after each event of the runner."""
 
-    confirm_run: Callable[[RunId, Callable[[], None]], None]  # The scheduler sets it.
+    check_ownership: Callable[[TaskSpec, Callable[[bool], None]], None]  # The scheduler sets it.
 
     def __init__(
         self,
@@ -202,6 +202,16 @@ class Dispatcher:
         if has_room := size <= allowances[shard_index]:
             allowances[shard_index] -= size
         return has_room
+
+    def confirm_run(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
+        def handle_answer(is_owner: bool) -> None:
+            task = self._find_task(spec)
+            # An execution that has timed out or crashed meanwhile is already being reported.
+            if not is_owner and task is not None and task.state in (RUNNING, UPLOADING):
+                self._state.set_task_state(task, ABSENT)
+            on_answer(is_owner)
+
+        self.check_ownership(spec, handle_answer)
 
     def handle_link_idle(self) -> None:
         self._state.link_idle_at = 0.0

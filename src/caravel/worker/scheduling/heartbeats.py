@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from caravel.protocol.identifiers import RunId, get_shard_index
 from caravel.protocol.limits import MAX_HEARTBEAT_RUN_COUNT, POLLED_SHARD_COUNT
 from caravel.protocol.placement import TaskHandle
+from caravel.protocol.tasks import TaskSpec
 from caravel.protocol.worker_messages import Heartbeat, Ownership, RequestOffer, RunOwnership
 from caravel.worker.scheduling.commands import CommandSender
 from caravel.worker.scheduling.host import SchedulerHost
@@ -66,7 +67,7 @@ class HeartbeatExchange:
         self._loads = loads
         self._shards: dict[int, _ShardState] = {}
         # Each has the number of heartbeats that had been sent before it was requested.
-        self._confirmations: list[tuple[int, RunId, Callable[[], None]]] = []
+        self._confirmations: list[tuple[int, TaskSpec, Callable[[bool], None]]] = []
         self._sent_count = 0
         self._resumed_at = -math.inf
         self._is_starved = False
@@ -83,23 +84,28 @@ class HeartbeatExchange:
         self._state.set_shard_suspended(shard_index, True)
         self._shards[shard_index] = _ShardState()
 
-    def confirm_run(self, run_id: RunId, on_confirmed: Callable[[], None]) -> None:
-        self._confirmations.append((self._sent_count, run_id, on_confirmed))
-        if (shard_index := get_shard_index(run_id)) in self._shards:
+    def check_ownership(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
+        """Tell `on_answer` whether this worker owns the task. A run's end calls nothing."""
+        self._confirmations.append((self._sent_count, spec, on_answer))
+        if (shard_index := get_shard_index(spec.run_id)) in self._shards:
             self.send_heartbeat(shard_index)
 
     def _resolve_confirmations(self, shard: _ShardState, ownership: Ownership) -> bool:
         """Return whether one was requested after the heartbeat of `ownership`."""
         needs_heartbeat = False
-        run_ids = {report.summary.run_id for report in ownership.runs}
+        reports = {report.summary.run_id: report for report in ownership.runs}
         confirmations, self._confirmations = self._confirmations, []
         for confirmation in confirmations:
-            earlier_count, run_id, on_confirmed = confirmation
-            if run_id in run_ids and earlier_count < shard.sent_count:
-                on_confirmed()
-            elif run_id in self._state.runs:
+            earlier_count, spec, on_answer = confirmation
+            is_owner = None  # A leader that releases a worker answers its last heartbeat again.
+            if (report := reports.get(spec.run_id)) and earlier_count < shard.sent_count:
+                answers = report.is_owner_by_index
+                is_owner = answers is None or answers.get(spec.task_index)
+            if is_owner is not None:
+                on_answer(is_owner)
+            elif spec.run_id in self._state.runs:
                 self._confirmations.append(confirmation)
-                needs_heartbeat |= run_id in run_ids
+                needs_heartbeat |= report is not None
         return needs_heartbeat
 
     def handle_pause(self) -> None:
@@ -190,6 +196,9 @@ class HeartbeatExchange:
             ],
             held_outputs=self._list_held_outputs(runs, is_complete),
         )
+        for _, spec, _ in self._confirmations:
+            if get_shard_index(spec.run_id) == shard_index:
+                heartbeat.checked_tasks.setdefault(spec.run_id, []).append(spec.task_index)
         self._host.send_to_store(shard_index, heartbeat)
 
     def _list_held_outputs(self, runs: list[LocalRun], is_complete: bool) -> dict[RunId, list[int]]:

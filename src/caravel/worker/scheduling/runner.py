@@ -17,8 +17,11 @@ class RunnerListener(Protocol):
     def reserve_upload(self, run_id: RunId, size: int) -> bool:
         """Return whether the run's shard has room for an output that need not be durable."""
 
-    def confirm_run(self, run_id: RunId, on_confirmed: Callable[[], None]) -> None:
-        """Call `on_confirmed` if the reply to a later heartbeat reports the run as unfinished."""
+    def confirm_run(self, spec: TaskSpec, on_answer: Callable[[bool], None]) -> None:
+        """Tell `on_answer` whether this worker owns `spec`, by the reply to a later heartbeat.
+
+        If it does not, the scheduler has dropped the task, and the runner must stop it.
+        """
 
     def handle_link_idle(self) -> None:
         """No fetch remains, whatever the estimated link rate predicted."""

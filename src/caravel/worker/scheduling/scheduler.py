@@ -54,7 +54,7 @@ class Scheduler:
         self._heartbeats = HeartbeatExchange(
             state, host, runner, commands, self.placer, self._loads
         )
-        self.dispatcher.confirm_run = self._heartbeats.confirm_run
+        self.dispatcher.check_ownership = self._heartbeats.check_ownership
         self._hand_overs: dict[RunId, tuple[WorkerId, float]] = {}  # The peer, and the expiry time.
         self._has_poll_timer = False
 
