@@ -4,6 +4,8 @@
 - **Symptom:** A write to `IMAGE[0]` did not reach `IMAGE`.
 - **Cause:** Each tensor was stored with its own storage.
 - **Fix:** Within the globals, one argument or one output, a storage in which tensors may overlap is stored once.
-- **Remains:** Views in two arguments, or in an argument and a global, are still separate.
-- **Tests:** `torch_views_become_copies.py`.
-- **Cost:** Such a value is pickled twice, and overlapping slices bring their whole base. Not measured.
+  A storage is also an object of the pickle and of the state's snapshot. So two arguments on one storage are pickled together, and an
+  argument on a global's storage loads as a view of the task's own.
+- **Tests:** `torch_views_become_copies.py` and `partly_fixed_state_of_tensor_views.py`.
+- **Cost:** Such a value is pickled twice, and overlapping slices bring their whole base. A state to which an argument is linked
+  has all its storages whole, and a failure's report cannot show such an argument. Not measured.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester. It is a regression: 0.4.0 gives the direct call's result. This bug is open.
+A model tester. It is a regression: 0.4.0 gives the direct call's result.
 
 ## How it showed
 
@@ -15,6 +15,15 @@ direct call).
 The fix of N191 enters the mode before the executor loads the function and its arguments, so every loaded tensor is an inference
 tensor, although the client's was not.
 
+## Fix
+
+`BlockModes` enters `inference_mode`, `autocast` and `device` only around the call. Setup functions and loads run outside them, and
+`run_sequential` suspends the inference mode while it loads. A tensor that was an inference tensor in the client loads as an ordinary one.
+
+## Cost
+
+Two method calls per task, and one more read of the modes if PyTorch is loaded. Not measured.
+
 ## Test
 
-`tests/regressions/client/torch_model_loads_as_inference_tensors.py`, an expected failure.
+`tests/regressions/client/torch_model_loads_as_inference_tensors.py`, and `partly_fixed_state_of_tensor_views.py`.

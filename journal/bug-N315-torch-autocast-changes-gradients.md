@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester. 0.4.0 dropped the mode altogether (N191), so this is a gap in that fix. This bug is open.
+A model tester. 0.4.0 dropped the mode altogether (N191), so this is a gap in that fix.
 
 ## How it showed
 
@@ -12,8 +12,17 @@ A task that uses one layer 300 times, bound under `torch.autocast("cpu")`, retur
 ## Cause
 
 `write_torch_options` disables the cache of casts. With the cache, the gradients of a weight's uses add up in `bfloat16`, and
-without it in `float32`. The client's `cache_enabled` should be sent, and `torch.clear_autocast_cache()` called after each task.
+without it in `float32`.
+
+## Fix
+
+The context has the client's `cache_enabled`. The executor raises the nesting level of `autocast` for the call, so that a block inside
+the task keeps the cache, and clears the cache afterwards. Casts that the client cached before `bind` are not sent.
+
+## Cost
+
+None. Weights are cast once per task again.
 
 ## Test
 
-`tests/regressions/client/torch_autocast_changes_gradients.py`, an expected failure.
+`tests/regressions/client/torch_autocast_changes_gradients.py`.

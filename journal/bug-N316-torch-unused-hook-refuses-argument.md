@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester. It is a regression: 0.4.0 gives the direct call's result. This bug is open.
+A model tester. It is a regression: 0.4.0 gives the direct call's result.
 
 ## How it showed
 
@@ -11,9 +11,18 @@ does not mention the hook. It breaks P2 and VAL1 (a task equals the direct call)
 
 ## Cause
 
-The fix of N187 pickles every hook with its tensor. A hook that cannot be pickled could be replaced by one that raises when
-`backward()` reaches it, as `refuse_gradient` does.
+The fix of N187 pickles every hook with its tensor.
+
+## Fix
+
+`HookFilter` pickles each hook as a trial, and replaces one that fails with `refuse_hook`, which raises when `backward()` reaches it.
+This holds for arguments, globals and outputs. A first attempt left globals to the search for resources, which does not reach hooks.
+Change detection now compares a hook's identity: with an unpicklable hook it had no fingerprint, and would have missed the tensor's changes.
+
+## Cost
+
+Each hook is pickled twice, without its tensors. Not measured.
 
 ## Test
 
-`tests/regressions/client/torch_unused_hook_refuses_argument.py`, an expected failure.
+`tests/regressions/client/torch_unused_hook_refuses_argument.py`, and `partly_fixed_state_of_tensor_views.py`.

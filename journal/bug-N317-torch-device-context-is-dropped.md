@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester. 0.4.0 has it too. This bug is open.
+A model tester. 0.4.0 has it too.
 
 ## How it showed
 
@@ -13,6 +13,14 @@ loss. It breaks P2 and VAL1 (a task equals the direct call).
 
 `read_torch_options` lacks the default device, and the check of configuration calls matches only `set_default_device` by its name.
 
+## Fix
+
+The context has the device of the innermost `with torch.device(...)`, which the executor enters around the call.
+
+## Cost
+
+One read of PyTorch's mode stack per `bind`. Not measured.
+
 ## Test
 
-`tests/regressions/client/torch_device_context_is_dropped.py`, an expected failure.
+`tests/regressions/client/torch_device_context_is_dropped.py`, and `partly_fixed_state_of_tensor_views.py`.

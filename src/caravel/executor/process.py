@@ -51,6 +51,7 @@ from caravel.serialization.arguments.decoder import (
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.class_scope import ClassScope
 from caravel.serialization.classes import release_defined_classes
+from caravel.serialization.context.torch_options import block_modes
 from caravel.serialization.generators import call_task_function
 from caravel.serialization.output_stability import output_stability
 from caravel.serialization.random_seeds import task_seeder
@@ -96,6 +97,7 @@ class Executor:
         self._repeated_proof: PurityProof | None = None  # Set if such a call may end its proof.
         self._leaks = Leaks.NONE
         self._needs_leak_check = True  # Even after a pure task.
+        block_modes.defer_modes()
 
     def serve_forever(self) -> NoReturn:
         while True:
@@ -240,9 +242,11 @@ class Executor:
             started_at, start = time(), monotonic()
             self._requests.start_task(self.pid)
             try:
+                block_modes.enter_modes()
                 result = call_task_function(function, args, kwargs)
             finally:
                 self._requests.end_task()
+                block_modes.defer_modes()
             duration_s = self._last_duration_s = monotonic() - start
             if not is_pure and getpid() != self.pid:
                 print(f"a fork of the task, pid={getpid()}, returned, and exits", file=sys.stderr)

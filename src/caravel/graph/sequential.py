@@ -20,6 +20,7 @@ from caravel.protocol.limits import MIN_CACHED_FUNCTION_COUNT
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.arguments.decoder import describe_arguments, load_arguments
 from caravel.serialization.class_scope import ClassScope
+from caravel.serialization.context.torch_options import suspend_inference_mode
 from caravel.serialization.generators import call_task_function
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.random_seeds import task_seeder
@@ -124,10 +125,11 @@ class _SequentialGraph(OrderedGraph):
         literals = [self._literals[index] for index in self.literal_indices[task_index]]
         capture = self._functions.bindings[task_index].capture
         with isolate_state():
-            function = create_function(self._functions.data[capture], capture).prepare_call()
-            if excluded_threads and not self._references.has_code:
-                get_active_state().stored_names = _collect_stored_names(capture)
-            inputs = self._load_inputs(task_index)  # They may refer to the function's state.
+            with suspend_inference_mode():
+                function = create_function(self._functions.data[capture], capture).prepare_call()
+                if excluded_threads and not self._references.has_code:
+                    get_active_state().stored_names = _collect_stored_names(capture)
+                inputs = self._load_inputs(task_index)  # They may refer to the function's state.
             value = _call_task(node, function, self.arguments[task_index], inputs, literals)
             with contextlib.suppress(GraphError):  # A node refuses to be pickled.
                 subject = f"the output of {node!r}"
@@ -172,7 +174,8 @@ def _call_task(
     inputs: list[Any],
     literals: list[memoryview],
 ) -> Any:
-    positional, keywords = load_arguments(arguments, inputs, literals)
+    with suspend_inference_mode():
+        positional, keywords = load_arguments(arguments, inputs, literals)
     try:
         return call_task_function(function, positional, keywords)
     except Exception as error:

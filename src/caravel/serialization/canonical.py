@@ -14,7 +14,7 @@ import marshal
 import pickle
 import sys
 import types
-from collections.abc import Hashable, Iterator
+from collections.abc import Collection, Hashable, Iterator
 from typing import Any, NamedTuple
 
 import xxhash
@@ -47,7 +47,7 @@ from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_classes import fill_class_constant, load_class_constant
 from caravel.serialization.task_state.buffers import is_buffer_type
 from caravel.serialization.task_state.state_reducers import collect_attributes
-from caravel.serialization.tensors import TensorReducer, is_torch_type
+from caravel.serialization.tensors import HookFilter, TensorReducer, is_torch_type
 
 SCALAR_TYPES = NUMBER_TYPES | {complex, str, bytes}
 
@@ -207,7 +207,10 @@ class ValuePickler(CanonicalPickler):
 
     @functools.cached_property
     def _tensor_reducer(self) -> TensorReducer:
-        return TensorReducer(self.aliases.storage_keys if self.aliases else ())
+        return self._create_tensor_reducer(self.aliases.storage_keys if self.aliases else ())
+
+    def _create_tensor_reducer(self, shared_keys: Collection[int]) -> TensorReducer:
+        return TensorReducer(shared_keys, HookFilter(lambda: None).replace_hook)
 
     def find_aliases(self) -> "_Aliases | None":
         """Return the shared memory, if the value must be pickled again with it."""

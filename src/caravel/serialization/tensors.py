@@ -1,25 +1,25 @@
 """Reductions of PyTorch tensors that keep their gradients, hooks and shared storages.
 
 Stored pickles call `load_storage` of `library_objects`, and these functions, by name:
-`wrap_storage`, `set_autograd_state` and `refuse_gradient`.
+`wrap_storage`, `set_autograd_state`, `refuse_gradient` and `refuse_hook`.
 """
 
 import functools
 import importlib
 import itertools
+import operator
 import pickle
 import sys
 import warnings
 import weakref
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any
 
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import has_base_class
-from caravel.serialization.columns import Reduction
 from caravel.serialization.library_objects import _view_storage, load_storage
-from caravel.serialization.pickler import PICKLE_PROTOCOL
+from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 
 _TENSOR_CLASSES = frozenset({("torch", "Tensor")})
 _STORAGE_CLASSES = frozenset({("torch", "TypedStorage"), ("torch", "UntypedStorage")})
@@ -36,13 +36,46 @@ def is_torch_type(cls: type) -> bool:
     return has_base_class(cls, _TENSOR_CLASSES | _STORAGE_CLASSES)
 
 
+class _HookPickler(CodePickler):
+    """Pickles a hook as a trial, without the tensors and nodes that it holds."""
+
+    def persistent_id(self, value: Any) -> object:
+        cls: type = type(value)
+        return 0 if is_torch_type(cls) or issubclass(cls, Dependency) else None
+
+
+class HookFilter:
+    """Most tasks never run the hooks of a tensor, so an unpicklable one fails only its call."""
+
+    def __init__(self, create_references: Callable[[], CodeReferences | None]) -> None:
+        self._create_references = create_references
+        self._pickler: _HookPickler | None = None  # Its memo has what the hooks share.
+
+    def replace_hook(self, hook: Any) -> Any:
+        self._pickler = self._pickler or _HookPickler(len, self._create_references(), _skip_buffer)
+        try:
+            self._pickler.dump(hook)
+        except Exception as error:
+            self._pickler = None
+            name = getattr(hook, "__qualname__", type(hook).__qualname__)
+            return functools.partial(refuse_hook, name, type(error).__name__)
+        return hook
+
+
+def _skip_buffer(buffer: object) -> None:
+    """A callback that returns None keeps `buffer` out of the pickle."""
+
+
 class TensorReducer:
     """Reduces the tensors of one pickle."""
 
-    def __init__(self, shared_keys: Collection[int] | None) -> None:
+    def __init__(
+        self, shared_keys: Collection[int] | None, replace_hook: Callable[[Any], Any] | None = None
+    ) -> None:
         """Each storage of `shared_keys` is stored whole and once. None stands for all storages."""
         self._shared_keys = shared_keys
-        self._shared_storages: dict[int, Reduction] = {}
+        self._replace_hook = replace_hook
+        self._shared_storages: dict[int, object] = {}
         # By key, a storage that keeps the key in use, and the byte ranges that tensors view.
         self._ranges: dict[int, tuple[object, list[tuple[int, int]]]] = {}
 
@@ -69,7 +102,15 @@ class TensorReducer:
             reduction = value.__reduce_ex__(PICKLE_PROTOCOL)
         if type(reduction) is not tuple or len(reduction) != 2:  # A subclass sends its own state.
             return NotImplemented
-        return *reduction, autograd_state, None, None, set_autograd_state
+        gradient, *hook_groups = autograd_state
+        state = gradient, *map(self._replace_hooks, hook_groups)
+        return *reduction, state, None, None, set_autograd_state
+
+    def _replace_hooks(self, hooks: Any) -> Any:
+        """`hooks` is a result of `_read_hooks`."""
+        old_hooks = hooks if type(hooks) is list else list(hooks.values())
+        new_hooks = list(map(self._replace_hook, old_hooks)) if self._replace_hook else old_hooks
+        return hooks if all(map(operator.is_, old_hooks, new_hooks)) else new_hooks
 
     def _is_separate_slice(self, tensor: Any) -> bool:
         """A slice would be stored with all of its base, which is no part of its value."""
@@ -93,15 +134,24 @@ class TensorReducer:
         self._add_range(storage, 0, storage.nbytes())
         if not self._is_shared(storage):
             return _reduce_content(storage, dtype)
-        if storage._cdata not in self._shared_storages:
-            self._shared_storages[storage._cdata] = Reduction(*_reduce_content(storage, None))
-        return wrap_storage, (self._shared_storages[storage._cdata], dtype)
+        # The untyped storage is an object of the pickle, so an argument can be linked to it.
+        if (storage := self._shared_storages.setdefault(storage._cdata, storage)) is typed_storage:
+            return _reduce_content(storage, None)
+        return wrap_storage, (storage, dtype)
 
     def _is_shared(self, storage: Any) -> bool:
         return self._shared_keys is None or storage._cdata in self._shared_keys
 
     def _add_range(self, storage: Any, start: int, stop: int) -> None:
         self._ranges.setdefault(storage._cdata, (storage, []))[1].append((start, stop))
+
+
+def find_storage(tensor: Any) -> Any:
+    """Return the one object that stands for the memory of `tensor`, or None if it has none."""
+    try:
+        return tensor.untyped_storage()
+    except RuntimeError:  # It is sparse, or a subclass that wraps other tensors.
+        return None
 
 
 def _reduce_content(storage: Any, dtype: object) -> tuple[Any, ...]:
@@ -170,6 +220,13 @@ def _set_hooks(tensor: Any, hooks: Any, attribute_name: str, method_name: str) -
     # A later registration must not reuse a key of `hooks`.
     handle_class = importlib.import_module("torch.utils.hooks").RemovableHandle
     handle_class.next_id = max(handle_class.next_id, max(hooks, default=-1) + 1)
+
+
+def refuse_hook(name: str, error_name: str, tensor: Any) -> None:
+    raise SerializationError(
+        f"backward() reached the hook {name} of a tensor of shape={tuple(tensor.shape)}, whose "
+        f"pickle raised {error_name}; register the hook inside the task, or remove it before bind"
+    )
 
 
 def refuse_gradient(tensor: Any) -> None:

@@ -1,9 +1,8 @@
-# known-issue: N315
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
 """Under `autocast`, a task computes other gradients than the direct call.
 
-The control passes `cache_enabled=False`, as the executor sets it.
+The control passes `cache_enabled=False`.
 """
 
 import torch

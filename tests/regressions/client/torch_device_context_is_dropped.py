@@ -1,9 +1,8 @@
-# known-issue: N317
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
 """`with torch.device(...)` around `bind` does not reach the task.
 
-A `SerializationError` counts as correct. The control selects the default device.
+The control selects the default device.
 """
 
 import torch
@@ -23,4 +22,4 @@ with start_cluster() as cluster, cluster.connect() as client, DEVICE:
         lambda: client.submit(caravel.task(get_weight_device).bind()).result(TIMEOUT_S)
     )
     expected = get_weight_device()  # After the run, so that its effects are not sent.
-exit_with_comparison(expected, expected if "SerializationError" in got else got)
+exit_with_comparison(expected, got)

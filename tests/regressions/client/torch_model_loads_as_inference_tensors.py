@@ -1,4 +1,3 @@
-# known-issue: N314
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
 """Under `inference_mode`, a task's ordinary tensors load as inference tensors.

@@ -1,4 +1,3 @@
-# known-issue: N316
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
 """A tensor whose gradient hook cannot be pickled is refused, although no task runs it.

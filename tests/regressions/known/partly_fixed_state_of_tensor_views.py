@@ -1,7 +1,6 @@
-# known-issue: N188
 # requires: CARAVEL_TORCH_TESTS
 # marks: slow
-"""N188: an argument that is a view of a global tensor becomes a copy, without an error.
+"""N188, N314 to N317: tensor views, hooks and block modes differ from those of the direct call.
 
 With --control, the task writes to a view that is also a global.
 """
@@ -9,14 +8,72 @@ With --control, the task writes to a view that is also a global.
 from _support import run_programs
 
 PROGRAMS = {
-    "N188": """
+    "torch": """
+        import os, threading
         import torch
+        def check_call(label, function, *args):
+            node = caravel.task(function, retries=0).bind(*args)
+            got = get_outcome(lambda: [client.submit(node).result(TIMEOUT_S), caravel.run_sequential(node)])
+            report_case(label, [function(*args)] * 2, got, allows_refusal=False)
+
         IMAGE = torch.zeros(3, 4)
         RED_BAND = IMAGE[0]
         def fill_band(band):
             (RED_BAND if IS_CONTROL else band).add_(1)
             return IMAGE.sum().item()
-        compare_call("N188 argument and global", client, fill_band, IMAGE[0])
+        check_call("N188 argument and global", fill_band, IMAGE[0])
+        def fill_image(arguments):
+            arguments["image"].add_(1)
+            return RED_BAND.tolist()
+        check_call("N188 base of a global", fill_image, {"image": IMAGE})
+        nodes = caravel.task(fill_band).map(list(IMAGE))
+        report_case("N188 tasks are isolated", [IMAGE.sum().item() + 4] * 3, client.submit(nodes).result(), False)
+        def fill_row(row, column):
+            row.add_(1)
+            return column.tolist()
+        for dtype in torch.float32, torch.int64:
+            grid = torch.zeros(2, 2, dtype=dtype)
+            check_call("N188 two arguments", fill_row, grid[0], grid[:, 0])
+
+        def add_hook(model, resource):
+            model.weight.register_hook(lambda gradient: resource and None)
+            return model
+        def predict_values(model):
+            return model(torch.ones(2)).tolist()
+        def predict_global():
+            return predict_values(HOOKED)
+        def train_model(model):
+            model(torch.ones(2)).sum().backward()
+        for resource in threading.Lock(), (x for x in "ab"), open(os.devnull, "w"):
+            HOOKED = add_hook(torch.nn.Linear(2, 1), resource)
+            check_call("N316 global", predict_global)
+            for _ in range(3):
+                check_call("N316 changed argument", predict_values, HOOKED)
+                HOOKED.weight.data.add_(1)
+        error = get_outcome(client.submit(caravel.task(train_model, retries=0).bind(HOOKED)).result)
+        report_case("N316 backward names the hook", True, "reached the hook add_hook" in str(error))
+        def create_model():
+            return add_hook(torch.nn.Linear(2, 1), threading.Lock())
+        model = get_outcome(client.submit(caravel.task(create_model).bind()).result)
+        report_case("N316 output", "Linear", type(model).__name__)
+
+        @caravel.setup
+        def load_model():
+            global MODEL
+            torch.manual_seed(0)
+            MODEL = torch.nn.Linear(2, 1)
+        def describe_modes(weights):
+            tensors = MODEL.weight, IMAGE, weights, torch.ones(1)
+            modes = torch.is_grad_enabled(), torch.is_autocast_enabled("cpu"), torch.is_autocast_cache_enabled()
+            return [(x.is_inference(), x.device.type) for x in tensors], modes
+        def bind_without_modes(weights):
+            with torch.inference_mode(False), torch.device("cpu"), torch.autocast("cpu", enabled=False):
+                return caravel.task(describe_modes).bind(weights)
+        weights = torch.ones(2)
+        with torch.inference_mode(), torch.device("meta"), torch.autocast("cpu"):
+            check_call("N314 and N317 modes", describe_modes, weights)
+            got = client.submit(caravel.task(bind_without_modes).bind(weights)).result(TIMEOUT_S)
+        report_case("N314 returned graph", describe_modes(weights), got)
     """,
 }
 

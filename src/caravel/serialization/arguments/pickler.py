@@ -19,8 +19,9 @@ from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.reducers import get_global_name
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
+from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
-from caravel.serialization.tensors import TensorReducer, is_torch_type
+from caravel.serialization.tensors import HookFilter, TensorReducer, is_torch_type
 
 MIN_SHARED_COLLECTION_LENGTH = 128
 _COLLECTION_TYPES = frozenset({list, tuple, dict, set, frozenset})
@@ -117,7 +118,9 @@ class ArgumentPickler(CodePickler):
         if cls is Reduction:
             return value.reduction
         if is_torch_type(cls):
-            self._tensor_reducer = self._tensor_reducer or TensorReducer(None)
+            self._tensor_reducer = self._tensor_reducer or TensorReducer(
+                None, HookFilter(ReferenceCollector).replace_hook
+            )
             if (reduction := self._tensor_reducer.reduce_value(value)) is not NotImplemented:
                 return reduction
         if self._replacements and str(cls.__module__).startswith("pandas"):

@@ -1,13 +1,15 @@
 """Serializes a large collection once for all the states that hold it, as those of a sweep do."""
 
 import contextlib
+import functools
 import pickle
 import types
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 from caravel.serialization.canonical import NUMBER_TYPES, ValuePickler
+from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler
 from caravel.serialization.process_constants import normalize_schema_reference
 from caravel.serialization.task_state.buffers import (
@@ -20,7 +22,8 @@ from caravel.serialization.task_state.change_monitor import ChangeMonitor
 from caravel.serialization.task_state.other_threads import list_other_threads
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.snapshot import StateSnapshot, get_instance_dict
-from caravel.serialization.task_state.state_reducers import Assignment, Call
+from caravel.serialization.task_state.state_reducers import Assignment, Call, find_state_reducer
+from caravel.serialization.tensors import HookFilter, TensorReducer
 from caravel.serialization.values import deserialize_value, serialize_value
 
 _MIN_LENGTH = 1024
@@ -66,6 +69,20 @@ def _get_custom_state(value: Any) -> object:
     return None
 
 
+class _HookReferences(ReferenceCollector):
+    """Skips the objects that the `StateCollector` `collector` sends without their own pickle."""
+
+    def __init__(self, collector: Any) -> None:
+        super().__init__()
+        self._replaced_ids = collector._search.replacements if collector._search else ()
+
+    def reduce_value(self, value: Any) -> Any:
+        cls: type = type(value)
+        if id(value) in self._replaced_ids or find_state_reducer(cls) or setups.get_key(value):
+            return tuple, ()
+        return super().reduce_value(value)
+
+
 class StatePickler(ValuePickler):
     find_link: Callable[[object], object]  # See `GlobalReader.find_link`.
 
@@ -76,6 +93,7 @@ class StatePickler(ValuePickler):
         super().__init__(references, flattens_mutable_items=False)
         self._instances = references.instances
         self._indexed_ids = set(indexed_ids)
+        self._is_indexed = bool(self._indexed_ids)
         self.copies: list[CollectionCopy] = []
         self._shared_types = _COLLECTION_TYPES if shares_collections else frozenset()
         self._reduction_parts: dict[int, object] = {}  # Each entry keeps its `id` in use.
@@ -123,6 +141,11 @@ class StatePickler(ValuePickler):
             if type(part) is tuple:  # Nothing else holds it, so it needs no canonical form.
                 self._reduction_parts[id(part)] = part
         return reduction
+
+    def _create_tensor_reducer(self, shared_keys: Collection[int]) -> TensorReducer:
+        """An argument may view any part of an indexed storage."""
+        hook_filter = HookFilter(functools.partial(_HookReferences, self.references))
+        return TensorReducer(None if self._is_indexed else shared_keys, hook_filter.replace_hook)
 
     def _share_collection(self, collection: object) -> Call | None:
         copy = _copies.get(id(collection))

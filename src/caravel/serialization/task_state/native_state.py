@@ -28,13 +28,13 @@ _VIEW_BASE_CLASSES = frozenset(
 
 
 class _TensorPickler(pickle.Pickler):
-    """PyTorch's own pickle omits gradients and hooks."""
+    """PyTorch's own pickle omits gradients and hooks. A hook may be unpicklable."""
 
     def reducer_override(self, value: Any) -> Any:
         cls: type = type(value)
         if cls is Reduction:
             return value.reduction
-        return TensorReducer(None).reduce_value(value) if is_torch_type(cls) else NotImplemented
+        return TensorReducer(None, id).reduce_value(value) if is_torch_type(cls) else NotImplemented
 
 
 class _TensorCloudPickler(cloudpickle.Pickler):  # type: ignore[misc]

@@ -35,7 +35,7 @@ from caravel.serialization.task_state.buffers import find_memory_owner, get_arra
 from caravel.serialization.task_state.live_state import ABSENT
 from caravel.serialization.task_state.native_state import PickleMonitor
 from caravel.serialization.task_state.state_reducers import has_default_pickling
-from caravel.serialization.tensors import is_tensor_type, read_autograd_state
+from caravel.serialization.tensors import find_storage, is_tensor_type, read_autograd_state
 
 _SKIPPED_TYPES = SCALAR_TYPES | {
     *(range, types.EllipsisType, types.CodeType, types.GenericAlias, types.UnionType),
@@ -292,6 +292,8 @@ class StateSnapshot(Comparison):
         elif is_tensor_type(value_type):
             self.add_fingerprint(PickleMonitor(value).compute_fingerprint)
             referents += read_autograd_state(value) or ()
+            if (storage := find_storage(value)) is not None:
+                self.mutable_ids.add(id(storage))
         elif _is_traversable_type(value_type):
             referents += self.add_references(value)
             self._add_empty_slots(value)
