@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, on 0.4.0. This bug is open, and no fix has been tried.
+A model tester, on 0.4.0. A model fixed it.
 
 ## How it showed
 
@@ -10,12 +10,31 @@ One generator and one run per replicate gave equal replicates.
 
 ## Cause
 
-Each run gets a copy, and the client's generator never advances. The check for shared generators covers only one run.
+Each run gets a copy, and the client's generator never advances. The check for shared generators covered only one run.
 
-## Options
+## Fix
 
-Record per client the generators that it has sent and that a task has drawn from, and refuse or advance them.
+The client process remembers the last 16,384 generators that it has sent: the object, its state at `bind`, and the function.
+Another node of that function with the same object and state marks the generator as shared, so a draw raises
+`SharedGeneratorError`. The right value cannot be had, because the earlier task may not have drawn yet.
+
+These stay allowed, since they are right today: the same node again, a submission with `reuse=`, a repeat after a failed
+submission, and an equal but distinct generator. `generator.seed(0)` leaves no trace in a generator that already has that state,
+so the check also skips a generator if the submitting code names one of its seeding methods.
+
+## Given up
+
+Two different functions that draw from one generator in two runs still get the same numbers. Without the function in the key, the
+check refuses a program that is right: one run only holds the generator, as `model.predict` does, and the next draws from it
+(`test_later_run_may_draw_what_a_direct_call_would`). Only the earlier task knows whether it draws, and it may not have run when
+the second `submit` must decide. Advancing the client's generator instead would change the client's own later draws.
 
 ## Test
 
-`tests/regressions/analyst/generator_repeats_across_runs.py`, an expected failure.
+`tests/regressions/analyst/generator_repeats_across_runs.py`, `test_generator_that_an_earlier_run_has_is_refused`, and the
+expected failure `test_two_functions_in_two_runs_draw_distinct_numbers`.
+
+## Cost
+
+One walk of the stack per submission, and one pickle of each global generator per capture. Not measured. The client keeps the
+remembered generators alive.

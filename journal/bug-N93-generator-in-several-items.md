@@ -2,7 +2,7 @@
 
 ## Found by
 
-A model tester, on 0.4.0. This bug is open, and no fix has been tried.
+A model tester, on 0.4.0. A model fixed it.
 
 ## How it showed
 
@@ -10,12 +10,28 @@ Tasks that took different items of one output drew the same numbers.
 
 ## Cause
 
-Each item is the output of a task of its own, with one reader, so none counts as shared.
+Each item is the output of a task of its own, and those tasks were exempt from the check, so that `node[index]` could pass on one
+spawned generator.
 
-## Options
+## Fix
 
-Let an item inherit its parent's sharing if the parent holds that generator more than once.
+The function of `node[key]` carries the keys that the graph takes from outputs with several item tasks. An item task passes a
+generator on as shared if several of those items hold it. `node[np.int64(0)]` is one node for all its readers, as `node[0]` was.
+
+A simpler rule, to mark every generator that is in two items, would refuse a right program that takes only one of them. That is
+why the keys are sent. They are not part of a signature, so adding an item does not prevent `reuse=`.
+
+## Given up
+
+Items of a class other than list, tuple and dict are not compared. Reading the other items would call the user's `__getitem__`
+again, which may load data or have effects, and marking all of its generators would refuse a pool of spawned generators.
 
 ## Test
 
-`tests/regressions/client/generator_in_several_items_is_not_refused.py`, an expected failure.
+`tests/regressions/client/generator_in_several_items_is_not_refused.py`, `test_generator_in_several_taken_items_is_refused` and
+its neighbors, and the expected failure `test_generator_in_items_of_own_class_is_refused`.
+
+## Cost
+
+The keys, once per plan. An item task whose input has a generator traverses the taken items. Not measured. A graph that repeats a
+NumPy integer key has fewer tasks than on 0.4.0, so its seeds and its key's fingerprint differ.

@@ -1,5 +1,6 @@
 """Draws are independent, and repeatable if the client has seeded its generators."""
 
+import collections
 import random
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from scipy import stats
 import caravel
 from caravel.protocol.plan import build_task_seed
 from caravel.serialization.random_seeds import task_seeder
+from caravel.serialization.twister_seeds import has_chosen_seed
 
 GENERATOR_TYPES = [random.Random, np.random.RandomState, np.random.default_rng]
 
@@ -181,3 +183,130 @@ def test_shared_seed_sequence_cannot_spawn(compute_outputs):
     spawn_child = caravel.task(lambda item: item.spawn(1))
     with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
         compute_outputs([spawn_child.bind(sequence) for _ in range(2)])
+
+
+@caravel.task(retries=0)
+def draw_from_generator(generator):
+    return generator.random()
+
+
+@pytest.mark.parametrize("keys", [(0, 1), (-1, 0), (np.int64(0), np.int64(0)), (np.int8(0), 1)])
+@pytest.mark.parametrize("create_generator", GENERATOR_TYPES)
+def test_generator_in_several_taken_items_is_refused(compute_outputs, create_generator, keys):
+    generators = caravel.task(lambda: [create_generator(1)] * 2).bind()
+    with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+        compute_outputs([draw_from_generator.bind(generators[key]) for key in keys])
+
+
+def test_generator_in_one_taken_item_keeps_its_stream(compute_outputs):
+    @caravel.task
+    def build_loaders():
+        generator = random.Random(1)
+        return {"train": {"generator": generator}, "test": {"generator": generator}, "count": 2}
+
+    loaders = build_loaders.bind()
+    nodes = [draw_from_model.bind(loaders["train"]), loaders["count"]]
+    assert compute_outputs(nodes) == [random.Random(1).random(), 2]
+    with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+        compute_outputs([nodes[0], draw_from_model.bind(loaders["test"])])
+
+
+def test_members_that_refer_to_each_other_keep_their_streams(compute_outputs):
+    @caravel.task
+    def build_members():
+        members = [{"generator": random.Random(seed)} for seed in range(3)]
+        for member in members:
+            member["members"] = list(members)
+        return members
+
+    members = build_members.bind()
+    nodes = [draw_from_model.bind(members[index]) for index in np.arange(3)]
+    assert compute_outputs(nodes) == [random.Random(seed).random() for seed in range(3)]
+
+
+def test_other_item_keys_do_not_prevent_reuse(client):
+    numbers = caravel.task(lambda: [1, 2, 3]).bind()
+    add_draw = caravel.task(lambda number: number + random.random())
+    run = client.submit([add_draw.bind(numbers[index]) for index in range(2)])
+    expected = run.result(60)
+    nodes = [add_draw.bind(numbers[index]) for index in range(3)]
+    assert client.submit(nodes, reuse=run).result(60)[:2] == expected
+
+
+@pytest.mark.parametrize("is_argument", [False, True])
+@pytest.mark.parametrize("create_generator", GENERATOR_TYPES)
+def test_generator_that_an_earlier_run_has_is_refused(client, create_generator, is_argument):
+    generator = create_generator(1)
+    draw_own_number = caravel.task(lambda: generator.random(), retries=0)
+
+    def bind_draw():
+        return draw_from_generator.bind(generator) if is_argument else draw_own_number.bind()
+
+    node, expected = bind_draw(), create_generator(1).random()
+    with pytest.raises(caravel.GraphError, match="the result of str"):
+        client.submit([bind_draw(), caravel.task(len).bind(str(node))])
+    run = client.submit(node)
+    assert run.result(60) == client.submit(node).result(60) == expected
+    assert client.submit(bind_draw(), reuse=run).result(60) == expected
+    with pytest.raises(caravel.RunFailedError, match="would draw the same numbers"):
+        client.submit(bind_draw()).result(60)
+    generator.random()
+    assert client.submit(bind_draw()).result(60) == generator.random()
+
+
+@pytest.mark.parametrize("create_generator", GENERATOR_TYPES)
+def test_later_run_may_draw_what_a_direct_call_would(client, create_generator):
+    generator, expected = create_generator(1), create_generator(1).random()
+    client.submit(caravel.task(repr).bind(generator)).result(60)
+    for source in generator, create_generator(1), create_generator(1):
+        assert client.submit(draw_from_generator.bind(source)).result(60) == expected
+
+
+@pytest.mark.parametrize("create_generator", [random.Random, np.random.RandomState])
+def test_generator_that_is_seeded_again_repeats_its_draws(client, create_generator):
+    generator = create_generator()
+    for _ in range(2):
+        generator.seed(1)
+        assert client.submit(draw_from_generator.bind(generator)).result(60) == generator.random()
+
+
+@pytest.mark.parametrize("chain_length", range(7, 12))
+def test_passed_input_does_not_change_the_seeds_of_a_returned_graph(client, chain_length):
+    draw_after = caravel.task(lambda *inputs: random.random())
+
+    @caravel.task
+    def build_chain(scene):
+        node = scene
+        for _ in range(chain_length):
+            node = draw_after.bind(node)
+        return draw_after.bind(scene, draw_after.bind(), node, draw_after.bind(scene)), node
+
+    node = build_chain.bind(caravel.task(np.zeros).bind(100_000))
+    set_seeds(1)
+    expected = caravel.run_sequential(node)
+    set_seeds(1)
+    assert client.submit(node).result(60) == expected
+
+
+@pytest.mark.parametrize("draw_count", [0, 1, 10_000])
+@pytest.mark.parametrize("seed", [None, 0, 2**70, "crops"])
+def test_chosen_seed_is_recognized_in_a_later_state(seed, draw_count):
+    generator = random.Random(seed)
+    generator.randbytes(8 * draw_count)
+    assert has_chosen_seed(generator.getstate()[1][:-1]) == (seed is not None)
+
+
+@pytest.mark.xfail(strict=True, reason="N92: only runs of one function are compared")
+def test_two_functions_in_two_runs_draw_distinct_numbers(client):
+    generator = np.random.default_rng(1)
+    draw_noise = caravel.task(lambda generator: generator.random(), retries=0)
+    client.submit(draw_from_generator.bind(generator)).result(60)
+    with pytest.raises(caravel.RunFailedError, match="would draw the same numbers"):
+        client.submit(draw_noise.bind(generator)).result(60)
+
+
+@pytest.mark.xfail(strict=True, reason="N93: only items of lists, tuples and dicts are compared")
+def test_generator_in_items_of_own_class_is_refused():
+    generators = caravel.task(lambda: collections.deque([random.Random(1)] * 2)).bind()
+    with pytest.raises(caravel.CaravelError, match="would draw the same numbers"):
+        caravel.run_sequential([draw_from_generator.bind(generators[index]) for index in (0, 1)])

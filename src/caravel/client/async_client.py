@@ -85,6 +85,7 @@ class AsyncClient:
         reuse: RunHandle | str | None = None,
     ) -> AsyncRun:
         from caravel.graph.dask_collections import compile_submission, has_collections
+        from caravel.graph.sent_generators import record_sent_generators
         from caravel.serialization.random_seeds import task_seeder
 
         options = SubmitOptions(
@@ -98,18 +99,19 @@ class AsyncClient:
             shared=shared,
             reuse=reuse,
         )
-        # Other coroutines may change the globals and the generators at the first `await`.
-        if has_collections(outputs):
-            graph, nodes = compile_submission(outputs, environment_variables)
-        else:  # `bind` has captured the state of each node.
-            seeds = task_seeder.draw_seeds()
-            arguments = outputs, environment_variables
-            graph, nodes = await asyncio.to_thread(compile_submission, *arguments)
-            graph.plan.random_seeds = seeds
-        graph.plan.random_seeds = graph.plan.random_seeds or task_seeder.draw_seeds()
-        if idempotency_key is not None:
-            await asyncio.to_thread(options.bind_key, lambda: nodes)
-        return await self.submit_compiled(graph, options)
+        with record_sent_generators(reuse is not None) as generators:
+            # Other coroutines may change the globals and the generators at the first `await`.
+            if has_collections(outputs):
+                graph, nodes = compile_submission(outputs, environment_variables)
+            else:  # `bind` has captured the state of each node.
+                seeds = task_seeder.draw_seeds()
+                arguments = outputs, environment_variables, generators
+                graph, nodes = await asyncio.to_thread(compile_submission, *arguments)
+                graph.plan.random_seeds = seeds
+            graph.plan.random_seeds = graph.plan.random_seeds or task_seeder.draw_seeds()
+            if idempotency_key is not None:
+                await asyncio.to_thread(options.bind_key, lambda: nodes)
+            return await self.submit_compiled(graph, options)
 
     async def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> AsyncRun:
         from caravel.graph.compiler import compile_keyed_graph

@@ -97,6 +97,7 @@ class Client:
         equals one of the run `reuse` takes its durable output, and does not execute.
         """
         from caravel.graph.dask_collections import compile_submission
+        from caravel.graph.sent_generators import record_sent_generators
 
         options = SubmitOptions(
             name,
@@ -109,9 +110,10 @@ class Client:
             shared=shared,
             reuse=reuse,
         )
-        graph, nodes = compile_submission(outputs, environment_variables)
-        options.bind_key(lambda: nodes)
-        return self._submit_compiled(graph, options)
+        with record_sent_generators(reuse is not None) as generators:
+            graph, nodes = compile_submission(outputs, environment_variables, generators)
+            options.bind_key(lambda: nodes)
+            return self._submit_compiled(graph, options)
 
     def submit_graph(self, graph: Mapping[Any, Any], keys: Any, **options: Any) -> Run[Any]:
         """Save a run that computes `keys` of `graph`, which is `{key: (function, *args)}`.

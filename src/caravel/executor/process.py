@@ -2,7 +2,6 @@
 
 import contextlib
 import contextvars
-import operator
 import socket
 import sys
 from collections.abc import Callable, Sequence
@@ -232,7 +231,7 @@ class Executor:
                 values = list(map(deserialize_value, task.inputs))  # type: ignore[arg-type]
                 args, kwargs = load_arguments(task.arguments, values, ())
             else:
-                values, args, kwargs = self._load_arguments(task, function)
+                values, args, kwargs = self._load_arguments(task)
                 task_seeder.seed_generators(task.random_seed)
                 running_task.run_id, running_task.input_digests = task.run_id, task.input_digests
                 running_task.inputs, running_task.input_positions = values, None
@@ -311,7 +310,7 @@ class Executor:
         return function, has_plain_arguments(task.arguments, task.inputs)
 
     def _load_arguments(
-        self, task: ExecuteTask, function: object
+        self, task: ExecuteTask
     ) -> tuple[list[object], Sequence[Any], dict[str, Any]]:
         """Return the inputs, the positional arguments and the keyword arguments."""
         payload_size, self._last_output_size = self._last_output_size, 0
@@ -324,18 +323,17 @@ class Executor:
         if payload_size:
             self.heap.prepare_heap(payload_size)
         with ClassScope():
-            # Each `node[key]` passes on its own item, such as one of `rng.spawn(count)`.
-            values = self._load_inputs(task, function is not operator.getitem)
+            values = self._load_inputs(task)
             if not task.literals:
                 return values, *load_arguments(task.arguments, values, ())
             literals = LiteralViews(self._reader, task.literals)
             loader = CachingLoader(self._arguments, task, values, literals)
             return values, *load_arguments(task.arguments, values, literals, loader)
 
-    def _load_inputs(self, task: ExecuteTask, marks_generators: bool) -> list[object]:
+    def _load_inputs(self, task: ExecuteTask) -> list[object]:
         values: list[object] = []
         for source in task.inputs:
-            is_shared = marks_generators and len(values) in task.shared_input_positions
+            is_shared = len(values) in task.shared_input_positions
             if isinstance(source, int):
                 value = deserialize_value(self._channel.read_bytes(source), is_shared)
             else:

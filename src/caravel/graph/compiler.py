@@ -22,6 +22,7 @@ from caravel.graph.metadata import (
 from caravel.graph.nodes import NODE_TEXT_SUFFIX, Binding, Node, task
 from caravel.graph.options import validate_environment_variables
 from caravel.graph.run_outputs import find_output_sources
+from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import (
     OrderedGraph,
     check_limit,
@@ -57,7 +58,7 @@ class CompiledGraph:
     stored_blobs: dict[BlobId, bytes]
     module_names: frozenset[str] = frozenset()  # Those that the tasks refer to or import.
     referenced_outputs: dict[int, ImportedOutput] = dataclasses.field(default_factory=dict)
-    # Compiles the same outputs with the last two arguments of `compile_outputs`.
+    # Compiles the same outputs with `copied_indices` and `computes_call_keys`.
     recompile: Callable[[Sequence[int], bool], "CompiledGraph"] | None = None
 
 
@@ -80,6 +81,7 @@ def compile_outputs(
     environment_variables: Mapping[str, str] | None = None,
     copied_indices: Sequence[int] = (),
     computes_call_keys: bool = False,
+    sent_generators: SentGenerators | None = None,
 ) -> CompiledGraph:
     """Compile the ancestors of `outputs`: a node, or nested lists, tuples and dicts of nodes.
 
@@ -102,7 +104,7 @@ def compile_outputs(
     result_shape = serialize_to_bytes(shape, references, "a dict key in outputs")
 
     blobs = BlobTable()
-    functions = FunctionTable(graph, references)
+    functions = FunctionTable(graph, references, sent_generators)
     module_names = _list_module_names(graph, functions)
     if running_task.capture_context is None:  # Otherwise the client has checked its code.
         check_configuration_calls(module_names, functions.list_reachable_names)

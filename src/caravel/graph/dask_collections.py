@@ -9,6 +9,7 @@ from typing import Any
 from caravel.graph.compiler import CompiledGraph, compile_outputs
 from caravel.graph.dask_version import require_supported_dask
 from caravel.graph.metadata import list_leaves, map_leaves
+from caravel.graph.sent_generators import SentGenerators
 
 
 def _list_collections(outputs: Any) -> list[Any]:
@@ -22,12 +23,16 @@ def has_collections(outputs: Any) -> bool:
 
 
 def compile_submission(
-    outputs: Any, environment_variables: Mapping[str, str] | None
+    outputs: Any,
+    environment_variables: Mapping[str, str] | None,
+    sent_generators: SentGenerators | None = None,
 ) -> tuple[CompiledGraph, Any]:
     """Return the graph, and `outputs` with a node in place of each collection."""
     dask, collections = sys.modules.get("dask"), _list_collections(outputs)
     if not dask or not collections:
-        return compile_outputs(outputs, environment_variables), outputs
+        return compile_outputs(
+            outputs, environment_variables, sent_generators=sent_generators
+        ), outputs
     require_supported_dask()
     # Imported here because Dask is optional.
     from caravel.graph.dask_adapter import compile_dask_graph

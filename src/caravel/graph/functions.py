@@ -1,9 +1,13 @@
 """The function of each task of a graph, with its state."""
 
 import collections
+import operator
+from typing import Any
 
 from caravel.graph.nodes import Binding
+from caravel.graph.sent_generators import SentGenerators
 from caravel.graph.traversal import OrderedGraph, build_serialization_error
+from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
 from caravel.serialization.shared_state import shared_state
@@ -16,7 +20,12 @@ from caravel.serialization.task_state.stored_function import decode_function, en
 class FunctionTable:
     """Captures the functions of the nodes that `bind` did not create, and verifies them all."""
 
-    def __init__(self, graph: OrderedGraph, references: ReferenceCollector) -> None:
+    def __init__(
+        self,
+        graph: OrderedGraph,
+        references: ReferenceCollector,
+        sent_generators: SentGenerators | None = None,
+    ) -> None:
         self._graph = graph
         bindings = [node.binding for node in graph.nodes]
         if None in bindings:
@@ -32,7 +41,8 @@ class FunctionTable:
                 raise build_serialization_error(subject, error) from error
             self.data[binding.capture] = binding.capture.data
         if graph.generators or any(capture.collector.generators for capture in self.data):
-            self._add_generator_checks()
+            self._add_generator_checks(sent_generators)
+        self._add_item_keys()
 
     def merge_constants(self) -> dict[str, object]:
         """Return by name the constants that the graph's outputs may hold."""
@@ -66,14 +76,22 @@ class FunctionTable:
         bindings = {item: item.create_binding(distinct_sets) for item in tasks}
         return [node.binding or bindings[node.task] for node in nodes]
 
-    def _add_generator_checks(self) -> None:
+    def _add_generator_checks(self, sent_generators: SentGenerators | None) -> None:
         task_counts = collections.Counter[int]()
         argument_generators = collections.defaultdict[FunctionCapture, set[tuple[int, int]]](set)
         for node, binding in zip(self._graph.nodes, self.bindings, strict=True):
-            keys_by_id = self._graph.generators.get(node, {})
-            own_ids = (id(item) for _, item in binding.capture.collector.generators)
-            task_counts.update({*own_ids, *keys_by_id})
-            argument_generators[binding.capture].update(keys_by_id.items())
+            collector = binding.capture.collector
+            arguments = self._graph.generators.get(node, {})
+            argument_generators[binding.capture] |= {
+                (item_id, key) for item_id, (key, _) in arguments.items()
+            }
+            all_generators = arguments | {
+                id(item): (collector.generator_keys[index], item)
+                for index, item in collector.generators
+            }
+            for item_id, (key, item) in all_generators.items():
+                was_sent = sent_generators and sent_generators.add_generator(node, item, key)
+                task_counts[item_id] += 2 if was_sent else 1
         for capture, generators in argument_generators.items():
             keys = sorted({key for item_id, key in generators if task_counts[item_id] > 1})
             items = capture.collector.generators
@@ -85,3 +103,24 @@ class FunctionTable:
             if (keys or indices) and (stored := decode_function(capture.data)):
                 stored.shared_generator_keys, stored.shared_generator_indices = keys, indices
                 self.data[capture] = encode_function(stored)
+
+    def _add_item_keys(self) -> None:
+        """A generator is shared if it is in several of the items that tasks take."""
+        keys_by_input = collections.defaultdict[int, list[object]](list)
+        captures = set()
+        for node, binding in zip(self._graph.nodes, self.bindings, strict=True):
+            if node.task.function is operator.getitem and len(node.arguments) == 2:
+                keys_by_input[id(node.arguments[0])].append(node.arguments[1])
+                captures.add(binding.capture)
+        keys: list[Any] = [key for row in keys_by_input.values() if len(row) > 1 for key in row]
+        for capture in captures if keys else ():
+            if stored := decode_function(self.data[capture]):
+                are_storable = all(map(_is_storable_key, keys))
+                stored.item_keys = list(dict.fromkeys(keys)) if are_storable else None
+                self.data[capture] = encode_function(stored)
+
+
+def _is_storable_key(key: object) -> bool:
+    if type(key) is str:
+        return key.isprintable() and len(key) <= MAX_NAME_LENGTH
+    return type(key) is int and abs(key) < 2**63

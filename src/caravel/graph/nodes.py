@@ -95,13 +95,13 @@ class Node(Dependency, Generic[R_co]):
     def __getitem__(self, key: Any) -> "Node[Any]":
         """Return a node for that item of this call's output. `key` may be a node."""
         node = _get_item.bind(self, key)
-        if type(key) not in (int, str):
+        if type(key) is not str and not isinstance(key, numbers.Integral):
             return node
         # With one node for each item, a run knows whether several tasks hold that item.
-        earlier_node = _item_nodes.get((id(self), key))
+        earlier_node = _item_nodes.get((id(self), type(key), key))
         if earlier_node is not None and _are_equivalent(earlier_node.binding, node.binding):
             return earlier_node
-        _item_nodes[id(self), key] = node
+        _item_nodes[id(self), type(key), key] = node
         return node
 
     __iter__ = None  # Iteration through `__getitem__` would never end.
@@ -136,7 +136,7 @@ _IMMUTABLE_TYPES = DEFERRED_TYPES | {pathlib.PosixPath, datetime.date}
 _NODE_TYPES = frozenset({Node})
 _MAX_SCANNED_TUPLE_LENGTH = 128
 
-_item_nodes = weakref.WeakValueDictionary[tuple[int, int | str], Node[Any]]()
+_item_nodes = weakref.WeakValueDictionary[tuple[int, type, object], Node[Any]]()
 _get_output_roots = operator.attrgetter("output_roots")
 
 

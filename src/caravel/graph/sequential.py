@@ -4,7 +4,6 @@ import collections
 import contextlib
 import functools
 import itertools
-import operator
 from collections.abc import Callable, Collection
 from typing import Any, TypeVar, overload
 
@@ -108,10 +107,9 @@ class _SequentialGraph(OrderedGraph):
             return self._run_task(task_index, create_function)
 
     def _load_inputs(self, task_index: int) -> list[Any]:
-        node, inputs = self.nodes[task_index], []
-        marks_generators = node.task.function is not operator.getitem  # As in an executor.
+        inputs = []
         for input_index in self.input_indices[task_index]:
-            is_shared = marks_generators and self._input_counts[input_index] > 1
+            is_shared = self._input_counts[input_index] > 1
             inputs.append(deserialize_value(self.outputs[input_index], is_shared))
             self._reader_counts[input_index] -= 1
             if not self._reader_counts[input_index]:

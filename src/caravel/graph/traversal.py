@@ -26,9 +26,19 @@ class OrderedGraph:
         references: ReferenceCollector,
         bind_input: InputBinder | None = None,
     ) -> None:
-        self._encoder = ArgumentEncoder(references, bind_input)
+        # `run_sequential` passes values instead. A task's position selects its seed, so these
+        # placeholders must not change the order of the others.
+        self._placeholders: set[Node[Any]] = set()
+
+        def bind_placeholder(position: int) -> Any:
+            assert bind_input is not None
+            node: Any = bind_input(position)
+            self._placeholders.add(node)
+            return node
+
+        self._encoder = ArgumentEncoder(references, bind_input and bind_placeholder)
         self._references = references
-        self.generators: dict[Node[Any], dict[int, int]] = {}  # In arguments: keys by `id`.
+        self.generators: dict[Node[Any], dict[int, tuple[int, object]]] = {}  # In arguments.
         self.task_indices: dict[Node[Any], int] = {}
         self.nodes: list[Node[Any]] = []
         self.arguments: list[bytes] = []
@@ -41,8 +51,10 @@ class OrderedGraph:
         check_limit("edge_count", sum(map(len, self.input_indices)), MAX_EDGE_COUNT)
         if self._is_deep:
             output_indices = [self.task_indices[node] for node in output_nodes]
-            if old_indices := sort_deepest_first(self.input_indices, output_indices):
-                self._reorder_tasks(old_indices)
+            skipped = {self.task_indices[node] for node in self._placeholders}
+            rows = [[item for item in row if item not in skipped] for row in self.input_indices]
+            if old_indices := sort_deepest_first(rows, output_indices):
+                self._reorder_tasks([*sorted(skipped), *old_indices])
 
     def _reorder_tasks(self, old_indices: list[int]) -> None:
         new_indices = {old_index: index for index, old_index in enumerate(old_indices)}
@@ -77,7 +89,7 @@ class OrderedGraph:
                     task_indices[node] = _IN_PROGRESS
                     stack.append((node, call, pending_nodes))
                     if len(stack) == MIN_DEPTH_DIFFERENCE:
-                        self._is_deep = True
+                        self._is_deep |= not self._placeholders.issuperset(call[1])
                     pending_nodes = iter(call[1])
                     continue
             arguments, input_nodes, literal_indices = call

@@ -32,6 +32,7 @@ MAX_CONCURRENT_OUTPUT_READS = 16
 # Entries in each of the client's caches of local modules and class definitions.
 MAX_CODE_CACHE_ENTRY_COUNT = 4096
 MAX_TRACKED_GENERATOR_COUNT = 1024  # The random generators of one task that are checked for draws.
+MAX_SENT_GENERATOR_COUNT = 16_384  # Those of earlier runs that a client process remembers.
 
 # --- Cluster and transport ---
 

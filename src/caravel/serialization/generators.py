@@ -4,6 +4,7 @@ import collections
 import functools
 import gc
 import itertools
+import operator
 import pickle
 import pkgutil
 import random
@@ -16,6 +17,7 @@ from typing import Any
 
 from caravel.protocol.limits import MAX_TRACKED_GENERATOR_COUNT
 from caravel.serialization.classes import has_base_class
+from caravel.serialization.item_generators import find_common_ids
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.modules.setup_registry import get_members
 from caravel.serialization.reducers import is_process_singleton
@@ -43,6 +45,7 @@ SHARED_GENERATOR_KEY = -1
 class _GeneratorTracker(threading.local):
     def __init__(self) -> None:
         self.run_generators: list[object] = []  # Held by the current function's state.
+        self.item_keys: list[int | str] | None = []  # Those of the current `StoredFunction`.
         self.loaded_generators = collections.deque[tuple[int, object]](
             maxlen=MAX_TRACKED_GENERATOR_COUNT
         )
@@ -149,10 +152,20 @@ def add_shared_generators(generators: Iterable[object]) -> None:
     }
 
 
+def _keep_common_generators(container: object) -> None:
+    """Each `node[key]` passes on the generators of its own item, such as one of `rng.spawn(n)`."""
+    keys = generator_tracker.item_keys
+    common_ids = find_common_ids(container, None if keys is None else frozenset(keys))
+    generators = shared_state.generators
+    shared_state.generators = {key: generators[key] for key in common_ids.intersection(generators)}
+
+
 def call_task_function(
     function: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
 ) -> Any:
     """The caller clears `shared_state.generators` once it has serialized the result."""
+    if function is operator.getitem and shared_state.generators:
+        _keep_common_generators(args[0])
     loaded_generators = generator_tracker.loaded_generators
     has_arrays = shared_state.has_read_only_arrays or shared_state.guarded_views
     if not (loaded_generators or shared_state.generators or has_arrays):

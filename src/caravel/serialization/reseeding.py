@@ -9,12 +9,13 @@ from collections import OrderedDict
 from typing import Any
 
 from caravel.initial_random_state import INITIAL_RANDOM_STATE
+from caravel.serialization.twister_seeds import has_chosen_seed
 
 _TWISTER_WORD_COUNT = 624
 # A generator that has advanced further, by about 300,000 floats, counts as seeded.
 _MAX_TWIST_COUNT = 1024
 _MAX_RECORDED_PLAN_COUNT = 256
-_MAX_CHOSEN_TORCH_SEED = 2**32  # Its default seed has 64 random bits.
+_MAX_CHOSEN_TORCH_SEED = 2**48  # Its default seed has 64 random bits.
 
 _States = tuple[Any, Any, Any, bool]
 """The states of `random`, NumPy and PyTorch or None, and whether NumPy was ever seeded."""
@@ -48,7 +49,7 @@ class ReseedingLog:
     def find_seeded_mask(self, old_seeds: bytes, plan_seeds: bytes) -> int:
         """Return a bit for each generator that was seeded between two plans.
 
-        If another process drew `old_seeds`, the interval starts at the import of the package.
+        If another process drew `old_seeds`, the interval starts at the start of this one.
         """
         if (states := self._states.get(plan_seeds)) is None:
             return 0b111
@@ -59,7 +60,10 @@ class ReseedingLog:
         else:
             is_numpy_seeded &= numpy is not old_numpy
         is_torch_seeded = torch is not None and old_torch != torch < _MAX_CHOSEN_TORCH_SEED
-        return (not _is_later_state(old_words, words)) | is_numpy_seeded << 1 | is_torch_seeded << 2
+        is_seeded = not _is_later_state(old_words, words) or (
+            old_seeds not in self._states and has_chosen_seed(old_words)
+        )
+        return is_seeded | is_numpy_seeded << 1 | is_torch_seeded << 2
 
 
 def _is_later_state(old_words: tuple[int, ...], words: tuple[int, ...]) -> bool:

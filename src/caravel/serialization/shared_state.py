@@ -66,8 +66,8 @@ def call_with_checks(
         if serialize_generator_state(generator) != initial_state:
             raise SharedGeneratorError(
                 f"the task drew from a {type(generator).__name__} of which other tasks have a "
-                "copy, so they would draw the same numbers; pass each task its own seed, or one "
-                "generator of rng.spawn(task_count)"
+                "copy, in this run or an earlier one, so they would draw the same numbers; pass "
+                "each task its own seed, a new generator, or one of rng.spawn(task_count)"
             )
     return result
 

@@ -1,4 +1,4 @@
-# case: K25_seed_before_import known-issue: K25
+# case: K25_seed_before_import
 # case: N64 known-issue: N64
 # case: N110 known-issue: N110
 # case: N145 known-issue: N145

@@ -21,6 +21,7 @@ from caravel.serialization.class_structures import record_class_structure
 from caravel.serialization.classes import copy_class, describe_class_layout, register_class
 from caravel.serialization.context.accessors import list_accessors
 from caravel.serialization.function_values import sent_functions
+from caravel.serialization.generators import compute_generator_key
 from caravel.serialization.library_objects import set_attributes
 from caravel.serialization.modules.code_paths import GlobalPath, scan_function
 from caravel.serialization.modules.locations import (
@@ -102,6 +103,7 @@ class StateCollector(GlobalReader):
         self._is_shallow = is_shallow
         self._is_complete = False
         self.class_scope = ""  # The `scope` of `copy_class`.
+        self.generator_keys: list[int] = []  # The states of `generators` at this capture.
         self._started_classes: set[type] = set()
         # The classes that are being pickled, with the methods whose globals must wait for them.
         self._open_classes: list[tuple[type, list[types.FunctionType]]] = []
@@ -252,6 +254,7 @@ class StateCollector(GlobalReader):
 
     def _reduce_generator(self, generator: object) -> Any:
         self.generators.append((len(self.generators), generator))
+        self.generator_keys.append(compute_generator_key(generator, ""))
         return NotImplemented
 
     def _reduce_instance(self, value: Any) -> Any:

@@ -73,6 +73,7 @@ class PrivateFunction:
         self._state.table = ConstantTable(self._state.constants, self._snapshot.is_current)
         if self._stored is not None:
             generator_tracker.run_generators = self._generators
+            generator_tracker.item_keys = self._stored.item_keys
             if regions := self._stored.guarded_regions:
                 from caravel.serialization.memory_guards import guard_regions  # It imports NumPy.
 

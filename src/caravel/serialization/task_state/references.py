@@ -79,9 +79,9 @@ class ReferenceCollector:
     def is_empty(self) -> bool:
         return not (self.roots or self.instances or self.generators or self.has_code)
 
-    def take_generators(self) -> dict[int, int]:
-        """Return the key of each generator by its `id`."""
-        generators = {id(generator): key for key, generator in self.generators}
+    def take_generators(self) -> dict[int, tuple[int, object]]:
+        """Return each generator after its key, by its `id`."""
+        generators = {id(generator): (key, generator) for key, generator in self.generators}
         self.generators.clear()
         return generators
 
