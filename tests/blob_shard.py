@@ -13,6 +13,7 @@ import uvloop
 from caravel.configuration.cluster_file import ClusterConfig
 from caravel.protocol.blob_messages import BLOB_CONNECTION_PREFIX
 from caravel.protocol.identifiers import build_output_blob_id, compute_digest, generate_run_id
+from caravel.store.blobs.bucket_ownership import prepare_claim
 from caravel.store.blobs.client import BlobClient
 from caravel.store.blobs.ledger import BlobLedger
 from caravel.store.blobs.service import BlobService
@@ -65,6 +66,8 @@ class BlobReplica:
         self.listener = Listener(self.shard.config.credentials)
         await self.listener.start("127.0.0.1:0")
         self.shard.addresses[self.index] = self.listener.address
+        if self.shard.config.object_storage is not None and not self.directory.exists():
+            prepare_claim(self.directory, self.index, self.listener.address)
         self.service = BlobService(
             self.shard.config, 0, self.index, self.directory, self.ledger, self
         )

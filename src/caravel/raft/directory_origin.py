@@ -25,16 +25,6 @@ def find_original_directory(directory: Path) -> Path | None:
     return path if is_same_replica and not path.samefile(directory) else None
 
 
-def may_be_copy(directory: Path) -> bool:
-    """Whether `directory` has another path than at its last start, or its times were preserved."""
-    if not (origin := _read_origin(directory)):
-        return False
-    # The file is written once. A copy can take over its modification time, but not its change time.
-    status = (directory / ORIGIN_FILE_NAME).stat()
-    has_other_path = origin[_TOKEN_SIZE:] != os.fsencode(directory.resolve())
-    return has_other_path or status.st_ctime_ns != status.st_mtime_ns
-
-
 def claim_directory(directory: Path) -> None:
     """Record that the replica runs in `directory`, or raise if that is a copy."""
     if (original := find_original_directory(directory)) is not None:

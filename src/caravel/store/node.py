@@ -60,7 +60,7 @@ def run_store_node(
         # Imported here because obstore is an optional dependency.
         from caravel.store.blobs.bucket_ownership import prepare_claim
 
-        prepare_claim(blob_directory, replica_index)
+        prepare_claim(blob_directory, replica_index, config.shards[shard_index][replica_index])
     blobs = BlobProcess(config, shard_index, replica_index, blob_directory, prepare_blob_process)
     gc.set_threshold(GC_THRESHOLD)
     with contextlib.closing(blobs):

@@ -2,7 +2,7 @@
 # marks: slow
 """A cluster with a bucket and an added shard is upgraded, restored and downgraded (UPG1, UPG6, OPS3).
 
-The restored replicas delete nothing until the operator removes the object that `caravel shard` names.
+Upgraded and restored replicas delete nothing until the operator removes the object that `caravel shard` names.
 """
 
 import os
@@ -77,7 +77,12 @@ def main():
 
         restart_cluster(cluster, sys.executable, backup_name="old")
         got["upgraded"] = count_readable_runs(cluster, run_ids + submit_runs(cluster))
-        got["conflicts after the upgrade"] = len(list_conflict_keys(cluster))
+        wait_until(lambda: len(list_conflict_keys(cluster)) == 2, 60, "a conflict on each shard")
+        for key in list_conflict_keys(cluster):
+            server.open_bucket().delete(key)
+        restart_cluster(cluster, sys.executable)
+        got["restarted"] = count_readable_runs(cluster, submit_runs(cluster))
+        got["conflicts after a restart"] = len(list_conflict_keys(cluster))
         restart_cluster(cluster, old_python, restored_name="old")
         got["downgraded"] = count_readable_runs(cluster, run_ids)
 
@@ -95,7 +100,8 @@ def main():
         cluster.stop_nodes()
     expected = {
         "upgraded": 6,
-        "conflicts after the upgrade": 0,
+        "restarted": 2,
+        "conflicts after a restart": 0,
         "downgraded": 4,
         "deleted in a conflict": 0,
     }

@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import errno
 import logging
+import os
 import secrets
 import time
 from collections.abc import Mapping
@@ -23,9 +24,10 @@ import msgspec
 from caravel.configuration.cluster_file import ObjectStorageConfig
 from caravel.configuration.private_files import write_private_file
 from caravel.protocol.identifiers import BlobId
-from caravel.raft.directory_origin import may_be_copy
 from caravel.store.blobs.host import BlobHost, LedgerView
 from caravel.store.blobs.object_storage import ObjectStorage, _translate_errors, open_bucket
+from caravel.store.snapshot_files import HISTORY_FILE_NAME
+from caravel.transport.addresses import split_address
 
 logger = logging.getLogger(__name__)
 
@@ -33,47 +35,71 @@ CLAIM_FILE_NAME = "bucket-claim.v1"
 CONFLICT_KEY = "conflict"
 # Far below the delay after which a copy deletes the blobs that its log does not have.
 CHECK_INTERVAL_S = 10.0
+MIN_CHECK_INTERVAL_S = 1.0
+MACHINE_ID_PATH = Path("/etc/machine-id")
 _RETRY_DELAY_S = 1.0
-_MAX_TOKEN_COUNT = 16
-_UNKNOWN_INODE = -1
+_MAX_TOKEN_COUNT = 256
 _CLAIM_TIMEOUT_S = 3.0
 _CLAIM_POLL_INTERVAL_S = 0.1
 
 
+class _Location(msgspec.Struct):
+    """Where a blob directory is. A block-level clone has the original's `inode`."""
+
+    inode: int
+    path: bytes
+    device: int
+    host: str  # Of the replica's address.
+    machine_id: bytes
+
+    def is_same_directory(self, other: "_Location") -> bool:
+        """A rename changes only `path`, and a reboot can change `device`."""
+        return (
+            self.inode == other.inode
+            and (self.host, self.machine_id) == (other.host, other.machine_id)
+            and (self.path == other.path or self.device == other.device)
+        )
+
+
+def _read_location(directory: Path, address: str) -> _Location:
+    machine_id = MACHINE_ID_PATH.read_bytes() if os.access(MACHINE_ID_PATH, os.R_OK) else b""
+    status, (host, _) = directory.stat(), split_address(address)
+    return _Location(status.st_ino, bytes(directory.resolve()), status.st_dev, host, machine_id)
+
+
 class _Claim(msgspec.Struct):
-    """Ties a blob directory to the object `key`. Each start writes a new token there."""
+    """Ties a blob directory to the object `key`.
+
+    Each start and each new blob reference write a new token there, which outdates earlier copies.
+    """
 
     key: str
-    inode: int  # Of the directory. A rename keeps it, and a copy does not.
     tokens: list[str]  # The object holds one of these, unless a copy has started since.
+    location: _Location | None = None  # None if the directory may be a copy.
 
 
 def _save_claim(directory: Path, claim: _Claim) -> None:
     write_private_file(directory / CLAIM_FILE_NAME, msgspec.json.encode(claim))
 
 
-def prepare_claim(directory: Path, replica_index: int) -> None:
+def prepare_claim(directory: Path, replica_index: int, address: str) -> None:
     """Call this with the blob directory, before the replica opens its own."""
+    key = f"replica-{replica_index}"  # All copies of a directory of `caravel init` derive it.
     if not any(directory.parent.glob("*.identity")):
         # A replica that starts without data gets its own key, since it is a copy of nothing.
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        key = f"replica-{replica_index}.{secrets.token_hex(8)}"
-        _save_claim(directory, _Claim(key, directory.stat().st_ino, []))
-    elif (
-        directory.is_dir()
-        and not (directory / CLAIM_FILE_NAME).exists()
-        and may_be_copy(directory.parent)
-    ):
-        # It is from an earlier release, whose original may run without any claim.
-        _save_claim(directory, _Claim(f"replica-{replica_index}", _UNKNOWN_INODE, []))
+        key += f".{secrets.token_hex(8)}"
+    elif any(directory.glob("*")) or (directory.parent / HISTORY_FILE_NAME).exists():
+        return  # The replica has started before.
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    _save_claim(directory, _Claim(key, [], _read_location(directory, address)))
 
 
 def _load_claim(directory: Path, replica_index: int) -> _Claim:
     try:
         return msgspec.json.decode((directory / CLAIM_FILE_NAME).read_bytes(), type=_Claim)
     except (FileNotFoundError, UnicodeDecodeError, msgspec.DecodeError):
-        # From `caravel init`, or from an earlier release. All copies of it derive this key.
-        return _Claim(f"replica-{replica_index}", directory.stat().st_ino, [])
+        # Nothing tells a directory of an earlier release from a clone, whose original has no claim.
+        return _Claim(f"replica-{replica_index}", [])
 
 
 class OwnedObjectStorage(ObjectStorage):
@@ -84,7 +110,7 @@ class OwnedObjectStorage(ObjectStorage):
         config: ObjectStorageConfig,
         shard_prefix: str,
         replica_index: int,
-        replica_count: int,
+        addresses: list[str],
         directory: Path,
         ledger: LedgerView,
         host: BlobHost,
@@ -93,11 +119,13 @@ class OwnedObjectStorage(ObjectStorage):
         self.conflict: str | None = None
         self._owners = open_bucket(config, shard_prefix, "owners.v1")
         self._owners_url = f"s3://{config.bucket}/{self._owners.prefix}"
-        self._majority_count = replica_count // 2 + 1
+        self._majority_count = len(addresses) // 2 + 1
         self._location_problem: str | None = None
         self._directory = directory
         self._claim = _load_claim(directory, replica_index)
+        self._location = _read_location(directory, addresses[replica_index])
         self._is_renewed = False
+        self._has_new_references = asyncio.Event()  # Since the last token.
         self._next_token = secrets.token_hex(16)
         self._check_lock = asyncio.Lock()
 
@@ -114,14 +142,19 @@ class OwnedObjectStorage(ObjectStorage):
             await self._check_ownership()
         return await super().list_partition(partition_index)
 
+    def record_new_references(self) -> None:
+        """A clone from before now would take these blobs for orphans, so renew the token."""
+        self._has_new_references.set()
+
     async def check_periodically(self) -> None:
-        """Notice a copy that starts later, such as one on a cloned disk, which has this inode."""
+        """Notice a copy that starts later."""
         while True:
-            delay_s = _RETRY_DELAY_S
-            with contextlib.suppress(OSError):  # Transfers report an unavailable bucket.
+            # Transfers report an unavailable bucket. `TimeoutError` is an `OSError` too.
+            with contextlib.suppress(OSError):
                 await self._check_ownership()
-                delay_s = CHECK_INTERVAL_S
-            await asyncio.sleep(delay_s)
+                async with asyncio.timeout(CHECK_INTERVAL_S - MIN_CHECK_INTERVAL_S):
+                    await self._has_new_references.wait()
+            await asyncio.sleep(MIN_CHECK_INTERVAL_S)
 
     async def _probe_bucket(self) -> OSError | None:
         """Also verify that the other replicas, and earlier starts of this one, use this prefix."""
@@ -167,12 +200,15 @@ class OwnedObjectStorage(ObjectStorage):
                     f"{self._directory / CLAIM_FILE_NAME} and restart it to give up saved blobs"
                 )
             with _translate_errors():
-                inode = self._directory.stat().st_ino
-                if inode != self._claim.inode or token not in (None, *self._claim.tokens):
+                location = self._claim.location
+                is_original = location is not None and location.is_same_directory(self._location)
+                if not is_original or token not in (None, *self._claim.tokens):
                     await self._owners.put_async(CONFLICT_KEY, bytes(self._directory))
-                    self._claim.inode, self._is_renewed = inode, False
-                if token is None or not self._is_renewed:
-                    ignored_errors = () if needs_renewal else (OSError,)
+                    self._is_renewed = False
+                self._claim.location = self._location
+                lacks_token = token is None or not self._is_renewed
+                if lacks_token or self._has_new_references.is_set():
+                    ignored_errors = () if needs_renewal and lacks_token else (OSError,)
                     with contextlib.suppress(*ignored_errors), _translate_errors():
                         await self._renew_token(token)
                 has_conflict = await self._read_object(CONFLICT_KEY) is not None
@@ -180,9 +216,9 @@ class OwnedObjectStorage(ObjectStorage):
                 self.conflict = None
             elif self.conflict is None:
                 self.conflict = (
-                    "no blob is deleted from the bucket, because a copied or restored replica "
-                    "directory has started; once only one copy of this cluster remains, delete "
-                    f"the object {self._owners_url}/{CONFLICT_KEY}"
+                    "no blob is deleted from the bucket, because a copied, restored or upgraded "
+                    "replica directory has started; once only one copy of this cluster remains, "
+                    f"delete the object {self._owners_url}/{CONFLICT_KEY}"
                 )
                 logger.warning("%s", self.conflict)
 
@@ -191,7 +227,12 @@ class OwnedObjectStorage(ObjectStorage):
         # A write that fails can still take effect, even much later, so earlier tokens stay valid.
         self._claim.tokens = list(dict.fromkeys([*self._claim.tokens, previous_token or "", token]))
         await asyncio.to_thread(_save_claim, self._directory, self._claim)
-        await self._owners.put_async(self._claim.key, token.encode())
+        self._has_new_references.clear()
+        try:
+            await self._owners.put_async(self._claim.key, token.encode())
+        except BaseException:
+            self._has_new_references.set()
+            raise
         self._claim.tokens = list(filter(None, self._claim.tokens))[-_MAX_TOKEN_COUNT:]
         await asyncio.to_thread(_save_claim, self._directory, self._claim)
         self._is_renewed, self._next_token = True, secrets.token_hex(16)

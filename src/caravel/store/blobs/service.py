@@ -99,7 +99,7 @@ class BlobService:
                 config.object_storage,
                 prefix,
                 replica_index,
-                len(config.shards[shard_index]),
+                config.shards[shard_index],
                 directory,
                 ledger,
                 host,
@@ -149,6 +149,8 @@ class BlobService:
 
     def handle_referenced(self, blob_ids: Collection[BlobId]) -> None:
         self._collector.discard_candidates(blob_ids)
+        if self._bucket_storage is not None:
+            self._bucket_storage.record_new_references()
         if self._repairer is not None:
             self._repairer.add_unchecked(blob_ids)
 

@@ -1,0 +1,73 @@
+"""Copies of a replica's directory that have the original's inode, as block-level clones do."""
+
+import msgspec
+import pytest
+
+from caravel.store.blobs.bucket_ownership import CLAIM_FILE_NAME, prepare_claim
+from tests.blob_shard import generate_blob, open_blob_shard, run_in_event_loop
+from tests.integration import test_blob_object_storage
+from tests.support import wait_until_async
+
+s3_server = test_blob_object_storage.s3_server
+
+
+async def restart_and_detect_conflict(replica, claim):
+    """Start `replica` with the file content `claim`, or without that file if it is None."""
+    replica.stop()
+    path = replica.directory / CLAIM_FILE_NAME
+    path.unlink() if claim is None else path.write_bytes(claim)
+    (replica.directory.parent / "shard.identity").touch()
+    prepare_claim(replica.directory, replica.index, replica.listener.address)
+    await replica.start()
+    await replica.service._storage.verify_access()
+    return replica.service.describe_bucket_conflict() is not None
+
+
+def read_claim(replica):
+    return (replica.directory / CLAIM_FILE_NAME).read_bytes()
+
+
+@pytest.mark.parametrize(
+    ("previous_location", "is_copy"),
+    [
+        ({}, False),
+        ({"path": b"/renamed"}, False),
+        ({"device": -1}, False),
+        ({"path": b"/other/mount", "device": -1}, True),
+        ({"host": "other-host"}, True),
+        ({"machine_id": b"other"}, True),
+    ],
+    ids=str,
+)
+@run_in_event_loop
+async def test_clone_at_another_location_is_a_copy(tmp_path, s3_server, previous_location, is_copy):
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        claim = msgspec.json.decode(read_claim(shard.replicas[1]))
+        claim["location"] |= previous_location
+        data = msgspec.json.encode(claim)
+        assert await restart_and_detect_conflict(shard.replicas[1], data) is is_copy
+
+
+@run_in_event_loop
+async def test_clone_from_before_a_later_blob_is_a_copy(tmp_path, s3_server):
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        replica = shard.replicas[1]
+        claim, storage = read_claim(replica), replica.service._storage
+        await shard.save_blobs(dict([generate_blob(100)]))
+        await wait_until_async(lambda: read_claim(replica) != claim)
+        async with storage._check_lock:  # The renewal has ended.
+            assert storage.conflict is None
+        assert await restart_and_detect_conflict(replica, claim)
+
+
+@run_in_event_loop
+async def test_directory_of_an_earlier_release_may_be_a_copy(tmp_path, s3_server):
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        assert await restart_and_detect_conflict(shard.replicas[1], None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N27: it equals the original")
+@run_in_event_loop
+async def test_clone_of_a_whole_stopped_machine_is_a_copy(tmp_path, s3_server):
+    async with open_blob_shard(tmp_path, s3_server.config) as shard:
+        assert await restart_and_detect_conflict(shard.replicas[1], read_claim(shard.replicas[1]))
