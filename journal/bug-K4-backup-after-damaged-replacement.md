@@ -1,4 +1,4 @@
-# K4: a backup after a replacement with a damaged disk (reduced to K1)
+# K4: a backup after a replacement with a damaged disk (reduced to K1, and given up)
 
 **Found by.** It was known before 0.5.0.
 
@@ -14,3 +14,9 @@ passes without K3. 2,000 biased seeds that allow such restores, and the second l
 documented, because a second machine was destroyed during a replacement.
 
 **Cost.** None.
+
+## Given up
+
+Cut off from the current replicas, the three machines are one intact disk, one backup of the same time and one empty disk, with the cluster
+files of that time. That is H2 of the [proof for K1](bug-K1-retired-machines-lead.md), and the attempt there applies too.
+`test_partitioned_backup_and_retired_machines_elect_no_leader` is an expected failure.

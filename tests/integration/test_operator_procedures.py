@@ -11,7 +11,6 @@ import caravel
 from caravel.cluster import provisioning
 from caravel.configuration.cluster_file import load_cluster_config
 from caravel.protocol.shard_map import ShardMap
-from caravel.raft.wire import RetirementNotice
 from caravel.transport.addresses import bind_socket, join_address
 from tests.support import submit_sum
 
@@ -49,13 +48,6 @@ def test_address_version_alone_does_not_replace_the_entry_of_a_connected_shard()
     other_map = ShardMap([["file:1"], ["file:2"], ["log:3"]], [(1, 0), (1, 0), (0, 8)])
     assert shard_map.merge_newer_entries(other_map, connected_indices={0, 2}) == [1, 2]
     assert shard_map.shards == [["own:1"], ["file:2"], ["log:3"]]
-
-
-@pytest.mark.parametrize(
-    ("member_id", "expected"), [(0, True), (2, True), (10, True), (18, False), (3, False)]
-)
-def test_retirement_notice_does_not_apply_to_members_that_joined_later(member_id, expected):
-    assert RetirementNotice("shard", 5, [0, 1, 10]).is_applicable_to(member_id) is expected
 
 
 @pytest.mark.parametrize("interrupted_function", ["initialize_replica", "save_cluster_config"])

@@ -123,9 +123,9 @@ class Replica:
 
     def _send_retirement_notices(self):
         membership = self.core.log.get_committed_membership()
-        for index in map(int, membership.retired_addresses):
-            deliver = self.shard.machines[index].receive_retirement_notice
-            self.shard.network.send(self.index, index, deliver, membership.version)
+        for address, version in membership.get_retirement_versions().items():
+            deliver = self.shard.machines[int(address)].receive_retirement_notice
+            self.shard.network.send(self.index, int(address), deliver, version)
         self.process.call_later(RETIREMENT_NOTICE_INTERVAL_S, self._send_retirement_notices)
 
     def _handle_message(self, sender, recipient_id, message, snapshot_data):

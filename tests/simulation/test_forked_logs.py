@@ -1,8 +1,11 @@
 """Logs that retired machines or `force-verify` have forked, and second losses in a replacement."""
 
 import pytest
+from msgspec.structs import replace
 
 from caravel.protocol.membership import Role
+from caravel.raft import replication
+from caravel.raft.membership import assign_version
 from caravel.raft.storage import RaftStorage
 from caravel.raft.wal import WriteAheadLog
 from tests.simulation import test_retired_members as retired_members
@@ -58,6 +61,57 @@ def test_partitioned_retired_machines_with_old_cluster_files_elect_no_leader(sha
     allow_forks(shard, monkeypatch)
     isolate_machines(shard, founders)
     assert_no_election(shard, founders)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K3: no log has their addresses")
+def test_machines_that_an_earlier_release_retired_elect_no_leader(shard, monkeypatch):
+    def omit_retired_addresses(membership, previous):
+        return assign_version(replace(membership, retired_addresses=()), previous)
+
+    monkeypatch.setattr(replication, "assign_version", omit_retired_addresses)
+    founders = end_founding_membership(shard)
+    allow_forks(shard, monkeypatch)
+    assert_no_election(shard, founders)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K4: it equals a restored shard")
+def test_partitioned_backup_and_retired_machines_elect_no_leader(shard, monkeypatch):
+    stale, damaged, restored = founders = list(shard.replicas)
+    backup = restored.disk.copy()
+    retire_machine(shard, stale)
+    erase_disk(damaged)
+    retire_machine(shard, damaged)
+    restored.lose_power()
+    restored.disk = backup
+    allow_forks(shard, monkeypatch)
+    isolate_machines(shard, founders)
+    shard.clock.run_for(1)  # A message that is still in flight would fence them.
+    assert_no_election(shard, founders)
+
+
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+def test_retired_machines_have_the_inputs_of_a_shard_after_a_power_loss(shard, has_empty_disk):
+    """The premise of the proof in journal/bug-K1-retired-machines-lead.md."""
+
+    def read_inputs(machine):
+        files = [file.read() for file in machine.disk.wal_files]
+        settings = machine.configured_membership, machine.configured_min_version
+        return files, dict(machine.disk.snapshots), machine.marker.read(), settings
+
+    founders = list(shard.replicas)
+    for machine in founders:
+        machine.lose_power()
+    if has_empty_disk:
+        erase_disk(founders[2])
+    inputs_after_power_loss = list(map(read_inputs, founders))
+    backups = [machine.disk.copy() for machine in founders]
+    shard.start_replicas()
+    wait_until_converged(shard)
+    for machine, backup in zip(founders, backups, strict=True):
+        retire_machine(shard, machine)
+        machine.disk = backup
+    assert not set(founders) & set(shard.replicas)
+    assert list(map(read_inputs, founders)) == inputs_after_power_loss
 
 
 @pytest.mark.parametrize("forked_entry_count", [1, 40])

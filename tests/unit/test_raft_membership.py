@@ -1,10 +1,12 @@
 import pytest
+from msgspec.structs import replace
 
 from caravel.protocol.errors import ConfigurationError
 from caravel.protocol.membership import Member, MemberChange, Membership, Role
 from caravel.raft.membership import (
     MAX_RETIRED_ADDRESS_COUNT,
     apply_change,
+    assign_version,
     is_retired,
     plan_voter_change,
     select_receipt_issuers,
@@ -45,6 +47,20 @@ def replace_first_replica(addresses):
 def test_reused_address_is_not_retired():
     assert replace_first_replica(["host:0"]).retired_addresses == ()
     assert replace_first_replica(["new:1", "host:0"] * 2).retired_addresses == ("new:1",)
+
+
+@pytest.mark.parametrize("retirement_versions", [(), (5,)])
+def test_retirement_version_is_unchanged_by_a_forced_version(retirement_versions):
+    previous = Membership(build_membership(VOTERS).members, 5, 0, ("old:1",), retirement_versions)
+    forced = assign_version(replace(previous, version=1_800_000_000), previous)
+    changed = assign_version(replace(forced, retired_addresses=("old:1", "old:2")), forced)
+    assert changed.get_retirement_versions() == {"old:1": 5, "old:2": 1_800_000_001}
+
+
+def test_address_that_is_retired_again_gets_the_new_version():
+    previous = Membership(build_membership(REPLACING).members, 9, 0, ("host:0",), (5,))
+    removed = replace(previous, members=build_membership(REPLACED).members)
+    assert assign_version(removed, previous).get_retirement_versions() == {"host:0": 10}
 
 
 def test_only_the_newest_retired_addresses_are_kept():

@@ -38,6 +38,12 @@ class Membership(FrozenRecord, frozen=True):
     version: int = 0  # 0 for the founding members, until the first leader logs them.
     address_version: int = 0  # Of the last cluster file that overrode the addresses.
     retired_addresses: tuple[str, ...] = ()  # Of the most recently removed voters, oldest first.
+    retirement_versions: tuple[int, ...] = ()  # By retired address. Empty in logs of 0.4.0.
+
+    def get_retirement_versions(self) -> dict[str, int]:
+        """Return the version that retired each address, or `version` if it is not recorded."""
+        versions = self.retirement_versions or [self.version] * len(self.retired_addresses)
+        return dict(zip(self.retired_addresses, versions, strict=True))
 
     @property
     def shard_version(self) -> ShardVersion:

@@ -150,6 +150,16 @@ def _remove_voter(membership: Membership, voter: Member) -> Membership:
     )
 
 
+def assign_version(membership: Membership, previous: Membership) -> Membership:
+    """Return `membership` as the log entry that follows `previous`."""
+    version = max(membership.version, previous.version + 1)
+    known_versions = previous.get_retirement_versions()
+    for member in previous.members:  # Its address may have been retired before it joined.
+        known_versions.pop(member.address, None)
+    versions = tuple(known_versions.get(item, version) for item in membership.retired_addresses)
+    return replace(membership, version=version, retirement_versions=versions)
+
+
 def select_receipt_issuers(
     membership: Membership, nonces: Mapping[int, int]
 ) -> tuple[dict[int, int], int]:

@@ -212,11 +212,7 @@ class PeerNetwork:
             if isinstance(message, Hello) and self._admit_peer(connection, message):
                 self._serve_peer(connection, message)
                 return
-            if (
-                isinstance(message, RetirementNotice)
-                and message.identity == self._identity
-                and message.is_applicable_to(self._core.member_id)
-            ):
+            if isinstance(message, RetirementNotice) and message.identity == self._identity:
                 self._core.raise_min_membership_version(message.membership_version)
         connection.close()
 

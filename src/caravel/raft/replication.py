@@ -4,11 +4,10 @@ from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from caravel.protocol.limits import MAX_RAFT_APPEND_BYTES, MAX_RAFT_IN_FLIGHT_BYTES
 from caravel.protocol.membership import Membership, Role
 from caravel.raft.log import RaftLog, get_entry_size
+from caravel.raft.membership import assign_version
 from caravel.raft.messages import (
     NO_NONCE,
     AppendReply,
@@ -120,8 +119,7 @@ class Replication:
         )
 
     def append_membership(self, membership: Membership) -> None:
-        version = max(membership.version, self._log.membership.version + 1)
-        membership = replace(membership, version=version)
+        membership = assign_version(membership, self._log.membership)
         self.append_entry(membership=membership)
         self._quorum = Quorum(membership)
         self._update_followers()

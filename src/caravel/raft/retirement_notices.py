@@ -13,12 +13,13 @@ from caravel.transport.credentials import Credentials
 async def send_retirement_notices(identity: str, credentials: Credentials, log: RaftLog) -> None:
     """Run until cancelled. No acknowledgement is final, since a recipient can lose its disk."""
     while True:
-        membership = log.get_committed_membership()
-        newest_ids = [member.member_id for member in membership.list_newest_members()]
-        notice = RetirementNotice(identity, membership.version, newest_ids)
+        versions = log.get_committed_membership().get_retirement_versions()
         await asyncio.gather(
             asyncio.sleep(RETIREMENT_NOTICE_INTERVAL_S),
-            *(_send_notice(item, credentials, notice) for item in membership.retired_addresses),
+            *(
+                _send_notice(address, credentials, RetirementNotice(identity, version))
+                for address, version in versions.items()
+            ),
         )
 
 

@@ -4,7 +4,6 @@ from typing import Literal
 
 from msgspec import Struct
 
-from caravel.protocol.membership import get_replica_index
 from caravel.raft.messages import Message, SnapshotRequest
 
 CHANNEL = "raft"
@@ -31,16 +30,14 @@ class Retired(Struct, array_like=True, tag=True):
 
 
 class RetirementNotice(Struct, array_like=True, tag=True):
-    """The only message of its connection: shard `identity` has committed `membership_version`."""
+    """The only message of its connection. `membership_version` has retired the recipient's address.
+
+    A later version would fence the original shard if the sender runs on a restored backup, and
+    the address has rejoined since that backup.
+    """
 
     identity: str
     membership_version: int
-    newest_member_ids: list[int]  # By replica index.
-
-    def is_applicable_to(self, member_id: int) -> bool:
-        """False for a member that joined later: the sender may run on a restored backup."""
-        replica_index, newest_ids = get_replica_index(member_id), self.newest_member_ids
-        return replica_index < len(newest_ids) and member_id <= newest_ids[replica_index]
 
 
 class BusyNotice(Struct, array_like=True, tag=True):

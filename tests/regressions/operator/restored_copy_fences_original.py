@@ -1,10 +1,13 @@
 # requires: root
 # marks: slow
+# case: after-return
+# case: before-return
 """A restored copy at other addresses stops the original shard permanently (DUR1, STO2).
 
 A machine is replaced, a backup is made, and the repaired machine returns at its first address. One
 replica of the backup is then restored at new addresses, with `force-verify`. Its log lists the first
 address as retired, so it sends its membership version, the Unix time, to a member of the original.
+With `before-return`, the copy runs before the repaired machine has met the original shard.
 `--control` returns the repaired machine at a new address.
 """
 
@@ -43,8 +46,12 @@ def main():
         machines[2] = Machine(cluster, 0, 2)
         for machine in machines:
             machine.copy_cluster_file()
+        if "before-return" in sys.argv:
+            for machine in machines:
+                machine.stop_replica()
         machines[2].start_replica()
-        cluster.wait_until_healthy()
+        if "before-return" not in sys.argv:
+            cluster.wait_until_healthy()
 
         config = read_config(copies[0].cluster_file)
         config.update(shards=[cluster.allocate_addresses(3)], address_version=1)
@@ -61,6 +68,7 @@ def main():
             machine.stop_replica()
         for machine in machines:
             machine.start_replica()
+        time.sleep(3)  # The original can serve until the repaired machine answers.
 
         with caravel.connect(cluster.cluster_file) as client:
             try:
