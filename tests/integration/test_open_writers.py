@@ -108,7 +108,47 @@ def write_in_reference_cycle(path):
     cycle.append(cycle)
 
 
+def write_arrow_stream(path, **options):
+    import pyarrow
+
+    return write_row(pyarrow.output_stream(path, **options))
+
+
+def write_arrow_file(path):
+    import pyarrow
+
+    table = pyarrow.table({"rows": [b"row"]})
+    writer = pyarrow.ipc.new_file(path, table.schema)
+    writer.write_table(table)
+    return writer
+
+
+def read_arrow_file(path):
+    import pyarrow
+
+    return pyarrow.ipc.open_file(path).read_all()["rows"][0].as_py()
+
+
+def write_remote_file(path):
+    """Like a file of s3fs, it has no descriptor, and `close` uploads it."""
+    import fsspec
+
+    class RemoteFile(fsspec.spec.AbstractBufferedFile):
+        def _upload_chunk(self, final=False):
+            path.write_bytes(self.buffer.getvalue())
+
+    file = RemoteFile(fsspec.AbstractFileSystem(), "bucket/rows", "wb")
+    return write_row(io.BufferedWriter(gzip.GzipFile(fileobj=file, mode="wb")))
+
+
 FORMATS = {
+    "arrow": (lambda x: write_arrow_stream(x, buffer_size=4096), lambda x: x.read_bytes()),
+    "arrow_gzip": (
+        lambda x: write_arrow_stream(x, compression="gzip"),
+        lambda x: gzip.decompress(x.read_bytes()),
+    ),
+    "arrow_ipc": (write_arrow_file, read_arrow_file),
+    "remote": (write_remote_file, lambda path: gzip.decompress(path.read_bytes())),
     "cycle": (write_in_reference_cycle, lambda path: path.read_bytes()),
     "gzip": (
         lambda x: write_row(gzip.GzipFile(x, "wb")),
@@ -149,6 +189,19 @@ def test_tasks_append_through_a_kept_compressed_file(client, tmp_path):
 
     client.submit(append_row.bind(append_row.bind(append_row.bind(None)))).result(TIMEOUT_S)
     assert gzip.decompress((tmp_path / "rows.gz").read_bytes()) == b"row" * 3
+
+
+def test_tasks_append_through_a_kept_arrow_stream(client, tmp_path):
+    @caravel.task(retries=0)
+    def append_row(previous):
+        import pyarrow
+
+        if not hasattr(sys, "kept_stream"):
+            sys.kept_stream = pyarrow.output_stream(tmp_path / "rows", buffer_size=4096)
+        write_row(sys.kept_stream)
+
+    client.submit(append_row.bind(append_row.bind(append_row.bind(None)))).result(TIMEOUT_S)
+    assert (tmp_path / "rows").read_bytes() == b"row" * 3
 
 
 def test_second_wrapper_of_an_open_descriptor_is_flushed(client, tmp_path):

@@ -10,6 +10,8 @@ import sys
 from collections.abc import Callable, Container, Iterator
 from typing import Any, NamedTuple
 
+from caravel.executor.hidden_writers import arrow_writers
+
 _STREAM_BASE: Any = io.IOBase.__base__
 _flush_c_streams = ctypes.CDLL(None).fflush
 
@@ -33,6 +35,7 @@ _FLUSHED_TYPES = (
 # Their files are unreadable until `close` writes a trailer. A type precedes those that it can wrap.
 _CLOSED_TYPES = (
     _WriterType("pyarrow.parquet", "ParquetWriter", lambda writer: writer.is_open),
+    _WriterType("pyarrow.orc", "ORCWriter", lambda writer: writer.is_open),
     _WriterType("rasterio.io", "DatasetWriterBase", lambda dataset: not dataset.closed),
     _WriterType("zipfile", "_ZipWriteFile", lambda member: not member.closed),
     _WriterType("zipfile", "ZipFile", lambda archive: archive.fp and archive.mode != "r"),
@@ -42,14 +45,19 @@ _CLOSED_TYPES = (
     _WriterType("lzma", "LZMAFile", _is_writable),
     _WriterType("compression.zstd", "ZstdFile", _is_writable),
 )
+# Their `close` uploads the file, so it follows all other steps.
+_UPLOADED_TYPES = (
+    _WriterType("fsspec.spec", "AbstractBufferedFile", _is_writable),
+    _WriterType("fsspec.implementations.cached", "LocalTempFile", lambda file: not file.closed),
+)
 
 
-def flush_writers(descriptors: Container[int]) -> bool:
+def flush_writers(descriptors: set[int]) -> bool:
     """Flush the objects that write to `descriptors`. Return whether that has closed any of them.
 
     A descriptor's number and path do not identify its objects, so each call lists them again.
     """
-    names = [item[:2] for item in (*_FLUSHED_TYPES, *_CLOSED_TYPES)]
+    names = [item[:2] for item in (*_FLUSHED_TYPES, *_CLOSED_TYPES, *_UPLOADED_TYPES)]
     bases = {name: getattr(sys.modules.get(name[0]), name[1], None) for name in names}
     class_ids = {id(cls) for base in (_STREAM_BASE, *bases.values()) for cls in _list_classes(base)}
     objects = gc.get_objects()
@@ -79,6 +87,9 @@ def flush_writers(descriptors: Container[int]) -> bool:
     write_out(_FLUSHED_TYPES)
     closed_count = write_out(_CLOSED_TYPES)
     flush_streams()  # A wrapper has written to the stream below it.
+    known_descriptors = set(_filter_descriptors(streams))
+    closed_count += arrow_writers.write_out(descriptors - known_descriptors)
+    closed_count += write_out(_UPLOADED_TYPES)
     _flush_c_streams(None)
     return closed_count > 0
 
@@ -97,6 +108,12 @@ def _may_write_to(stream: io.IOBase, descriptors: Container[int]) -> bool:
         return stream.fileno() in descriptors
     except io.UnsupportedOperation:  # It may wrap a file.
         return True
+
+
+def _filter_descriptors(streams: list[io.IOBase]) -> Iterator[int]:
+    for stream in streams:
+        with contextlib.suppress(Exception):  # It is closed, or has no file.
+            yield stream.fileno()
 
 
 def _filter_objects(predicate: Callable[[Any], object], objects: list[Any]) -> Iterator[Any]:

@@ -16,6 +16,7 @@ from caravel.executor.child_processes import exit_forked_child
 from caravel.executor.failures import build_failure, select_failure_kind, set_arguments_text
 from caravel.executor.functions import FunctionCache
 from caravel.executor.heap import TRIM_INTERVAL_S, HeapMonitor
+from caravel.executor.hidden_writers import remote_writers
 from caravel.executor.inputs import InputReader, LiteralViews
 from caravel.executor.lazy_imports import LazyImportRecorder
 from caravel.executor.leaks import LeakDetector
@@ -165,7 +166,8 @@ class Executor:
     def _check_leaks(self, reply: TaskSucceeded | TaskFailed) -> TaskSucceeded | TaskFailed:
         """Flush the task's files. Its successors and its client can read them after the reply."""
         try:
-            if descriptors := self.leak_detector.list_written_descriptors():
+            descriptors = self.leak_detector.list_written_descriptors()
+            if descriptors or remote_writers.has_open_file():
                 reply = self._flush_files(descriptors, reply)
             self._leaks = self.leak_detector.find_leaks()
         except OSError:
@@ -239,7 +241,7 @@ class Executor:
             if task.should_report_start:
                 self._channel.send_reply(FunctionStarted())
             started_at, start = time(), monotonic()
-            self._requests.start_task(self.pid)
+            self._requests.start_task(self.pid, task)
             try:
                 block_modes.enter_modes()
                 result = call_task_function(function, args, kwargs)

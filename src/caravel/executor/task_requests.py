@@ -18,7 +18,7 @@ class TaskRequests:
         self._task: ExecuteTask | None = None
         self._executor_name = ""
 
-    def start_task(self, pid: int, task: ExecuteTask | None = None) -> None:
+    def start_task(self, pid: int, task: ExecuteTask) -> None:
         self._pid, self._task = pid, task
         task_hooks.confirm_run, task_hooks.release_slot = self._confirm_run, self._release_slot
         task_hooks.get_execution_name = self._get_execution_name

@@ -22,6 +22,7 @@ from caravel.serialization.classes import (
 )
 from caravel.serialization.container_views import PARTIAL_VIEW_TYPES, reduce_partial_view
 from caravel.serialization.custom_states import reduce_custom_state
+from caravel.serialization.finalizers import guard_finalizers
 from caravel.serialization.function_values import reduce_function_value
 from caravel.serialization.instances import reduce_without_hooks
 from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
@@ -101,7 +102,9 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return reduce_partial_view(value, self.has_pickled_dict)
             is_output = references is None or self.linker is not None
             reduction = reduce_without_hooks(value, keeps_interning=is_output)
-            return reduce_custom_state(value) if reduction is NotImplemented else reduction
+            if reduction is NotImplemented:
+                reduction = reduce_custom_state(value)
+            return guard_finalizers(value, reduction, PICKLE_PROTOCOL)
         if get_global_name(value) and value.__module__ not in SCRIPT_NAMES:
             return NotImplemented
         if value.__code__ is SINGLE_DISPATCH_CODE:

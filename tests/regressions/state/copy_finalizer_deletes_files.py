@@ -1,4 +1,3 @@
-# known-issue: N208
 """A copy's finalizer runs in the executor, and deletes files that the original still owns.
 
 First an argument with `__del__`, then a `TemporaryDirectory` that one task returns to the next.

@@ -49,6 +49,10 @@ class _Stub:
             return type(re.split("[:.]", arguments[0].partition("-")[0])[-1], (_Stub,), {})
         if cls.__name__ == "resolve_global_object":
             return arguments[1]
+        if cls.__name__ == "create_copy":
+            return arguments[0](*arguments[1])
+        if cls.__name__ in ("__newobj__", "__newobj_ex__"):
+            return arguments[0]()
         if cls.__name__ == "create_object":
             arguments = arguments[0], *arguments[1]
         if cls.__name__ == "fill_object":

@@ -1,0 +1,97 @@
+"""Finds the open writers that have no descriptor, or that `gc.get_objects` omits."""
+
+import contextlib
+import fcntl
+import functools
+import gc
+import os
+import sys
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+
+class _RemoteWriters:
+    """The files of fsspec's network file systems, which upload their buffer in `close`."""
+
+    def __init__(self) -> None:
+        self._files: weakref.WeakValueDictionary[int, Any] | None = None  # By `id`.
+
+    def has_open_file(self) -> bool:
+        if self._files is None:
+            if not (cls := getattr(sys.modules.get("fsspec.spec"), "AbstractBufferedFile", None)):
+                return False
+            self._files = _track_instances(cls)
+        return any(not file.closed and file.writable() for file in list(self._files.values()))
+
+
+def _track_instances(cls: Any) -> weakref.WeakValueDictionary[int, Any]:
+    """A scan of the heap after each task would be too slow."""
+    files = weakref.WeakValueDictionary(
+        {id(item): item for item in gc.get_objects() if cls in type(item).__mro__}
+    )
+    initialize = cls.__init__
+
+    @functools.wraps(initialize)
+    def record_file(file: Any, *args: Any, **kwargs: Any) -> None:
+        initialize(file, *args, **kwargs)
+        files[id(file)] = file
+
+    cls.__init__ = record_file
+    return files
+
+
+class _ArrowWriters:
+    """The collector does not track Arrow's streams, so only a traversal of the heap finds them."""
+
+    def __init__(self) -> None:
+        self._searched_files: set[tuple[int, int]] = set()  # Descriptors and their inodes.
+        self._writers = weakref.WeakSet[Any]()
+
+    def write_out(self, descriptors: set[int]) -> int:
+        """No Python stream has one of `descriptors`. Return the number of closed writers."""
+        if (arrow := sys.modules.get("pyarrow.lib")) is None:
+            return 0
+        closed_types = arrow._RecordBatchFileWriter, arrow.CompressedOutputStream  # In this order.
+        files = set(_iterate_write_only_files(descriptors))
+        if files - self._searched_files:
+            self._writers = weakref.WeakSet(_find_instances((*closed_types, arrow.NativeFile)))
+        self._searched_files = files
+        closed_count = 0
+        for cls in (*closed_types, arrow.NativeFile):
+            for writer in [item for item in self._writers if isinstance(item, cls)]:
+                if isinstance(writer, arrow.NativeFile) and (
+                    writer.closed or not writer.writable()
+                ):
+                    continue
+                if cls is arrow.NativeFile:
+                    writer.flush()
+                    continue
+                with contextlib.suppress(ValueError):  # It is closed, and has no such attribute.
+                    writer.close()
+                    closed_count += 1
+        return closed_count
+
+
+def _iterate_write_only_files(descriptors: set[int]) -> Iterator[tuple[int, int]]:
+    """Arrow opens its streams in that mode, unlike SQLite, HDF5 and GDAL."""
+    for descriptor in descriptors:
+        with contextlib.suppress(OSError):  # Its writer has been closed.
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_WRONLY:
+                yield descriptor, os.fstat(descriptor).st_ino
+
+
+def _find_instances(classes: tuple[type, ...]) -> list[Any]:
+    """Frozen objects are reached through the modules."""
+    instances: list[Any] = []
+    seen_ids: set[int] = set()
+    objects = [*gc.get_objects(), sys.modules]
+    while objects:
+        new_objects = {id(item): item for item in objects if id(item) not in seen_ids}
+        seen_ids.update(new_objects)
+        instances += [item for item in new_objects.values() if issubclass(type(item), classes)]
+        objects = gc.get_referents(*new_objects.values())
+    return instances
+
+
+remote_writers, arrow_writers = _RemoteWriters(), _ArrowWriters()

@@ -1,0 +1,142 @@
+"""Keeps a finalizer from deleting files that another copy of its object still uses.
+
+Suppressing `__del__` would lose the data that it writes out. So it runs, and an audit hook refuses
+only its deletions. Stored pickles call `create_copy` by name.
+"""
+
+import collections
+import contextlib
+import copyreg
+import errno
+import functools
+import gc
+import itertools
+import math
+import os
+import sys
+import types
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.arguments.running_task import running_task
+from caravel.serialization.context.user_code import is_user_file, iterate_frames
+from caravel.serialization.instances import has_plain_instances
+from caravel.serialization.task_state.live_state import active
+
+_MAX_TEMPORARY_PATH_COUNT = 10_000
+_DELETION_EVENTS = frozenset({"os.remove", "os.rmdir"})
+_EVENTS = _DELETION_EVENTS | {"tempfile.mkstemp", "tempfile.mkdtemp"}
+
+
+class _DeletionGuard:
+    def __init__(self) -> None:
+        self.sequence_numbers = itertools.count()
+        # By `id`. An object may delete the temporary files that were created after its number.
+        self._objects: dict[int, tuple[float, object]] = {}
+        self._temporary_paths = collections.OrderedDict[str, int]()
+        # A collection clears weak references before it calls finalizers.
+        self._collected_ids: list[int] | None = None
+        gc.callbacks.append(self._handle_collection)
+        sys.addaudithook(self._audit_event)
+
+    def add_object(self, value: object, sequence_number: float) -> None:
+        reference = None
+        with contextlib.suppress(TypeError):
+            reference = weakref.ref(value, functools.partial(self._remove_object, id(value)))
+        self._objects[id(value)] = sequence_number, reference
+
+    def _remove_object(self, object_id: int, _reference: object) -> None:
+        if self._collected_ids is None:
+            self._objects.pop(object_id, None)
+        else:
+            self._collected_ids.append(object_id)
+
+    def _handle_collection(self, phase: str, _info: object) -> None:
+        for object_id in self._collected_ids or ():
+            reference: Any = self._objects.get(object_id, (0, None))[1]
+            if reference is not None and reference() is None:
+                del self._objects[object_id]
+        self._collected_ids = [] if phase == "start" else None
+
+    def _audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in _EVENTS:
+            return
+        if event in _DELETION_EVENTS:
+            self._check_deletion(*arguments)
+        else:
+            self._temporary_paths[os.path.realpath(os.fsdecode(arguments[0]))] = next(
+                self.sequence_numbers
+            )
+            if len(self._temporary_paths) > _MAX_TEMPORARY_PATH_COUNT:
+                self._temporary_paths.popitem(last=False)
+
+    def _check_deletion(self, path: Any, directory_descriptor: int) -> None:
+        for frame in iterate_frames(sys._getframe(1)):
+            if (code := frame.f_code).co_name == "__del__" and code.co_argcount:
+                owner = frame.f_locals.get(code.co_varnames[0])
+                entry = self._objects.get(id(owner))
+                if entry and not self._is_temporary(path, directory_descriptor, entry[0]):
+                    raise PermissionError(
+                        errno.EPERM,
+                        f"{type(owner).__name__}.__del__ deletes no file, since another copy of "
+                        "the object may use it; delete it in a method that you call",
+                        path,
+                    )
+                return
+
+    def _is_temporary(self, path: Any, directory_descriptor: int, sequence_number: float) -> bool:
+        directory = f"/proc/self/fd/{directory_descriptor}" if directory_descriptor >= 0 else ""
+        directory, name = os.path.split(os.path.join(directory, os.fsdecode(path)))
+        path = os.path.join(os.path.realpath(directory), name)
+        while self._temporary_paths.get(path, -1) <= sequence_number:
+            if path == (path := os.path.dirname(path)):
+                return False
+        return True
+
+
+_get_guard = functools.cache(_DeletionGuard)  # An audit hook cannot be removed, and has a cost.
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _has_finalizer(cls: type) -> bool:
+    """A library's class with its own pickle is designed to have copies."""
+    finalizer = next((vars(x)["__del__"] for x in cls.__mro__ if "__del__" in vars(x)), None)
+    return type(finalizer) is types.FunctionType and (
+        is_user_file(finalizer.__code__.co_filename) or has_plain_instances(cls)
+    )
+
+
+def guard_finalizers(value: Any, reduction: Any, protocol: int) -> Any:
+    """`reduction` may be `NotImplemented`. An object that leaves a task outlives its original."""
+    cls: Any = type(value)
+    has_finalizer = _has_finalizer(cls)
+    if not has_finalizer and not weakref.getweakrefcount(value):
+        return reduction
+    if running_task.run_id is not None or active.state is not None:
+        _detach_finalizers(value)
+        if has_finalizer:
+            _get_guard().add_object(value, math.inf)
+    if not has_finalizer or cls in copyreg.dispatch_table:
+        return reduction
+    if reduction is NotImplemented:
+        reduction = cls.__reduce_ex__(value, protocol)
+    return reduction if type(reduction) is str else (create_copy, reduction[:2], *reduction[2:])
+
+
+def _detach_finalizers(value: object) -> None:
+    """Detach each `weakref.finalize` that takes a path, such as a `TemporaryDirectory`'s."""
+    for reference in weakref.getweakrefs(value):
+        finalizer = reference.__callback__ if type(reference) is weakref.ref else None
+        if type(finalizer) is weakref.finalize and (call := finalizer.peek()):
+            operands = getattr(call[1], "__self__", None), *call[2], *call[3].values()
+            paths = [item for item in operands if isinstance(item, str | os.PathLike)]
+            if any(map(os.path.exists, paths)):
+                finalizer.detach()
+
+
+def create_copy(constructor: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    guard = _get_guard()
+    guard.add_object(value := constructor(*arguments), next(guard.sequence_numbers))
+    return value
