@@ -13,4 +13,8 @@ order.
 
 **Cost.** Two datasets that differ only in the order of their coordinates count as a repeat.
 
-**Remaining.** Another library that fills a dict in hash order gets the same refusal.
+## Given up
+
+Another library that fills a dict in hash order gets the same refusal. No fix exists: two dicts in different order are different arguments, since a task can
+iterate over them, and the fingerprint cannot know that a task does not. Ignoring the order is what 0.4.0 did, and it returned another graph's result (N122).
+The refusal names the key, and a fixed `PYTHONHASHSEED` avoids it.

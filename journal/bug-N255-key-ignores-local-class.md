@@ -13,4 +13,5 @@ class.
 
 **Cost.** Not measured; only keyed submissions pay it.
 
-**Remaining.** Attributes of a function object, and descriptors with `__set__` other than properties, are not compared.
+**Second fix.** The attributes of a lambda or a nested function, and the user's own descriptors, are compared too. Those of a global function count as globals, which
+a key omits ([K30](bug-K30-key-omits-globals.md)). Tests: the case N255 of `partly_fixed_runs_differ.py` and `test_attribute_of_a_local_function_is_compared`.

@@ -1,4 +1,4 @@
-# N257: a key refuses the repeat of `Dataset.to_zarr` (open)
+# N257: a key refuses the repeat of `Dataset.to_zarr`
 
 **Found by.** A model tester. 0.4.0 has the bug too.
 
@@ -7,6 +7,10 @@
 **Cause.** Two parts of the fingerprint follow `PYTHONHASHSEED`: the step before xarray's `_finalize_store`, which seems to list the writes, and the
 marker paths of `finish-writes`. The rest is equal.
 
-**Not fixed.** The order of a list counts everywhere else, and no safe exception was found in time. A fixed `PYTHONHASHSEED` avoids the refusal.
+The marker paths were a wrong guess for the plain job: they are not part of its expression. They are part of a barrier before a user's own successor.
 
-**Tests.** `key_refuses_repeat_of_to_zarr.py`, an expected failure.
+**Fix.** `_finalize_store` deletes its list of writes unread, so the fingerprint sorts that one list. A barrier counts as the value that it passes on.
+
+**Tests.** `key_refuses_repeat_of_to_zarr.py`, with and without a successor.
+
+**Cost.** Only keyed Dask submissions pay one more hash per list. Not measured.

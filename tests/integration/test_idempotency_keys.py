@@ -236,3 +236,15 @@ def test_local_classes_repeat_only_with_equal_literals(kind):
         return compute_graph_fingerprint(caravel.task(repr).bind(Classifier()))
 
     assert compute_fingerprint(1) == compute_fingerprint(1) != compute_fingerprint(2)
+
+
+@pytest.mark.parametrize("is_argument", [False, True])
+def test_attribute_of_a_local_function_is_compared(is_argument):
+    def compute_fingerprint(factor):
+        function = lambda value: value  # noqa: E731
+        function.factor = factor
+        node = caravel.task(repr).bind(function) if is_argument else caravel.task(function).bind(1)
+        function.factor = None
+        return compute_graph_fingerprint(node)
+
+    assert compute_fingerprint(1) == compute_fingerprint(1) != compute_fingerprint(2)

@@ -15,6 +15,7 @@ import types
 from collections.abc import Iterator
 from typing import Any
 
+from caravel.graph.dask_directories import select_first
 from caravel.graph.dask_runtime import Step, run_steps
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
@@ -24,7 +25,11 @@ from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
 from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.classes import describe_class_layout, get_package_name
-from caravel.serialization.identity.captured_literals import hash_captured_literals, is_library_lock
+from caravel.serialization.identity.captured_literals import (
+    hash_captured_literals,
+    is_library_lock,
+    is_local_name,
+)
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 from caravel.serialization.open_datasets import FileIdentity, VerifyingOpener
 from caravel.serialization.pickler import is_class_pickled_by_value
@@ -46,6 +51,7 @@ _CODE_TYPES = Task, types.ModuleType, types.FunctionType, types.CodeType, types.
 # Later versions record which equal objects are identical.
 _MARSHAL_VERSION = 2
 _FINGERPRINT_PREFIX = b"caravel2"
+_CONTAINER_FUNCTION_NAMES = frozenset({("builtins", "tuple"), ("dask", "to_container")})
 _XARRAY_CLASS_NAMES = frozenset({("xarray", "DataArray"), ("xarray", "Dataset")})
 
 
@@ -172,12 +178,13 @@ class _BaseHasher:
     def _hash_steps(self, steps: list[Step], input_nodes: list[Node[Any]]) -> bytes:
         """Hash the expression alone: the order of steps and inputs follows Dask's random keys."""
 
-        def hash_call(function: Any, /, *args: Any, **kwargs: Any) -> _Digest:
-            is_alias = getattr(function, "value", function) is return_value
-            return _Digest(self.hash_value(args[0] if is_alias else (function, args, kwargs)))
-
-        hashed_steps = [(functools.partial(hash_call, step[0]), *step[1:]) for step in steps]
+        hashed_steps = [(functools.partial(self._hash_call, step[0]), *step[1:]) for step in steps]
         return bytes(run_steps(hashed_steps, input_nodes))
+
+    def _hash_call(self, function: Any, /, *args: Any, **kwargs: Any) -> "_Digest":
+        target = getattr(function, "value", function)
+        is_alias = target is return_value or target is select_first  # A barrier has random names.
+        return _Digest(self.hash_value(args[0] if is_alias else (function, args, kwargs)))
 
 
 class _FlatteningHasher(_BaseHasher):
@@ -203,6 +210,25 @@ class _GraphHasher(_BaseHasher):
         super().__init__()
         self._pickler = ValuePickler(None, flattens_mutable_items=False)
         self._capture_digests: dict[bytes, bytes] = {}
+        self._container_items: dict[bytes, list[bytes]] = {}  # Of Dask's steps, by digest.
+
+    def _hash_call(self, function: Any, /, *args: Any, **kwargs: Any) -> "_Digest":
+        target = getattr(function, "value", function)
+        module_name = str(getattr(target, "__module__", ""))
+        name = module_name.partition(".")[0], str(getattr(target, "__name__", ""))
+        if name == ("xarray", "_finalize_store") and args:
+            # xarray lists the writes in hash order, and this function only waits for them.
+            args = sorted(self._iterate_items(self.hash_value(args[0]))), *args[1:]
+        digest = super()._hash_call(function, *args, **kwargs)
+        if name in _CONTAINER_FUNCTION_NAMES:
+            self._container_items[digest] = list(map(self.hash_value, args))
+        return digest
+
+    def _iterate_items(self, digest: bytes) -> Iterator[bytes]:
+        if digest not in self._container_items:
+            yield digest
+        for item in self._container_items.get(digest, ()):
+            yield from self._iterate_items(item)
 
     def _describe_sharing(self, outputs: object, nodes: dict[Node[Any], list[Node[Any]]]) -> object:
         """Number the calls in the order of their first use. Dask's steps have no stable order."""
@@ -231,6 +257,8 @@ class _GraphHasher(_BaseHasher):
             return reduce_cell(value)[2:]
         if type(value) is CACHED_FUNCTION_TYPE:
             return vars(value)["__wrapped__"]
+        if type(value) is types.FunctionType and is_local_name(value.__qualname__) and vars(value):
+            return super()._list_components(value), vars(value)
         if isinstance(value, _CODE_TYPES):
             return super()._list_components(value)
         if type(value) is property:
@@ -264,6 +292,7 @@ class _GraphHasher(_BaseHasher):
         if node.binding is None or (
             type(function) is types.FunctionType
             and not (function.__closure__ or function.__defaults__ or function.__kwdefaults__)
+            and not (vars(function) and is_local_name(function.__qualname__))
         ):
             return function
         capture = node.binding.capture
@@ -299,7 +328,8 @@ def _describe_class(cls: type) -> object:
 def _is_compared_attribute(name: str, value: object) -> bool:
     if type(value) is property or get_plain_function(value):
         return True
-    return not name.startswith("__") and not hasattr(type(value), "__set__")
+    is_own_type = get_module_kind(type(value).__module__) in USER_KINDS
+    return not name.startswith("__") and (is_own_type or not hasattr(type(value), "__set__"))
 
 
 class _Digest(bytes):

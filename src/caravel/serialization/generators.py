@@ -26,6 +26,7 @@ from caravel.serialization.shared_state import (
     serialize_generator_state,
     shared_state,
 )
+from caravel.serialization.twister_seeds import has_chosen_seed
 
 _BASE_CLASSES = frozenset(
     {
@@ -37,7 +38,8 @@ _BASE_CLASSES = frozenset(
 )
 _HOLDER_TYPES = dict, list, tuple, types.SimpleNamespace, collections.deque, functools.partial
 _HOLDER_CLASSES = frozenset({("argparse", "Namespace"), ("collections", "UserDict")})
-_MAX_LIBRARY_OBJECT_COUNT = 256  # The objects of a library may reach all of its state.
+_MAX_LIBRARY_OBJECT_COUNT = 4096  # The objects of a library may reach all of its state.
+_MAX_TWIST_COUNT = 4  # The search follows the creation of a value, so it has had few draws.
 # The key of a generator that was already shared when a task passed it on.
 SHARED_GENERATOR_KEY = -1
 
@@ -95,13 +97,21 @@ def mark_shared_generators(objects: Collection[object]) -> None:
 
 
 def find_user_generators(roots: Iterable[object]) -> list[object]:
-    """Omit a `random.Random` in a library's object: clients draw their retry jitter from one."""
     values = _list_reachable_values(roots, _list_user_referents, sys.maxsize)
     library_values = _list_reachable_values(
         filter(_is_library_instance, values), _list_members, _MAX_LIBRARY_OBJECT_COUNT
     )
-    values += [item for item in library_values if not issubclass(type(item), random.Random)]
+    values += itertools.filterfalse(_is_unseeded, library_values)
     return list(filter(is_generator, values))
+
+
+def _is_unseeded(value: Any) -> bool:
+    """A library's client draws its retry jitter from such a generator."""
+    cls = type(value)
+    return issubclass(cls, random.Random) and (
+        issubclass(cls, random.SystemRandom)
+        or not has_chosen_seed(random.Random.getstate(value)[1][:-1], _MAX_TWIST_COUNT)
+    )
 
 
 def _list_reachable_values(

@@ -16,11 +16,10 @@ import types
 import weakref
 from typing import Any
 
-import cloudpickle
-
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import is_native_class
 from caravel.serialization.modules.locations import ModuleKind, get_module_kind
+from caravel.serialization.optional_attributes import is_picklable
 
 PICKLING_METHOD_NAMES = frozenset(
     {"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"}
@@ -144,13 +143,9 @@ def _is_interned(value: Any, base: Any) -> bool:
 
 
 def _is_picklable(attributes: Any, owner: object) -> bool:
-    if attributes is None or attributes is owner or all(map(_is_plain, dict.values(attributes))):
+    if attributes is None or attributes is owner:
         return True
-    try:
-        cloudpickle.dump(attributes, types.SimpleNamespace(write=lambda _: None))
-    except Exception:
-        return False
-    return True
+    return all(_is_plain(item) or is_picklable(item) for item in dict.values(attributes))
 
 
 def _split_content(value: Any, base: Any) -> tuple[tuple[Any, ...], Any]:

@@ -12,6 +12,7 @@ from typing import Any
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.optional_attributes import is_picklable
 from caravel.serialization.pickler import PICKLE_PROTOCOL
 
 # The 8-byte fields of SciPy's `ckdtreenode` are split_dim, children, split, start_idx, end_idx,
@@ -87,6 +88,7 @@ def _reduce_data_frame(frame: Any) -> Any:
         if name not in frame._internal_names_set
         and name not in _FRAME_FIELD_NAMES
         and not hasattr(type(frame), name)
+        and (not name.startswith("_") or is_picklable(value))  # Such as a subclass's lock.
     }
     if not attributes:
         return NotImplemented

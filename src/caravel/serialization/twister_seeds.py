@@ -13,14 +13,14 @@ _UPPER_BIT = 2**31
 _TWIST_MATRIX = 0x9908B0DF
 _TWIST_OFFSET = 397
 _MAX_SEED_WORD_COUNT = 128  # A text seed has 64 bytes more than the text.
-_MAX_TWIST_COUNT = 64  # About 20,000 floats.
 _FIRST_INVERTIBLE_INDEX = 4  # The mixing wraps around, and writes the earlier words twice.
 
 
-@functools.lru_cache(1)
-def has_chosen_seed(words: tuple[int, ...]) -> bool:
+@functools.lru_cache(16)
+def has_chosen_seed(words: tuple[int, ...], max_twist_count: int = 64) -> bool:
+    """The generator twists its `words` once per 312 floats."""
     state = list(words)
-    for _ in range(_MAX_TWIST_COUNT):
+    for _ in range(max_twist_count):
         seed_words = _recover_seed_words(state)
         for period in range(1, _MAX_SEED_WORD_COUNT + 1):
             if seed_words[period:] == seed_words[:-period]:

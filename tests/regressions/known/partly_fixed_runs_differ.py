@@ -3,7 +3,7 @@
 # case: N110 known-issue: N110
 # case: N145 known-issue: N145
 # case: N254 known-issue: N254
-# case: N255 known-issue: N255
+# case: N255
 # marks: slow
 """The remaining forms of partly fixed bugs in `reuse`, idempotency keys, iterators and open files.
 

@@ -1,4 +1,3 @@
-# known-issue: N257
 # marks: slow
 """An unchanged xarray job with an idempotency key is refused in a new process.
 
@@ -23,6 +22,7 @@ dataset = xr.Dataset(bands, coords={"y": range(4), "x": range(4)}).chunk(y=2)
 jobs = {
     "to_zarr": dataset.to_zarr("bands.zarr", mode="w", compute=False),
 }
+jobs["successor"] = dask.delayed(lambda write: None)(jobs["to_zarr"])
 outcomes = {}
 with caravel.connect(sys.argv[1]) as client:
     for key, job in jobs.items():
@@ -43,7 +43,7 @@ def main():
             variables = os.environ | {"PYTHONHASHSEED": hash_seed}
             outcome = subprocess.check_output(command, cwd=directory, env=variables, text=True)
             print(f"{hash_seed=}: {outcome}", end="")
-    return report_outcome(str({"to_zarr": "accepted"}), outcome.strip())
+    return report_outcome(str({"to_zarr": "accepted", "successor": "accepted"}), outcome.strip())
 
 
 if __name__ == "__main__":

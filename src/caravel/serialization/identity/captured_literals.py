@@ -30,6 +30,11 @@ def is_library_lock(cls: type) -> bool:
     return _is_library_lock_name(get_package_name(cls), cls.__name__)
 
 
+def is_local_name(qualified_name: object) -> bool:
+    """The attributes of any other function count as globals."""
+    return "<" in str(qualified_name)
+
+
 def _is_library_lock_name(module_name: str, name: str) -> bool:
     return name.endswith("Lock") and module_name.partition(".")[0] in _LOCK_PACKAGE_NAMES
 
@@ -88,9 +93,11 @@ def _select_content(
         return None, node.children + state
     if name == "create_function":
         code, _, closure = arguments
-        short_name, qualified_name, module, _, *defaults, _ = state[1].children[0].children
+        short_name, qualified_name, module, _, *literals = state[1].children[0].children
+        defaults, keyword_defaults, attributes = literals[:3]
         identity = code if short_name.value == "<lambda>" else short_name
-        return name, [identity, qualified_name, module, closure, *defaults]
+        children = [identity, qualified_name, module, closure, defaults, keyword_defaults]
+        return name, [*children, attributes] if is_local_name(qualified_name.value) else children
     if name == "copy_class":
         return hash_class(resolve_class(str(arguments[0].value))), []
     if name == "resolve_module_class":

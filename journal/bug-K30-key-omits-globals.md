@@ -1,0 +1,25 @@
+# K30: An idempotency key does not compare globals, variables or the bodies of named functions
+
+## Found by
+
+Known before this release, and stated in docs/api.md. A model reviewed it.
+
+## How it showed
+
+A program that changes only a global gets its first run again.
+
+## Cause
+
+The fingerprint covers the structure of a graph and its literals.
+
+## Given up
+
+A key exists so that a restarted job finds its run. Such a job commonly has globals and variables that differ at each start, such
+as a start time, a logger's file, a temporary directory or a scheduler's attempt number, and it may have been redeployed with a
+corrected function. The programs of the docs rely on this: comparing those would refuse their true repeats, after the first run's
+side effects have happened. The two cases look alike to the client, so no rule accepts one and refuses the other. A value that
+must count belongs in an argument or in the key.
+
+## Test
+
+The case K30 of `tests/regressions/known/earlier_run_replaces_new_computation.py`, an expected failure.
