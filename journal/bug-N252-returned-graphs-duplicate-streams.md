@@ -9,7 +9,9 @@ draws that the other graph reused.
 
 **Fix.** A task of a returned graph also avoids the seed of every output that returned graphs may take.
 
-**Remaining.** Another user's run does not reveal the seeds of its returned tasks, so they cannot be avoided.
+**Another user's run** does not reveal its seeds, which was listed as a remaining form. It does not reproduce: a hidden seed counts as another seed
+([K25](bug-K25-reuse-ignores-seeds.md)), so a seeded program executes every task that drew, and an unseeded one has other seeds. A drafted fix that moved the
+positions was therefore dropped. The case `--other-user` of the script checks this.
 
 **Tests.** `reuse_duplicates_streams_of_returned_graphs.py`.
 

@@ -28,6 +28,7 @@ from caravel.serialization.instances import reduce_without_hooks
 from caravel.serialization.lazy_calls import LAZY_CALL_TYPES, reduce_lazy_calls
 from caravel.serialization.modules.locations import SCRIPT_NAMES, ModuleKind, get_module_kind
 from caravel.serialization.modules.setup_registry import setups
+from caravel.serialization.optional_attributes import cache_pickle_results
 from caravel.serialization.reducers import (
     OUTPUT_REDUCERS_BY_TYPE_NAME,
     REDUCERS,
@@ -69,6 +70,10 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     ) -> None:
         super().__init__(types.SimpleNamespace(write=write), PICKLE_PROTOCOL, buffer_callback)
         self.references = references
+
+    def dump(self, value: Any) -> None:
+        with cache_pickle_results():
+            super().dump(value)
 
     def reducer_override(self, value: Any) -> Any:
         if self.linker and (reduction := self.linker.reduce_constant(value)) is not NotImplemented:

@@ -1,3 +1,5 @@
+# case: --same-user
+# case: --other-user
 """With `reuse=`, the tasks of an added region's returned graph draw the numbers of another region.
 
 The program is seeded. With `--control`, the second run has no `reuse=`.
@@ -9,6 +11,8 @@ import sys
 from _common import IS_CONTROL, report_outcome, start_cluster
 
 import caravel
+from caravel.configuration.cluster_file import load_cluster_config
+from caravel.transport.credentials import issue_credentials
 
 
 @caravel.task
@@ -37,9 +41,14 @@ def submit_regions(client, regions, **options):
 
 
 def main():
-    with start_cluster() as (_, client, _):
-        first_run = submit_regions(client, ["south"])
+    with start_cluster() as (cluster, client, _):
+        first_run = submit_regions(client, ["south"], shared=True)
         first_run.result(60)
+        if "--other-user" in sys.argv:
+            config = load_cluster_config(cluster.cluster_file)
+            config.credentials = issue_credentials(config.credentials, "ada", is_for_issuer=True)
+            client = caravel.Client(config, cluster.cluster_file)
+            first_run = client.get_run(first_run.id)
         run = submit_regions(client, ["north", "south"], reuse=None if IS_CONTROL else first_run)
         samples = run.result(60)
         print(samples[:5], samples[5:], sep="\n")
