@@ -5,6 +5,12 @@
 - **Cause:** The fix of N54 cleared a cache whose results held an object of the discarded load.
 - **Fix:** Where a dict, list or attribute of a result holds a global's value, the new load's value replaces it. Keeping an unchanged object
   was rejected: a later task's write to the global would not show through the result.
-- **Remains:** A result that is a global itself, holds one in a tuple, or holds a part of one, still clears its cache.
 - **Tests:** `cache_calls_the_current_objects` in `tests/programs/task_state.txt`.
 - **Cost:** While a cache has results, the discarded load stays in memory until the new one is complete.
+
+## The remaining forms
+
+Each load records the paths of its objects, so a part of a global has a successor too. Tuples are built again, closures are updated, and a
+cache whose result is itself a global is filled again. The cache is still cleared if an object has no path or its holder cannot be changed, as
+with a set or a bound method. The tests are the case N269 of `partly_fixed_state_differs.py`, and `cached_results_that_hold_globals_are_kept`.
+The paths cost one pass over the state for the first load, and for later ones while a result holds a global. Not measured.

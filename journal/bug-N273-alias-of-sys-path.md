@@ -4,7 +4,11 @@
 - **Symptom:** A task that only read it missed the client's directories.
 - **Cause:** The fix of N59 sent it by name, but the context does not send its content.
 - **Fix:** It is a copy again, unless the function's code changes it.
-- **Remains:** A task that changes it reads the executor's entries. An imported `rcParams` has the task's `backend` and `interactive`, as
-  `matplotlib.rcParams` has.
 - **Tests:** `alias_of_the_search_path` in `tests/programs/task_state.txt`.
 - **Cost:** None known.
+
+## The remaining form
+
+A function that changes its alias now carries the client's entries. While its task runs, `sys.path` has those, followed by the executor's
+others, which spawned children need. The importer cache blocks the client's own directories, as it does those of local modules.
+The case N273 of `partly_fixed_context_differs.py` shows it. It costs one comparison of the list per task.

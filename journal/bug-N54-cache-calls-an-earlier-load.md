@@ -6,6 +6,24 @@
 - **Cause:** All loads of a function shared the first load's cached function, which still called that load's objects.
 - **Fix:** `SharedCache` keeps one cache around a `functools.partial`, and points it to each new load's function. A reload clears a cache
   whose results hold a mutable object of the discarded load.
-- **Remains:** That search covers caches of up to 1,024 entries, and 4,096 objects.
 - **Tests:** `cached_method_reads_an_earlier_tasks_object.py`; `cache_calls_the_current_objects` in `tests/programs/task_state.txt`.
 - **Cost:** A reload searches the results. See N269. Not measured.
+
+## The remaining form
+
+The search has no limit for a new result. It covers each result once, and later visits only the containers that held an alias. For up to 1,024
+entries it also repeats the first 4,096 objects, in case a task has stored a global in an older result. The tests are the case N54 of
+`partly_fixed_state_differs.py`, and `cached_results_that_hold_globals_are_kept` in `tests/programs/task_state.txt`.
+
+## Cached functions that change the state
+
+A model found these while it fixed N269:
+
+- A loader that assigned a global or filled a global table ran once. Later tasks got a cache hit and the initial state. 0.4.0 had this bug too.
+- A loader that changed a global and returned it in a dict gave later tasks the unchanged global. The first fix of N269 had caused that.
+
+`SharedCache` now compares the state around each of its first eight misses in a run. If a call has changed it, the cache is cleared before
+each task. Objects of libraries are compared by their pickles, so that the caches which a read of a dataframe fills do not count.
+A function whose first effect is in a later miss is not detected. `cached_loader_changes_the_state` is the test.
+
+The cost is up to eight snapshots per cached function, run and executor. A loader that changes a global, even a counter, runs for each task.

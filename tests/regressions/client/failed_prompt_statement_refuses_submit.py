@@ -1,4 +1,3 @@
-# known-issue: N319
 # marks: slow
 """A misspelled call at Python's prompt refuses later submissions.
 

@@ -3,14 +3,14 @@
 # case: K35 known-issue: K35
 # case: N59 known-issue: N59
 # case: N60 known-issue: N60
-# case: N69 known-issue: N69
+# case: N69
 # case: N193 known-issue: N193
-# case: N194 known-issue: N194
+# case: N194
 # case: N209 known-issue: N209
 # case: N216 known-issue: N216
 # case: N222 known-issue: N222
 # case: N223 known-issue: N223
-# case: N273 known-issue: N273
+# case: N273
 # marks: slow
 """The remaining forms of partly fixed bugs, in which a task's context differs from the client's.
 

@@ -2,14 +2,14 @@
 # case: K28 known-issue: K28
 # case: K31 known-issue: K31
 # case: K79 known-issue: K79
-# case: N54 known-issue: N54
+# case: N54
 # case: N56 known-issue: N56
-# case: N70 known-issue: N70
-# case: N70_later_task known-issue: N70
-# case: N90 known-issue: N90
+# case: N70
+# case: N70_later_task
+# case: N90
 # case: N91 known-issue: N91
 # case: N186 known-issue: N186
-# case: N269 known-issue: N269
+# case: N269
 # marks: slow
 """The remaining forms of partly fixed bugs, in which a task gets the wrong state.
 

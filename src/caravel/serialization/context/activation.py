@@ -11,6 +11,7 @@ import msgspec
 from caravel.serialization.context.library_options import OptionSnapshot, TaskOptions
 from caravel.serialization.context.option_table import FIGURE_MODULE_NAME
 from caravel.serialization.context.record import ClientContext
+from caravel.serialization.context.search_path import SearchPath
 from caravel.serialization.context.task_variables import TaskVariables
 from caravel.serialization.context.time_zone import apply_time_zone
 from caravel.serialization.context.working_directory import WorkingDirectory
@@ -45,6 +46,7 @@ class ActiveContext:
                 with contextlib.suppress(Exception):
                     importlib.import_module(name)
         self._options = TaskOptions(context.library_options)
+        self.search_path = SearchPath()
         self._variables.keep_changes()
 
     def prepare_task(self) -> None:
@@ -53,6 +55,7 @@ class ActiveContext:
         os.umask(self._umask)
         self._options.snapshot.restore_options()  # Polars detects its changes by its variables.
         self._variables.restore_variables()
+        self.search_path.restore_entries()
         self._bound_options = None
 
     def capture_context(self) -> ClientContext:
@@ -96,6 +99,7 @@ class ActiveContext:
 
         The others are undone: the client may have changed them again after its own import.
         """
+        self.search_path.keep_changes()
         if self._is_captured:
             self._options.snapshot.add_library("logging", logging)
             if (module := sys.modules.get(FIGURE_MODULE_NAME)) is not None:

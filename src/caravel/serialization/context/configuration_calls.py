@@ -4,9 +4,12 @@ Native state cannot be observed, so this reads the source. See journal/client-co
 """
 
 import ast
+import contextlib
 import functools
 import re
 import sys
+import types
+import warnings
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -63,6 +66,7 @@ def check_configuration_calls(
         for name in names
         if (package_name := name.partition(".")[0]).lower() in used_names
         and get_module_kind(package_name) is ModuleKind.INSTALLED
+        and _may_change_package(name)
     }
     for source, call in _iterate_client_calls(sources, list_task_names()) if names else ():
         if call.is_configuration and call.name in names and not _is_moved(call, source, sources):
@@ -72,6 +76,26 @@ def check_configuration_calls(
                 "and the tasks use that package; make the call in a function with "
                 "@caravel.setup, or inside the task"
             )
+
+
+def _may_change_package(dotted_name: str) -> bool:
+    """A prompt's or a notebook's history also has the calls of names that do not exist."""
+    owner_name, *names = dotted_name.split(".")
+    value: object = sys.modules[owner_name]
+    for name in names:
+        if type(value) is not types.ModuleType:
+            return True
+        namespace, owner_name = vars(value), f"{owner_name}.{name}"
+        value = namespace.get(name, sys.modules.get(owner_name))
+        if value is None:
+            return "__getattr__" in namespace and _has_attribute(namespace["__getattr__"], name)
+    return True
+
+
+def _has_attribute(get_attribute: Callable[[str], object], name: str) -> bool:
+    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        return get_attribute(name) is not None
+    return False
 
 
 @functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)

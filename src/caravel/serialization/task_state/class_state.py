@@ -1,8 +1,10 @@
 """The attributes of the user's classes. Stored pickles call these functions by name."""
 
+import abc
 import collections
 import contextlib
 import enum
+import gc
 import itertools
 import operator
 import re
@@ -20,8 +22,14 @@ from caravel.serialization.classes import (
     get_package_name,
     get_task_class_token,
     is_copied_class,
+    is_native_class,
 )
-from caravel.serialization.modules.locations import USER_KINDS, get_module_kind, get_registered_name
+from caravel.serialization.modules.locations import (
+    USER_KINDS,
+    ModuleKind,
+    get_module_kind,
+    get_registered_name,
+)
 from caravel.serialization.reducers import CACHED_FUNCTION_TYPE
 from caravel.serialization.task_state.live_state import (
     get_active_state,
@@ -71,7 +79,7 @@ def select_attributes(cls: type) -> dict[str, Any]:
             is_selected = not _DERIVED_NAME.search(name) and (
                 is_user_function(get_plain_function(value))
                 or type(value) is CACHED_FUNCTION_TYPE
-                or (framework_name in ("builtins", "abc") and _is_user_data(value))
+                or (_is_user_data(value) and not _is_framework_data(cls, name, value))
             )
         elif get_module_kind(type(value).__module__) in USER_KINDS:
             is_selected = True
@@ -90,6 +98,24 @@ def _is_user_data(value: object) -> bool:
     is_user_instance = get_module_kind(cls.__module__) in USER_KINDS and not issubclass(cls, type)
     is_container = issubclass(cls, dict | list | set | bytearray | collections.deque)
     return is_user_instance or is_container or get_package_name(cls) in ("numpy", "pandas")
+
+
+def _is_framework_data(cls: type, name: str, value: Any) -> bool:
+    """Return whether an installed metaclass owns that attribute, or has objects in it."""
+    metaclasses = [item for item in type.mro(type(cls))[:-2] if _is_framework_class(item)]
+    if not metaclasses:
+        return False
+    owners = [*metaclasses, *filter(_is_framework_class, cls.__mro__)]
+    # A metaclass derives the same names for the framework's own base class.
+    if any(map(is_native_class, metaclasses)) or any(name in vars(item) for item in owners):
+        return True
+    package_names = set(map(get_package_name, owners)) - sys.stdlib_module_names
+    items = dict.values(value) if issubclass(type(value), dict) else gc.get_referents(value)
+    return not package_names.isdisjoint(map(get_package_name, {type(value), *map(type, items)}))
+
+
+def _is_framework_class(cls: type) -> bool:
+    return cls is not abc.ABCMeta and get_module_kind(cls.__module__) is ModuleKind.INSTALLED
 
 
 def list_virtual_subclasses(cls: type) -> list[type]:
@@ -150,8 +176,8 @@ def set_class_state(cls: Any, state: tuple[Any, ...]) -> None:
     for name, value in attributes.items():
         live_state.assign_value(cls, sys.intern(name), value)
     remove_other_names(cls, names)
-    if not is_copied_class(cls):
-        live_state.guard_names(cls)
+    live_state.guard_names(cls)
+    live_state.guard_bases(cls)
     for member_name, member_attributes in members.items():
         for name, value in member_attributes.items():
             live_state.assign_value(vars(cls[member_name]), name, value)

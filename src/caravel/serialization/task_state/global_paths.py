@@ -38,6 +38,12 @@ class GlobalPaths:
                     self._pending.append(item)
         return self._paths.get(id(value))
 
+    def collect_paths(self, includes_parts: bool) -> dict[int, ObjectPath]:
+        """Return the path of each object by its `id`."""
+        if includes_parts:
+            self.find_path(self)  # No search reaches this object.
+        return self._paths
+
 
 def _get_items(value: Any) -> Any:
     """Return the container that a step of a path indexes."""
@@ -75,6 +81,10 @@ def resolve_path(path: ObjectPath) -> object:
         return ABSENT
     root = path[0]
     value = active.state.instances[root] if type(root) is int else resolve_namespace(root)
-    for key in path[1:]:
+    return follow_path(value, path[1:])
+
+
+def follow_path(value: object, keys: ObjectPath) -> object:
+    for key in keys:
         value = _get_items(value) if key is None else _get_items(value)[key]
     return value

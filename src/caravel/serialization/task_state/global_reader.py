@@ -45,6 +45,7 @@ from caravel.serialization.task_state.installed_objects import (
     collect_context_references,
     copy_items,
     reduce_linked_object,
+    resolve_search_path,
 )
 from caravel.serialization.task_state.library_registries import DECIMAL_CONTEXT_PATH
 from caravel.serialization.task_state.live_state import (
@@ -263,8 +264,8 @@ class GlobalReader(ReferenceCollector):
         """Return a reduction if `value` must load as an object of an installed package."""
         if value is sys.path and not self._has_read_search_path:
             self._has_read_search_path = True
-            if not self._is_changed_by_code(value):  # Only a copy has the client's entries.
-                del self._link_reductions[id(value)]
+            if self._is_changed_by_code(value):  # Otherwise a copy has only the client's entries.
+                self._link_reductions[id(value)] = Reduction(resolve_search_path, (list(sys.path),))
         if (link := self._links.pop(id(value), None)) and id(value) not in self._link_reductions:
             is_replaced = self._search is not None and id(value) in self._search.replacements
             if not (is_replaced or find_pickling_error(copy_items(value))):

@@ -1,7 +1,7 @@
 """Loads a mutable object of an installed package as the executor's own, with the client's content.
 
 After `from package import table`, a copy would not be the table that the package reads. Stored
-pickles call `resolve_object` and `fill_object` by name.
+pickles call `resolve_object`, `resolve_search_path` and `fill_object` by name.
 """
 
 import contextlib
@@ -24,7 +24,7 @@ from caravel.serialization.task_state.references import is_plain_class
 CONTAINER_TYPES = dict, list, set
 # The context sends the content of these, and restores it after each task.
 _CONTEXT_OBJECT_NAMES = (
-    *(("sys", "path"), ("warnings", "filters"), ("pandas", "options"), ("jax", "config")),
+    *(("warnings", "filters"), ("pandas", "options"), ("jax", "config")),
     *(("matplotlib", "rcParams"), ("matplotlib", "colormaps"), ("zarr.core.config", "config")),
     *(("dask.config", "config"), ("xarray.core.options", "OPTIONS"), ("fsspec.config", "conf")),
 )
@@ -69,6 +69,28 @@ def collect_context_references() -> dict[int, Reduction]:
         for module_name, name in _CONTEXT_OBJECT_NAMES
         if name in (namespace := get_namespace(sys.modules.get(module_name)))
     }
+
+
+def resolve_search_path(client_entries: list[str]) -> list[str]:
+    """Return `sys.path`, with the client's entries and then the others of this process."""
+    for entry in client_entries:
+        if entry not in sys.path:  # A local module's file there would lack the client's values.
+            sys.path_importer_cache.setdefault(entry, None)
+    entries = client_entries + [entry for entry in sys.path if entry not in client_entries]
+    get_active_state().assign_value(_SearchPathOwner(), "entries", entries)
+    return sys.path
+
+
+class _SearchPathOwner:
+    """Presents the content of `sys.path` as an attribute, which a `LiveState` assigns."""
+
+    @property
+    def entries(self) -> list[str]:
+        return list(sys.path)
+
+    @entries.setter
+    def entries(self, entries: list[str]) -> None:
+        sys.path[:] = entries
 
 
 def reduce_linked_object(value: object, link: ObjectLink) -> Reduction:

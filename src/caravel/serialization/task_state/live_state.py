@@ -8,13 +8,14 @@ import contextvars
 import copyreg
 import gc
 import importlib
+import re
 import threading
 import types
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any
 
 from caravel.protocol.errors import GraphError
-from caravel.serialization.classes import is_copied_class
+from caravel.serialization.classes import get_package_name, is_copied_class
 from caravel.serialization.modules.locations import (
     USER_KINDS,
     get_module_kind,
@@ -25,6 +26,10 @@ from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.task_state.other_threads import list_other_threads
 
 _ISOLATION_TIMEOUT_S = 600
+# Python and frameworks add these names to a class on first use.
+_LAZY_NAME = re.compile(
+    r"_sa_|__(annotat\w+|abstractmethods|\w*proto\w*|pydantic_\w+|signature|slotnames)__$"
+)
 
 
 class ABSENT:
@@ -52,6 +57,7 @@ class LiveState:
         self._object_assignments: list[tuple[Owner, str, object]] = []  # No snapshot has them.
         # By `id`, an owner whose new names `undo_assignments` removes, and its earlier names.
         self._guarded_owners: dict[int, tuple[Owner, set[str]]] = {}
+        self._class_bases: list[tuple[type, tuple[type, ...]]] = []
         # The globals that the task may assign. Another thread's assignment to any other one stays.
         self.stored_names: Collection[str] | None = None
         self._originals: dict[tuple[int, str], tuple[Owner, object]] = {}
@@ -70,6 +76,14 @@ class LiveState:
         """`owner` is a class or an instance's dict that outlasts this state."""
         self._guarded_owners.setdefault(id(owner), (owner, _list_names(owner)))
 
+    def guard_bases(self, cls: type) -> None:
+        self._class_bases.append((cls, cls.__bases__))
+
+    def _restore_bases(self) -> None:
+        for cls, bases in self._class_bases:
+            if cls.__bases__ is not bases:
+                type.__setattr__(cls, "__bases__", bases)
+
     def get_original(self, owner: Owner, name: str) -> object:
         entry = self._originals.get((id(owner), name))
         return read_value(owner, name) if entry is None else entry[1]
@@ -83,6 +97,7 @@ class LiveState:
             for key, (owner, _) in self._guarded_owners.items():
                 self._guarded_owners[key] = owner, _list_names(owner)
             return
+        self._restore_bases()
         for owner, name, value in self._object_assignments:
             if [read_value(owner, name)] != [value]:
                 self._write_value(owner, name, value)
@@ -93,6 +108,7 @@ class LiveState:
         active.state = None
 
     def undo_assignments(self) -> None:
+        self._restore_bases()
         for owner, names in self._guarded_owners.values():
             for name in _list_names(owner) - names:
                 _write_value(owner, name, ABSENT)
@@ -183,9 +199,16 @@ def exclude_isolated_state() -> Iterator[None]:
 
 
 def _list_names(owner: Owner) -> set[str]:
-    """Python and frameworks add the omitted names on first use."""
-    names = owner if isinstance(owner, dict) else vars(owner)
-    return {name for name in names if not name.startswith(("__", "_sa_"))}
+    items = list((owner if isinstance(owner, dict) else vars(owner)).items())
+    return {
+        name
+        for name, value in items
+        if not (name[:1] == "_" and (_LAZY_NAME.match(name) or _is_mapper_state(name, value)))
+    }
+
+
+def _is_mapper_state(name: str, value: object) -> bool:
+    return name in ("__mapper__", "__table__") and get_package_name(type(value)) == "sqlalchemy"
 
 
 def read_value(owner: Owner, name: str) -> Any:

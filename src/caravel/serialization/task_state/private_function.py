@@ -4,6 +4,7 @@ import functools
 import importlib
 import itertools
 import sys
+import types
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -16,12 +17,14 @@ from caravel.serialization.generators import (
 )
 from caravel.serialization.modules.setup_registry import setups
 from caravel.serialization.reducers import cached_function_hook
+from caravel.serialization.task_state.cache_aliases import LoadedObjects, Successors
 from caravel.serialization.task_state.constants import ConstantTable
 from caravel.serialization.task_state.live_state import LiveState, deactivate_state
 from caravel.serialization.task_state.purity import PurityProof
+from caravel.serialization.task_state.references import unwrap_function
 from caravel.serialization.task_state.resources import guard_resources
 from caravel.serialization.task_state.shared_caches import GeneratorSearch, SharedCache
-from caravel.serialization.task_state.snapshot import StateSnapshot
+from caravel.serialization.task_state.snapshot import ContentSnapshot, Lookup, StateSnapshot
 from caravel.serialization.task_state.stored_function import decode_function
 from caravel.serialization.values import deserialize_value, load_pickle, serialize_value
 
@@ -44,6 +47,10 @@ class PrivateFunction:
         self._snapshot: StateSnapshot | None = None
         # The empty caches of the client, by their position in the pickle. All loads share them.
         self._shared_caches: dict[int, SharedCache] = {}
+        self._roots: list[object] = []  # Of `_snapshot`.
+        self._objects: LoadedObjects | None = None  # Only if there are such caches.
+        self._records_parts = True  # False once the results have held none of those objects.
+        self.cached_codes: set[types.CodeType] = set()  # Of all of its cached functions.
         self._miss_counts: list[tuple[Any, int]] = []
         self._cache_searches: dict[object, GeneratorSearch] = {}  # By cached function.
         self._is_reused = False  # Whether the last `prepare_call` needed no load.
@@ -66,6 +73,8 @@ class PrivateFunction:
     def prepare_call(self) -> Callable[..., Any]:
         """Apply the function's state to this process, and return the function."""
         self._state.activate()
+        for cache in self._shared_caches.values():
+            cache.discard_results_with_effects()
         self._is_reused = self._snapshot is not None and self._snapshot.is_current()
         if not self._is_reused:
             self._load_function()
@@ -104,7 +113,8 @@ class PrivateFunction:
         # Only a cache needs the discarded load, which may be large.
         caches = (item.cached_function for item in self._shared_caches.values())
         is_cached = any(cache.cache_info().currsize for cache in caches)
-        discarded = (self._state, self._snapshot) if is_cached and self._snapshot else None
+        discarded = (self._objects, self._snapshot) if is_cached else (None, None)
+        self._objects, self._roots = None, []
         self._snapshot = self._function = self._purity_proof = None
         state = self._state = LiveState()
         state.activate()
@@ -115,31 +125,46 @@ class PrivateFunction:
             cached_function_hook.reset(token)
         _register_dask_tokens()
         self._take_snapshot([function, *(value for _, _, value in state.assignments)])
-        if discarded is not None:
-            self._update_caches(*discarded)
+        if self._shared_caches:
+            self._update_caches(discarded[0])
         if self._stored and (shared_ids := self._stored.shared_generator_keys) is not None:
             function = functools.partial(
                 call_and_check_generators, function, frozenset(shared_ids), ()
             )
         self._function = guard_resources(function, state)
 
-    def _update_caches(self, old_state: LiveState, old_snapshot: StateSnapshot) -> None:
+    def _update_caches(self, old_objects: LoadedObjects | None) -> None:
         assert self._snapshot is not None
-        object_ids = old_snapshot.mutable_ids - self._snapshot.mutable_ids
-        values = {(id(owner), name): value for owner, name, value in self._state.assignments}
-        successors = {
-            id(value): values[id(owner), name]
-            for owner, name, value in old_state.assignments
-            if id(value) in object_ids and (id(owner), name) in values
-        }
-        for cache in self._shared_caches.values():
-            cache.update_aliases(object_ids, successors)
+        mutable_ids = self._snapshot.mutable_ids
+        self._objects = LoadedObjects(self._state, mutable_ids, self._records_parts)
+        if old_objects is not None:
+            successors = Successors(old_objects, self._objects)
+            flags = [cache.update_aliases(successors) for cache in self._shared_caches.values()]
+            self._records_parts = any(flags)
+
+    def _record_present_state(self) -> StateSnapshot | None:
+        """Unlike `_snapshot`, the result has the running task's changes."""
+        if self._snapshot is None:
+            return None
+        lookups = self._list_lookups()
+        values = [owner.get(name) for owner, name in lookups]
+        values += [item for namespace in self._state.namespaces for item in namespace.values()]
+        return ContentSnapshot(
+            [*self._roots, *values], lookups, self._state.namespaces, self._list_skipped_ids()
+        )
+
+    def _list_lookups(self) -> list[Lookup]:
+        assignments = self._state.assignments
+        return [(owner, name) for owner, name, _ in assignments if isinstance(owner, dict)]
+
+    def _list_skipped_ids(self) -> list[int]:
+        return [id(value) for _, value in self._state.resources] + setups.list_value_ids()
 
     def _share_cache(
         self, positions: Iterator[int], function: Callable[..., Any], parameters: dict[str, Any]
     ) -> Any:
         if (position := next(positions)) not in self._shared_caches:
-            self._shared_caches[position] = SharedCache(function, parameters)
+            self._shared_caches[position] = SharedCache(parameters, self._record_present_state)
         return self._shared_caches[position].attach_function(function)
 
     def _deserialize_function(self) -> Any:
@@ -171,11 +196,12 @@ class PrivateFunction:
 
     def _take_snapshot(self, roots: list[object]) -> None:
         state = self._state
-        lookups = [(owner, name) for owner, name, _ in state.assignments if isinstance(owner, dict)]
-        skipped_ids = [id(value) for _, value in state.resources] + setups.list_value_ids()
+        self._roots = [*roots, *state.cached_results]
         self._snapshot = StateSnapshot(
-            [*roots, *state.cached_results], lookups, state.namespaces, skipped_ids
+            self._roots, self._list_lookups(), state.namespaces, self._list_skipped_ids()
         )
+        functions = (unwrap_function(item) for item in self._snapshot.cached_functions)
+        self.cached_codes = {item.__code__ for item in functions if item is not None}
         for lock in self._snapshot.locks:  # The text says whether a task has left it acquired.
             self._snapshot.add_fingerprint(lock.__repr__)
         for resource, _ in state.resources:

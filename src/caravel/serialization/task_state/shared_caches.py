@@ -2,62 +2,132 @@
 
 import functools
 import gc
-import itertools
-import types
-from collections.abc import Callable, Collection
+import weakref
+from collections.abc import Callable
 from typing import Any
 
 from caravel.serialization.generators import find_user_generators
-from caravel.serialization.task_state.snapshot import get_instance_dict
-from caravel.serialization.task_state.state_reducers import list_cache_entries
+from caravel.serialization.task_state.cache_aliases import (
+    AliasReplacer,
+    MissingSuccessorError,
+    Successors,
+)
+from caravel.serialization.task_state.snapshot import Comparison
+from caravel.serialization.task_state.state_reducers import CacheEntry, list_cache_entries
 
-_MAX_SEARCHED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
-_MAX_SEARCHED_OBJECT_COUNT = 4096
+_MAX_RESCANNED_ENTRY_COUNT = 1024  # Listing the entries takes time in proportion to their number.
+_MONITORED_MISS_COUNT = 8  # Each takes a snapshot of the function's state.
 _ENTRY_COUNT_PER_MISS = 64
-_DEFINITION_TYPES = type, types.ModuleType, types.FunctionType
 
 
 class SharedCache:
-    def __init__(self, function: Callable[..., Any], parameters: dict[str, Any]) -> None:
-        self._target = functools.partial(function)
+    def __init__(
+        self, parameters: dict[str, Any], take_snapshot: Callable[[], Comparison | None]
+    ) -> None:
+        """`take_snapshot` records the present state of the newest load, once that is complete."""
+        self._take_snapshot = weakref.WeakMethod(take_snapshot)  # Its owner holds this cache.
+        self._function: Callable[..., Any] = len
+        self._target: Any = functools.partial(self._function)
+        self._monitor = self._function  # The target may drop it during its call.
         self.cached_function: Any = functools.lru_cache(**parameters)(self._target)
+        self._is_bounded = parameters["maxsize"] is not None
+        self._monitored_count = 0
+        self._has_effects = False  # Whether a call has changed the state.
+        self._reset_search()
+
+    def _reset_search(self) -> None:
+        self._replacer = AliasReplacer()
+        self._call_count: int | None = None  # At the last search.
+        self._has_alias_results = False
 
     def attach_function(self, function: Callable[..., Any]) -> Any:
         """Return the cached function. It now calls `function`, which is of the newest load."""
-        target: Any = self._target
-        target.__setstate__((function, (), {}, None))
+        self._function = function
+        self._monitor = functools.partial(_call_with_monitor, weakref.ref(self), function)
+        self._select_target()
         get_parameters = self.cached_function.cache_parameters
         vars(self.cached_function).clear()
         self.cached_function.cache_parameters = get_parameters
         return functools.update_wrapper(self.cached_function, function)
 
-    def update_aliases(self, object_ids: Collection[int], successors: dict[int, object]) -> None:
+    def discard_results_with_effects(self) -> None:
+        """Each task starts from the initial state, and a hit would not repeat the changes."""
+        if self._has_effects:
+            self._clear_cache()
+
+    def _set_target(self, function: Callable[..., Any]) -> None:
+        self._target.__setstate__((function, (), {}, {"__wrapped__": self._function}))
+
+    def _select_target(self) -> None:
+        is_monitored = self._monitored_count < _MONITORED_MISS_COUNT and not self._has_effects
+        self._set_target(self._monitor if is_monitored else self._function)
+
+    def call_and_compare(self, /, *args: Any, **kwargs: Any) -> Any:
+        self._set_target(self._function)  # A recursion needs no second frame for each level.
+        self._monitored_count += 1
+        try:
+            take_snapshot = self._take_snapshot()
+            snapshot = take_snapshot() if take_snapshot else None
+            result = self._function(*args, **kwargs)
+            self._has_effects |= snapshot is not None and not snapshot.is_current()
+            return result
+        finally:
+            self._select_target()
+
+    def _clear_cache(self) -> None:
+        self.cached_function.cache_clear()
+        self._reset_search()
+
+    def update_aliases(self, successors: Successors) -> bool:
         """Replace the objects of a discarded load in the results, or else clear the cache.
 
-        `successors` has, by the `id` of some of those objects, the new load's equivalent.
+        Return whether the results had any.
         """
-        if self.cached_function.cache_info().currsize > _MAX_SEARCHED_ENTRY_COUNT:
-            return
-        values = [result for _, _, result in list_cache_entries(self.cached_function)]
-        for value in itertools.islice(values, _MAX_SEARCHED_OBJECT_COUNT):
-            if id(value) in object_ids:
-                self.cached_function.cache_clear()
-                return
-            if type(value) is types.FunctionType:
-                values += value.__closure__ or ()
-            elif len(values) < _MAX_SEARCHED_OBJECT_COUNT and not issubclass(
-                type(value), _DEFINITION_TYPES
-            ):
-                _replace_items(value, successors)
-                values += gc.get_referents(value)
+        try:
+            self._replace_aliases(successors)
+        except (MissingSuccessorError, RecursionError):
+            self._clear_cache()
+            return True
+        return self._has_alias_results or self._replacer.has_holders()
+
+    def _count_calls(self) -> int:
+        """A bounded cache also moves an entry to its end after a hit."""
+        info = self.cached_function.cache_info()
+        return int(info.misses + (info.hits if self._is_bounded else 0))
+
+    def _replace_aliases(self, successors: Successors) -> None:
+        function = self.cached_function
+        info = function.cache_info()
+        if info.currsize == info.maxsize and self._replacer.has_holders():
+            self._reset_search()  # Some of the holders may belong to evicted results.
+        is_small = info.currsize <= _MAX_RESCANNED_ENTRY_COUNT
+        new_count = -1 if self._call_count is None else self._count_calls() - self._call_count
+        is_listed = is_small or self._has_alias_results or new_count < 0
+        entries = list_cache_entries(function, None if is_listed else new_count)
+        results = [result for _, _, result in entries]
+        new_results = self._replacer.replace_aliases(results, successors)
+        if any(old is not new for old, new in zip(results, new_results, strict=True)):
+            self._has_alias_results = True
+            replacements = dict(zip(map(id, results), new_results, strict=True))
+            self._refill_cache(list_cache_entries(function), replacements)
+        self._call_count = self._count_calls()
+
+    def _refill_cache(self, entries: list[CacheEntry], replacements: dict[int, object]) -> None:
+        self.cached_function.cache_clear()
+        self._set_target(lambda *args, **kwargs: replacements.get(id(result), result))
+        try:
+            for args, kwargs, result in entries:  # noqa: B007  # The target reads `result`.
+                self.cached_function(*args, **kwargs)
+        finally:
+            self._select_target()
 
 
-def _replace_items(holder: Any, successors: dict[int, object]) -> None:
-    container: Any = holder if type(holder) in (dict, list) else get_instance_dict(holder) or {}
-    items = enumerate(container) if type(container) is list else container.items()
-    for key, item in list(itertools.islice(items, _MAX_SEARCHED_OBJECT_COUNT)):
-        if id(item) in successors:
-            container[key] = successors[id(item)]
+def _call_with_monitor(
+    reference: weakref.ref[SharedCache], function: Callable[..., Any], /, *args: Any, **kwargs: Any
+) -> Any:
+    """The cached function of a setup function outlasts its `SharedCache`."""
+    cache = reference()
+    return (function if cache is None else cache.call_and_compare)(*args, **kwargs)
 
 
 class GeneratorSearch:

@@ -8,6 +8,7 @@ import contextvars
 import functools
 import gc
 import io
+import itertools
 import operator
 import os
 import pkgutil
@@ -124,8 +125,8 @@ def set_slots(value: Any, attributes: dict[str, Any]) -> None:
         object.__setattr__(value, name, item)
 
 
-def list_cache_entries(function: Any) -> list[CacheEntry]:
-    """Return the content of a `functools.lru_cache`, which only the garbage collector exposes."""
+def list_cache_entries(function: Any, max_count: int | None = None) -> list[CacheEntry]:
+    """Return the last entries of a `functools.lru_cache`. Only the garbage collector has them."""
     if not (entry_count := function.cache_info().currsize):
         return []
     referents = gc.get_referents(function)
@@ -136,13 +137,16 @@ def list_cache_entries(function: Any) -> list[CacheEntry]:
         for index, item in enumerate(referents)
         if item is function.__wrapped__
         or type(item) is _CacheTarget
-        or (type(item) is functools.partial and item.func is function.__wrapped__)
+        or (
+            type(item) is functools.partial
+            and vars(item).get("__wrapped__") is function.__wrapped__
+        )
     )
     cache, keyword_marker = referents[index - 1], referents[index + 1]
-    items = list(cache.items())
+    items = list(itertools.islice(reversed(cache.items()), max_count))[::-1]
     if parameters["maxsize"] is not None:
-        stride = (index - 2) // entry_count
-        items = [tuple(referents[start : start + 2]) for start in range(1, index - 1, stride)]
+        starts = range(1, index - 1, (index - 2) // entry_count)[entry_count - len(items) :]
+        items = [tuple(referents[start : start + 2]) for start in starts]
     return [
         (*_parse_cache_key(key, keyword_marker, parameters["typed"]), item) for key, item in items
     ]

@@ -1,0 +1,136 @@
+"""Makes cached results refer to the newest load of a function, in place of a discarded one."""
+
+import collections
+import contextlib
+import gc
+import types
+from typing import Any
+
+from caravel.serialization.canonical import SCALAR_TYPES
+from caravel.serialization.task_state.global_paths import GlobalPaths, ObjectPath, follow_path
+from caravel.serialization.task_state.live_state import ABSENT, LiveState
+from caravel.serialization.task_state.snapshot import get_instance_dict
+
+_MAX_RESCANNED_OBJECT_COUNT = 4096
+_SKIPPED_TYPES = type, types.ModuleType, types.FrameType
+
+
+class MissingSuccessorError(Exception):
+    """A result holds an object of the discarded load that cannot be replaced."""
+
+
+class LoadedObjects:
+    """The mutable objects of one load. Construct it before a task can move them."""
+
+    def __init__(self, state: LiveState, mutable_ids: set[int], records_parts: bool) -> None:
+        """Without `records_parts`, only the values of globals and attributes have paths."""
+        self.mutable_ids = mutable_ids
+        roots: dict[ObjectPath, object] = {
+            (id(owner), name): value for owner, name, value in state.assignments
+        }
+        self.roots = roots | {(None, index): item for index, item in enumerate(state.instances)}
+        self.paths = GlobalPaths(self.roots, [mutable_ids]).collect_paths(records_parts)
+        # A task may drop an object, and another one must not get its `id`.
+        self.objects = [self.resolve_path(path) for path in self.paths.values()]
+
+    def resolve_path(self, path: ObjectPath) -> object:
+        with contextlib.suppress(LookupError, TypeError):
+            return follow_path(self.roots[path[:2]], path[2:])
+        return ABSENT
+
+
+class Successors:
+    def __init__(self, old_load: LoadedObjects, new_load: LoadedObjects) -> None:
+        self.discarded_ids = old_load.mutable_ids - new_load.mutable_ids
+        self._old_load, self._new_load = old_load, new_load
+
+    def get_successor(self, value: object) -> object:
+        path = self._old_load.paths.get(id(value))
+        if path is None or type(successor := self._new_load.resolve_path(path)) is not type(value):
+            raise MissingSuccessorError
+        return successor
+
+
+class AliasReplacer:
+    """Searches all of a new result once. Later searches cover only its outer objects."""
+
+    def __init__(self) -> None:
+        self._holders: dict[int, object] = {}  # By `id`, the containers that had an alias.
+        self._results: dict[int, object] = {}  # By `id`, those of the last search.
+
+    def has_holders(self) -> bool:
+        return bool(self._holders)
+
+    def replace_aliases(self, results: list[object], successors: Successors) -> list[object]:
+        """Change the containers in `results`, and return an equivalent of that list."""
+        search = _Search(successors)
+        for holder in self._holders.values():
+            search.replace_items(holder)
+        new_results = list(map(search.replace_value, results))
+        search.visit_objects([item for item in new_results if id(item) not in self._results], None)
+        search.visit_objects(new_results, _MAX_RESCANNED_OBJECT_COUNT)
+        self._holders = search.holders
+        self._results = {id(item): item for item in new_results}
+        return new_results
+
+
+class _Search:
+    def __init__(self, successors: Successors) -> None:
+        self.holders: dict[int, object] = {}
+        self._successors = successors
+        self._discarded_ids = successors.discarded_ids
+        self._tuples: dict[int, tuple[object, object]] = {}  # By `id`, a tuple and its equivalent.
+        self._visited_ids: set[int] = set()
+
+    def replace_value(self, value: Any) -> object:
+        if id(value) in self._discarded_ids:
+            self._visited_ids.add(id(successor := self._successors.get_successor(value)))
+            return successor
+        cls: Any = type(value)
+        if cls is not tuple and not (issubclass(cls, tuple) and hasattr(cls, "_make")):
+            return value
+        if id(value) not in self._tuples:
+            old_items = list(tuple.__iter__(value))
+            items = list(map(self.replace_value, old_items))
+            is_changed = any(old is not new for old, new in zip(old_items, items, strict=True))
+            is_replaced = is_changed and not get_instance_dict(value)
+            self._tuples[id(value)] = value, tuple.__new__(cls, items) if is_replaced else value
+        return self._tuples[id(value)][1]
+
+    def replace_items(self, holder: Any) -> None:
+        cls: type = type(holder)
+        if cls is types.CellType:
+            for item in gc.get_referents(holder):
+                if (new_item := self.replace_value(item)) is not item:
+                    holder.cell_contents, self.holders[id(holder)] = new_item, holder
+            return
+        container: Any = holder if cls in (dict, list) else get_instance_dict(holder) or {}
+        if type(container) is list:
+            keys, items = range(len(container)), container
+        else:
+            keys, items = list(container), list(container.values())  # type: ignore[assignment]
+        for key, item in () if _are_scalars(items) else zip(keys, items, strict=False):
+            if (new_item := self.replace_value(item)) is not item:
+                container[key], self.holders[id(holder)] = new_item, holder
+
+    def visit_objects(self, roots: list[object], max_count: int | None) -> None:
+        """With `max_count`, stop after so many objects, and skip a container of more."""
+        pending, count = collections.deque[Any](roots), 0
+        while pending and (max_count is None or (count := count + 1) <= max_count):
+            cls: type = type(value := pending.popleft())
+            if id(value) in self._discarded_ids:
+                raise MissingSuccessorError
+            if cls in SCALAR_TYPES or id(value) in self._visited_ids:
+                continue
+            self._visited_ids.add(id(value))
+            if cls is types.FunctionType:
+                pending += value.__closure__ or ()
+            elif not issubclass(cls, _SKIPPED_TYPES) and not (
+                max_count and cls in (dict, list, set) and len(value) > max_count
+            ):
+                self.replace_items(value)
+                pending += () if _are_scalars(items := gc.get_referents(value)) else items
+
+
+def _are_scalars(items: list[object]) -> bool:
+    return SCALAR_TYPES.issuperset(map(type, items))
