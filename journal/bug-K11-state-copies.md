@@ -3,8 +3,8 @@
 - **Found by:** Model testers of an earlier release, which documented it as a limit.
 - **Symptom:** An append to one argument did not reach the catalog in another.
 - **Cause:** The pickle held the copy, to which no link could refer.
-- **Fix:** `custom_states.py` puts the attribute itself in place of a copy with identical items. A `__setstate__` that copies, or a state
-  with converted items, still separates them.
+- **Fix:** `custom_states.py` puts the attribute itself in place of a copy with identical items. With a `__setstate__`, it does so
+  after that call (N320), which also covers a `__setstate__` that copies.
 - **Tests:** The case K11 of `shared_data_becomes_separate_copies.py`.
-  The case K11 of `partly_fixed_values_differ.py` is an expected failure for a form that remains.
+  The case K11 of `partly_fixed_values_differ.py`; `states_with_copied_containers` in `tests/programs/shared_values.txt`.
 - **Cost:** One comparison of each copied container. Not measured.

@@ -9,7 +9,7 @@ from tests.integration.test_direct_calls import cluster_file  # noqa: F401
 from tests.programs import read_programs, run_program, run_python
 from tests.programs.value_generator import generate_value_program
 
-PROGRAMS = read_programs("value_fidelity.txt")
+PROGRAMS = read_programs("value_fidelity.txt") | read_programs("shared_values.txt")
 
 
 @pytest.mark.parametrize("name", PROGRAMS)

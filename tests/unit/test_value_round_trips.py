@@ -9,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import scipy.stats
+import shapely
 
 from caravel.serialization.array_overlaps import split_by_overlap
 from tests.value_recipes import copy_value, serialize_to_bytes
@@ -140,3 +141,36 @@ def test_path_subclass_keeps_its_attributes():
     path = ScenePath("scene.tif")
     path.sensor = "oli"
     assert getattr(copy_value(path), "sensor", None) == "oli"
+
+
+def describe_geometry(geometry):
+    content = shapely.to_wkb(geometry, include_srid=True)
+    return type(geometry), content, shapely.get_precision(geometry)
+
+
+def test_geometry_with_a_grid_keeps_its_srid():
+    field = shapely.set_precision(shapely.box(0.13, 0, 10.27, 10), 0.1)
+    for geometry in field, field.exterior, shapely.set_srid(field, 32633):
+        assert describe_geometry(copy_value(geometry)) == describe_geometry(geometry)
+
+
+def create_unrounded_geometry():
+    return shapely.clip_by_rect(shapely.set_precision(shapely.box(0, 0, 9, 9), 1), 0.5, 0.5, 3, 3)
+
+
+def test_vertices_outside_the_grid_are_not_rounded():
+    assert copy_value(create_unrounded_geometry()).area == 6.25
+
+
+@pytest.mark.xfail(strict=True, reason="N211: Shapely cannot assign a grid without rounding")
+def test_geometry_with_vertices_outside_its_grid_keeps_that_grid():
+    assert shapely.get_precision(copy_value(create_unrounded_geometry())) == 1
+
+
+def test_geometry_column_keeps_its_grids():
+    field = shapely.box(0, 0, 10, 10)
+    geometries = [shapely.set_precision(field, 0.5), None, field, create_unrounded_geometry()]
+    column = pytest.importorskip("geopandas").GeoSeries(geometries, crs=4326)
+    copy = copy_value(column.to_frame("geometry")).geometry
+    assert shapely.get_precision(copy.values[[0, 2]]).tolist() == [0.5, 0]
+    assert (copy.crs, list(copy.to_wkb())) == (column.crs, list(column.to_wkb()))

@@ -21,7 +21,7 @@ from caravel.protocol.errors import GraphError
 from caravel.protocol.limits import MAX_NAME_LENGTH
 from caravel.protocol.plan import ConcurrencyLimit
 from caravel.protocol.structs import convert_to_exact_str
-from caravel.serialization.arguments.decoder import get_nested_item
+from caravel.serialization.arguments.decoder import select_shared_item
 from caravel.serialization.arguments.linking import StaleCaptureError, link_arguments
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.arguments.snapshots import (
@@ -354,7 +354,7 @@ def _select_items(values: tuple[Any, ...]) -> tuple[Any, ...]:
                 break
             keys.insert(0, key)
             if id(node) in node_ids:
-                return Call(get_nested_item, node, *keys)
+                return Call(select_shared_item, value, node, *keys)
         return value
 
     return tuple(map(select_item, values))

@@ -1,23 +1,27 @@
 """Keeps what an object shares although its own pickling methods copy or consume it.
 
-Stored pickles call `set_shared_state` by name.
+Stored pickles call `set_shared_state` and `set_linked_state` by name.
 """
 
 import copyreg
 import gc
+import itertools
+import sys
 from typing import Any
 
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
 
 _CONTAINER_TYPES = frozenset({dict, list, set, tuple})
+_MUTABLE_TYPES = _CONTAINER_TYPES - {tuple}
 _MAX_COMPARED_DEPTH = 8
+_ORIGINALS_KEY = "caravel.originals"  # In a state, the attributes of which it has copies.
 
 
 def reduce_custom_state(value: Any) -> Any:
-    """Return `NotImplemented` unless `value` has a `__getstate__` of the user's."""
+    """Return `NotImplemented` unless the user has defined `__getstate__` or `__setstate__`."""
     cls: Any = type(value)
-    module_name = getattr(cls.__getstate__, "__module__", None)
-    if module_name is None or get_module_kind(module_name) not in USER_KINDS:
+    set_state = getattr(cls, "__setstate__", None)
+    if not (_is_user_method(cls.__getstate__) or _is_user_method(set_state)):
         return NotImplemented
     has_own_reduction = any(
         getattr(cls, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
@@ -26,31 +30,68 @@ def reduce_custom_state(value: Any) -> Any:
         return NotImplemented
     constructor, arguments, state, *items = value.__reduce_ex__(2)
     attributes = object.__getattribute__(value, "__dict__")
-    if type(state) is not dict or state is attributes:
+    if type(state) is not dict:
         return constructor, arguments, state, *items
     if any(item is state for item in attributes.values()):
-        setter = set_shared_state if hasattr(cls, "__setstate__") else None
-        return constructor, arguments, state, *items, setter
-    # The original stands in for its copy, so that it loads as one object with its other holders'.
+        return constructor, arguments, state, *items, set_state and set_shared_state
+    if state is attributes:
+        return constructor, arguments, state, *items, set_state and set_linked_state
+    # `__setstate__` may keep references to nested copies, so those cannot be replaced afterwards.
+    max_depth = _MAX_COMPARED_DEPTH if set_state is None else 1
     originals = {
         name: attributes[name]
         for name, item in state.items()
-        if type(item) in _CONTAINER_TYPES and _is_copy(item, attributes.get(name))
+        if type(item) in _MUTABLE_TYPES and _is_copy(item, attributes.get(name), max_depth)
     }
-    return constructor, arguments, state | originals, *items
+    if set_state is None or not originals:
+        # The original stands in for its copy, so it loads as one object with its other holders'.
+        return constructor, arguments, state | originals, *items
+    return constructor, arguments, state | {_ORIGINALS_KEY: originals}, *items, set_linked_state
 
 
-def _is_copy(first: Any, second: Any, depth: int = 0) -> bool:
+def _is_user_method(method: object) -> bool:
+    module_name = getattr(method, "__module__", None)
+    return module_name is not None and get_module_kind(module_name) in USER_KINDS
+
+
+def _is_copy(first: Any, second: Any, max_depth: int) -> bool:
     if first is second:
         return True
-    if (cls := type(first)) is not type(second) or depth == _MAX_COMPARED_DEPTH:
+    if (cls := type(first)) is not type(second) or not max_depth:
         return False
     if cls not in _CONTAINER_TYPES or len(first) != len(second):
         return False
     if cls is set:
         return set(map(id, first)) == set(map(id, second))
-    pairs = zip(*(item.items() if cls is dict else item for item in (first, second)), strict=True)
-    return all(_is_copy(item, other, depth + 1) for item, other in pairs)
+    if cls is dict:
+        first, second = [*first, *first.values()], [*second, *second.values()]
+    return all(map(_is_copy, first, second, itertools.repeat(max_depth - 1)))
+
+
+def set_linked_state(value: Any, state: dict[Any, Any]) -> None:
+    """Call `__setstate__`, and then replace each attribute that is a copy with its original.
+
+    `__setstate__` gets the copies of `__getstate__`: it may empty them, and in a reference cycle an
+    original is still incomplete.
+    """
+    if (originals := state.pop(_ORIGINALS_KEY, None)) is None:
+        originals = {name: item for name, item in state.items() if type(item) in _MUTABLE_TYPES}
+    contents = {name: state[name] for name in originals}
+    if copied_names := [name for name in originals if contents[name] is not originals[name]]:
+        # The unpickler refers to its own objects, which would count as other holders.
+        state = state | {name: contents[name].copy() for name in copied_names}
+    value.__setstate__(state)
+    del state
+    attributes = object.__getattribute__(value, "__dict__")
+    own_count = _count_references({"": []}, "")
+    for name, original in originals.items():
+        is_copy = _is_copy(attributes.get(name), contents[name], 1)
+        if is_copy and _count_references(attributes, name) == own_count:
+            attributes[name] = original
+
+
+def _count_references(attributes: dict[str, Any], name: str) -> int:
+    return sys.getrefcount(attributes[name])
 
 
 def set_shared_state(value: Any, state: dict[Any, Any]) -> None:

@@ -64,15 +64,28 @@ def extend_enum_reduction(cls: type[enum.Enum], reduction: tuple[Any, ...]) -> t
     arguments = bases, name, qualified_name, values, *remainder
     if (rows := list_member_rows(cls)) is not None:
         constructor, arguments = create_enum, (bases, name, qualified_name, rows, cls.__module__)
-    return constructor, arguments, (set_state, state, attributes), None, None, _set_enum_state
+    state = set_state, state, attributes, *_list_value_aliases(cls)
+    return constructor, arguments, state, None, None, _set_enum_state
+
+
+def _list_value_aliases(cls: type[enum.Enum]) -> list[tuple[object, str]]:
+    """Return the further values that select a member, each with that member's name."""
+    return [
+        (value, member._name_)
+        for value, member in cls._value2member_map_.items()
+        if value is not member._value_
+        and cls.__members__.get(member._name_) is member
+        and not (issubclass(cls, enum.Flag) and isinstance(value, int))  # A cache of lookups.
+    ]
 
 
 def _set_enum_state(cls: type[enum.Enum], state: tuple[Any, ...]) -> None:
-    set_state, (namespace, slot_state), attributes = state
+    set_state, (namespace, slot_state), attributes, *value_aliases = state
     non_members = {name: item for name, item in namespace.items() if name not in attributes}
     set_state(cls, (non_members, slot_state))
     for name, member in cls.__members__.items():
         vars(member).update(attributes[name])
+    cls._value2member_map_.update({value: cls._member_map_[name] for value, name in value_aliases})
 
 
 def reduce_single_dispatch(function: Any) -> tuple[Any, ...]:

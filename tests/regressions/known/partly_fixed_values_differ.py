@@ -1,4 +1,4 @@
-# case: K11 known-issue: K11
+# case: K11
 # case: K15 known-issue: K15
 # case: K16 known-issue: K16
 # case: K19 known-issue: K19
@@ -7,7 +7,7 @@
 # case: N50_base_in_setup known-issue: N50
 # case: N58 known-issue: N58
 # case: N61 known-issue: N61
-# case: N77 known-issue: N77
+# case: N77
 # case: N80 known-issue: N80
 # case: N101 known-issue: N101
 """The remaining forms of partly fixed bugs, in which a task differs from the direct call.

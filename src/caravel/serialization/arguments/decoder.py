@@ -24,6 +24,8 @@ from typing import Any
 
 from caravel.protocol.errors import IncompatibleVersionError
 from caravel.serialization.container_views import load_and_release_items
+from caravel.serialization.shared_state import shared_state
+from caravel.serialization.task_state.buffers import is_array
 from caravel.serialization.task_state.global_paths import resolve_path
 from caravel.serialization.task_state.live_state import ABSENT, active
 from caravel.serialization.values import deserialize_value, is_plain_value
@@ -35,6 +37,7 @@ Location = bytes | tuple[int, int, int]
 Literals = Sequence[memoryview] | Mapping[int, memoryview]
 
 _ROW_TYPES = frozenset({dict, list, tuple, set, bytearray})
+_ITEM_GETTERS = dict.__getitem__, list.__getitem__, tuple.__getitem__
 _MAX_ARGUMENT_TEXT_LENGTH = 400
 _MAX_DESCRIBED_ARGUMENT_COUNT = 20
 
@@ -155,6 +158,24 @@ def _unpickle_argument(data: bytes | memoryview, referenced_values: list[Any]) -
 
 def get_nested_item(container: Any, *keys: Any) -> Any:
     return functools.reduce(operator.getitem, keys, container)
+
+
+def select_shared_item(item: Any, container: Any, *keys: Any) -> Any:
+    """Return the object inside `container` of which `item` is a copy, or else `item`.
+
+    Other `__getitem__` methods may run the user's code. A generator inside an input that several
+    tasks read refuses draws, whereas that of `item` may belong to this task alone.
+    """
+    for key in keys:
+        get_item = getattr(type(container), "__getitem__", None)
+        is_stored = get_item in _ITEM_GETTERS and (
+            isinstance(container, Sequence) or key in container
+        )
+        is_plain_array = is_array(container) and type(container).__module__ == "numpy"
+        if shared_state.generators or not (is_stored or is_plain_array):
+            return item
+        container = container[key]
+    return container
 
 
 def list_rows(collection: Any) -> list[Any]:

@@ -201,8 +201,14 @@ def _take_snapshot(value: object) -> ArgumentSnapshot:
 
 def _describe_content(snapshot: ArgumentSnapshot) -> object:
     """A native object, such as a decision tree, creates new arrays for each of its pickles."""
-    parts = snapshot.parts or ()
-    return snapshot.data, [item.data if type(item) is ArgumentSnapshot else item for item in parts]
+    return snapshot.data, list(map(_describe_part, snapshot.parts or ()))
+
+
+def _describe_part(part: object) -> object:
+    """A node refuses a comparison with data."""
+    if isinstance(part, Dependency):
+        return id(part)
+    return part.data if type(part) is ArgumentSnapshot else part
 
 
 def _serialize_whole_value(value: object, references: ReferenceCollector) -> ArgumentSnapshot:
