@@ -24,5 +24,5 @@ unseeded client that has drawn over 300,000 numbers from `random` counts as seed
 624 random words. So the client now inverts the state that it saw at the import, up to 64 twists back, and looks for a period. That takes about 0.06 s, once
 per process that passes `reuse=`. Tests: the case `K25_seed_before_import` and `test_chosen_seed_is_recognized_in_a_later_state`.
 
-**Limits.** PyTorch's default seed has 64 random bits, so a chosen seed from 2**48 on cannot be told from it. Nor is a `random.seed` seen after which the program drew
+**Limits.** PyTorch's default seed has 64 random bits, so in a new process a chosen seed from 2**48 on cannot be told from it. Nor is a `random.seed` seen after which the program drew
 over 20,000 numbers before it imported the package.

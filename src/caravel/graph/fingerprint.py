@@ -42,6 +42,7 @@ from caravel.serialization.reducers import (
 from caravel.serialization.release_0_4 import library_objects
 from caravel.serialization.storage_objects import STORAGE_REDUCERS
 from caravel.serialization.task_state.class_state import get_plain_function, select_attributes
+from caravel.serialization.task_state.live_state import client_instances
 from caravel.serialization.task_state.resources import describe_resource
 from caravel.serialization.task_state.state_reducers import find_state_reducer
 from caravel.serialization.values import deserialize_value
@@ -52,6 +53,7 @@ _CODE_TYPES = Task, types.ModuleType, types.FunctionType, types.CodeType, types.
 _MARSHAL_VERSION = 2
 _FINGERPRINT_PREFIX = b"caravel2"
 _CONTAINER_FUNCTION_NAMES = frozenset({("builtins", "tuple"), ("dask", "to_container")})
+_LINK_FUNCTION_NAMES = b"build_global_view", b"resolve_global_object", b"resolve_instance"
 _XARRAY_CLASS_NAMES = frozenset({("xarray", "DataArray"), ("xarray", "Dataset")})
 
 
@@ -210,6 +212,7 @@ class _GraphHasher(_BaseHasher):
         super().__init__()
         self._pickler = ValuePickler(None, flattens_mutable_items=False)
         self._capture_digests: dict[bytes, bytes] = {}
+        self._linked_values: dict[tuple[ArgumentSnapshot, object], Any] = {}
         self._container_items: dict[bytes, list[bytes]] = {}  # Of Dask's steps, by digest.
 
     def _hash_call(self, function: Any, /, *args: Any, **kwargs: Any) -> "_Digest":
@@ -248,7 +251,8 @@ class _GraphHasher(_BaseHasher):
 
     def _list_components(self, value: Any) -> object:
         if isinstance(value, Node):
-            return value.task.name, self._get_function(value), value.arguments, value.keyword_names
+            arguments = self._resolve_links(value)
+            return value.task.name, self._get_function(value), arguments, value.keyword_names
         if isinstance(value, type):
             return value.__module__, value.__qualname__, _describe_class(value)
         if isinstance(value, memoryview):
@@ -286,6 +290,23 @@ class _GraphHasher(_BaseHasher):
         variables = [(name, value.variables[name]) for name in value.data_vars]
         return variables, value.attrs, value.encoding, digests
 
+    def _resolve_links(self, node: Node[Any]) -> tuple[Any, ...]:
+        """An argument has only an index for an object that the function's state holds too."""
+        arguments = list(node.arguments)
+        for index, argument in enumerate(arguments):
+            is_joint = type(argument) is LinkedArgument and type(argument.key) is int
+            snapshot = argument.snapshot if type(argument) is LinkedArgument else argument
+            if node.binding is not None and _has_links(snapshot):
+                if (key := (snapshot, node.binding.capture)) not in self._linked_values:
+                    token = client_instances.set(list(key[1].collector.instances.values()))
+                    try:  # Equal snapshots of other functions stand for other objects.
+                        self._linked_values[key] = _BaseHasher()._load_argument(snapshot)
+                    finally:
+                        client_instances.reset(token)
+                value = self._linked_values[key]
+                arguments[index] = value[argument.key] if is_joint else value
+        return tuple(arguments)
+
     def _get_function(self, node: Node[Any]) -> object:
         """The client may have changed the function's literals since `bind`."""
         function = node.task.function
@@ -309,6 +330,13 @@ class _GraphHasher(_BaseHasher):
         if reduction is NotImplemented:
             reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
         return _convert_reduction(reduction)
+
+
+def _has_links(argument: object) -> bool:
+    return type(argument) is ArgumentSnapshot and (
+        any(name in argument.data for name in _LINK_FUNCTION_NAMES)
+        or any(map(_has_links, argument.parts or ()))
+    )
 
 
 def _describe_class(cls: type) -> object:

@@ -59,7 +59,9 @@ class ReseedingLog:
             is_numpy_seeded &= not _is_later_state(tuple(old_numpy), tuple(numpy))
         else:
             is_numpy_seeded &= numpy is not old_numpy
-        is_torch_seeded = torch is not None and old_torch != torch < _MAX_CHOSEN_TORCH_SEED
+        is_torch_seeded = torch not in (None, old_torch) and (
+            old_torch is not None or torch < _MAX_CHOSEN_TORCH_SEED
+        )
         is_seeded = not _is_later_state(old_words, words) or (
             old_seeds not in self._states and has_chosen_seed(old_words)
         )

@@ -7,7 +7,12 @@ import types
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-from caravel.serialization.task_state.live_state import ABSENT, active, resolve_namespace
+from caravel.serialization.task_state.live_state import (
+    ABSENT,
+    active,
+    client_instances,
+    resolve_namespace,
+)
 from caravel.serialization.task_state.references import is_plain_class
 
 ObjectPath = tuple[Any, ...]
@@ -72,6 +77,8 @@ def _iterate_items(value: object) -> Iterator[tuple[Any, object]]:
 
 def resolve_global_object(path: ObjectPath, copy: object) -> object:
     """Stored pickles call this by name. `copy` is for readers other than the task."""
+    if client_instances.get() is not None:  # Text stands for an object that cannot be copied.
+        return (copy, path) if type(copy) is str else copy
     return copy if (value := resolve_path(path)) is ABSENT else value
 
 

@@ -143,6 +143,8 @@ class _ActiveState(threading.local):
 
 active = _ActiveState()
 scope_constants = contextvars.ContextVar[Any]("scope_constants", default=None)
+# While a client loads its own arguments to compare them: the originals of `LiveState.instances`.
+client_instances = contextvars.ContextVar[list[object] | None]("client_instances", default=None)
 # For `run_sequential`: the native functions that the client has replaced, by module and name.
 replaced_functions: dict[tuple[str, str], object] = {}
 _isolation_lock = threading.RLock()  # All threads share the modules.
@@ -262,6 +264,8 @@ def resolve_setup_value(module_name: str, name: str) -> object:
 
 def resolve_instance(index: int) -> object:
     """Return an object that an argument shares with its function, or outside a task `index`."""
+    if (instances := client_instances.get()) is not None:
+        return instances[index]
     return index if active.state is None else active.state.instances[index]
 
 
