@@ -194,20 +194,25 @@ class LocalCluster:
                 specs.append(spec)
         self._wait_until_ready(self.launcher.start_nodes(specs, config))
         if not poll_until(lambda: self._is_store_ready(config), _START_TIMEOUT_S):
-            problems = {report.name: report.describe_problem() for report in probe_replicas(config)}
-            raise NodeStartError(
-                f"the store is not ready after timeout_s={_START_TIMEOUT_S}: {problems}"
-            )
+            reports = probe_replicas(config)
+            if len(find_leaders(reports)) < len(config.shards):
+                problems = {report.name: report.describe_problem() for report in reports}
+                raise NodeStartError(
+                    f"the store is not ready after timeout_s={_START_TIMEOUT_S}: {problems}"
+                )
         correct_shard_map(config)  # A reopened cluster can have new ports.
 
     def _is_store_ready(self, config: ClusterConfig) -> bool:
         for node in self.launcher.list_nodes():
             if not node.is_alive:
                 raise NodeStartError(self.launcher.describe_exit(node))
-        # Until every replica is verified, the shard does not tolerate the loss of one.
+        # Until every replica is verified, the shard does not tolerate the loss of one. But one
+        # without room for a blob stays unverified until a user has deleted runs.
         reports = probe_replicas(config)
-        is_verified = all(report.status and report.status.is_log_verified for report in reports)
-        return is_verified and len(find_leaders(reports)) == len(config.shards)
+        return len(find_leaders(reports)) == len(config.shards) and all(
+            report.status and (report.status.is_log_verified or report.status.is_disk_full)
+            for report in reports
+        )
 
     def _wait_until_ready(self, nodes: list[NodeProcess]) -> None:
         if not self.launcher.wait_until_ready(nodes, _START_TIMEOUT_S):

@@ -95,15 +95,16 @@ class RaftCore:
         self._quorum_deadline = self._transfer_deadline = now
         self._quorum_sequence = 0
         self._transfer_id: int | None = None
+        self._serves_unverified = False  # Constant once set, until the next election.
         if replica_count == 1:
             self._timer.expedite(now)
 
     @property
     def is_serving(self) -> bool:
-        """Whether this is a verified leader that has applied an entry of its own term."""
+        """Whether this is a leader that has applied an entry of its own term, and may answer."""
         return (
             self.replication is not None
-            and self.voter.trust is Trust.VERIFIED
+            and (self.voter.trust is Trust.VERIFIED or self._serves_unverified)
             and self.log.applied_index >= self.replication.first_index
         )
 
@@ -321,6 +322,10 @@ class RaftCore:
         if self.state.trust < Trust.VERIFIED:
             # Fetching blobs can take long, and a verified follower can serve meanwhile.
             self.transfer_leadership(None, self._now)
+        # On full disks, no replica can fetch its blobs until a leader has logged a deletion. This
+        # one has every commit, and its quorums count it only with its actual trust.
+        if self.is_awaiting_verification and self._transfer_id is None:
+            self._serves_unverified = True
 
     def _restart_quorum_timer(self, now: float) -> None:
         self._quorum_deadline = now + QUORUM_TIMEOUT_S * self._timer.compute_timeout_factor(now)
@@ -577,5 +582,5 @@ class RaftCore:
             accepted_nonces,
         )
         self.declarations.clear()
-        self._quorum_sequence = 1
+        self._quorum_sequence, self._serves_unverified = 1, False
         self._restart_quorum_timer(self._now)

@@ -54,4 +54,4 @@ class StateMachine(Protocol):
         """Discard all state derived from the log, before it is applied from its first entry."""
 
     def handle_leadership(self, is_leader: bool) -> None:
-        """Start or stop serving. A serving leader is verified and has applied all prior terms."""
+        """Start or stop serving. A serving leader has applied all prior terms."""
