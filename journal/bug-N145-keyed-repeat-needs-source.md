@@ -9,9 +9,10 @@ run.
 
 **Fix.** Before it reads a source or uploads a blob, the client looks its key up with `FindKeyedRun`, and the leader does so before it reads a failed run.
 
-**Remaining.** An admin's keyed retry of another user's run has that user's key. Once the failed run is deleted, its owner is
-unknown, so only that user's repeat finds the retry.
+An admin's keyed retry of another user's run has that user's key. Once the failed run is deleted its owner is unknown, so the leader
+looks the key up for each user in the shard's usage, and takes the one whose fingerprint is the failed run's ID.
 
-**Tests.** `keyed_repeat_fails_after_source_deletion.py`.
+**Tests.** `keyed_repeat_fails_after_source_deletion.py`, and the case `N145` of `partly_fixed_runs_differ.py`.
 
 **Cost.** One more round trip for such a submission. A repeat saves its uploads.
+An admin's repeat for a deleted run costs one lookup per user.

@@ -11,10 +11,12 @@ exceeded every version (0, n) that shard 0 had logged.
 **Fix.** A member change logs the highest `address_version` of the replicas of all shards, so its entry supersedes their files. Workers and
 clients also keep the entry of a shard to whose leader they are connected, unless the other entry has a higher membership version.
 
-**Attempts and limits.** Comparing membership versions first was rejected: after a move, the file's entry must supersede the logged one.
-If `address_version` is raised in a file that already lists another shard's retired addresses, or while its replicas are unreachable during the
-member change, a worker that is not connected to that other shard still adopts those addresses. This was read from the code, not run.
+That left a file whose `address_version` is raised while it lists another shard's retired addresses. Now that shard's leader
+[reports its entry](bug-N293-move-loses-added-shard.md), and the recipient logs it under the file's `address_version`, which supersedes the
+file's entry at every worker and client.
 
-**Tests.** `other_shard_restores_retired_addresses.py`, `tests/integration/test_operator_procedures.py`.
+**Attempts and limits.** Comparing membership versions first was rejected: after a move, the file's entry must supersede the logged one.
+
+**Tests.** `other_shard_restores_retired_addresses.py`, `tests/integration/test_operator_procedures.py`, `tests/unit/test_address_exchange.py`.
 
 **Cost.** None on a hot path. A later move needs an `address_version` above the highest of any shard.

@@ -1,4 +1,4 @@
-# N293: after a move, shard 0 announces the old addresses of an added shard (open)
+# N293: after a move, shard 0 announced the old addresses of an added shard
 
 **Found by.** A model tester, on real processes.
 
@@ -6,14 +6,15 @@
 lacked the added shard, so clients and workers with such files could not reach it. `caravel shard` showed all replicas as healthy. A repeated
 `caravel shard add` failed, and its message suggested deleting the directories of the real shard.
 
-**Cause.** Only `shard replace` and `shard grow` give a shard's addresses to the other shards. After a move, shard 0 keeps its logged entry.
+**Cause.** Only `shard replace` and `shard grow` gave a shard's addresses to the other shards. After a move, shard 0 kept its logged entry.
 
-**Fix.** Not fixed. `shard add` now suggests a deletion only if the file lists the shard as unadded, and the manual says to list all shards
-in every file, which avoids the bug.
+**Fix.** Each leader reports its own entry to the other leaders once a second, and they log a newer one (`store/leader/address_exchange.py`).
 
-**Attempts and limits.** A fix needs each leader to send its entry to the other shards, and an identity per `shard init` so that an unadded
-shard cannot do so (N291). It was not attempted: the bug was found too late to test such a change.
+**Attempts and limits.** Accepting every newer entry was rejected on paper: a restored copy of one shard would take over the original's
+clients. So a report adds no shard, its `address_version` must not exceed the recipient's, and an entry stays while a leader at its
+addresses confirms it.
 
-**Tests.** `move_loses_added_shard.py`, an expected failure.
+**Tests.** `move_loses_added_shard.py`, `tests/unit/test_address_exchange.py`.
 
-**Cost.** None.
+**Cost.** Each leader keeps a connection to every other shard, also while idle, and sends one message per second on it. Not measured. A
+correction waits 3 to 4 s after an election.

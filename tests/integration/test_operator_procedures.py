@@ -9,7 +9,7 @@ import pytest
 
 import caravel
 from caravel.cluster import provisioning
-from caravel.configuration.cluster_file import load_cluster_config
+from caravel.configuration.cluster_file import load_cluster_config, save_cluster_config
 from caravel.protocol.shard_map import ShardMap
 from caravel.transport.addresses import bind_socket, join_address
 from tests.support import submit_sum
@@ -65,6 +65,18 @@ def test_interrupted_creation_of_a_cluster_can_be_repeated(
     cluster.cluster_file.unlink()
     with pytest.raises(caravel.ConfigurationError, match="has replica data"):
         caravel.LocalCluster(workers=0, directory=tmp_path)
+
+
+def test_leader_corrects_its_addresses_from_a_file_with_a_higher_address_version(shell):
+    shell.run(f"init --shard {shell.reserve_addresses(1)} --shard {shell.reserve_addresses(1)}")
+    config = load_cluster_config(shell.cluster_file)
+    config.shards[0], config.address_version = [shell.reserve_addresses(1)], 1
+    outdated_file = shell.cluster_file.with_name("outdated.toml")
+    save_cluster_config(config, outdated_file)
+    start_replicas(shell, 1)
+    shell.start_node(f"store --shard 1 --replica 0 --cluster {outdated_file}")
+    with caravel.connect(outdated_file) as client:
+        assert client.list_runs() == []  # It needs the answers of both shards.
 
 
 def test_shards_are_added_once_and_in_order(shell):

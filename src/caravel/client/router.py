@@ -35,7 +35,7 @@ REQUEST_TIMEOUT_S = 30.0
 SHARD_MAP_TIMEOUT_S = 2.0
 # With a single random shard, large runs collide and saturate its leader (journal/scale-out.md).
 SHARD_SAMPLE_SIZE = 2
-# A ping's reply is reused for this long.
+# The load in a ping's reply is kept for this long, since it omits the submissions in transit.
 HEALTH_MAX_AGE_S = 0.25
 # After the first reply to a ping, the other pings get the same time again, plus this.
 PING_MARGIN_S = 0.01
@@ -215,11 +215,9 @@ class ShardRouter:
         now = time.monotonic()
         candidates = random.SystemRandom().sample(range(len(self.shards)), len(self.shards))
         candidates.sort(key=lambda index: self._suspected_until[index] > now)
-        sample = candidates[:SHARD_SAMPLE_SIZE]
-        if not all(
-            self.has_leader(index) and now - self._answered_at[index] < HEALTH_MAX_AGE_S
-            for index in sample
-        ):
+        sample = candidates
+        # A submission cannot leave a shard once it is sent, so an earlier reply does not suffice.
+        if len(candidates) > 1 or not self.has_leader(0) or self._is_load_outdated(0):
             sample = await self._ping_until_answered(candidates, deadline)
         shard_index = min(sample, key=lambda x: (self._is_refusing(x), self._task_counts[x]))
         self._task_counts[shard_index] += task_count
@@ -257,9 +255,14 @@ class ShardRouter:
 
     async def ping_leader(self, shard_index: int, timeout_s: float) -> int:
         """Record the shard's load, and return `shard_index`."""
-        self._task_counts[shard_index] = await self.call(shard_index, PingLeader(), int, timeout_s)
-        self._answered_at[shard_index] = time.monotonic()
+        task_count = await self.call(shard_index, PingLeader(), int, timeout_s)
+        if self._is_load_outdated(shard_index):
+            self._task_counts[shard_index] = task_count
+            self._answered_at[shard_index] = time.monotonic()
         return shard_index
+
+    def _is_load_outdated(self, shard_index: int) -> bool:
+        return time.monotonic() - self._answered_at[shard_index] >= HEALTH_MAX_AGE_S
 
     async def _ping_until_answered(self, candidates: list[int], deadline: Deadline) -> list[int]:
         """Return the first of `candidates` to answer, and those that answer soon after it."""

@@ -25,6 +25,7 @@ from caravel.protocol.identifiers import (
 )
 from caravel.protocol.resources import DEFAULT_POOL
 from caravel.protocol.run_data_messages import RunImports
+from caravel.protocol.shard_map import IDEMPOTENCY_SHARD_INDEX
 from caravel.protocol.tasks import BlobReceipt
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.serialization.arguments.running_task import running_task
@@ -32,8 +33,6 @@ from caravel.serialization.context.distributions import describe_used_versions
 from caravel.store.connection import get_new_run_id
 from caravel.store.runs.reports import list_stored_imports
 
-# The only shard on which all clients agree, whichever version of the shard map each has.
-IDEMPOTENCY_SHARD_INDEX = 0
 STALE_RECEIPTS_DELAY_S = 0.05
 # With less time left for the reply, a resend would turn a definite refusal into an unknown outcome.
 MIN_REPLY_TIME_S = 0.5

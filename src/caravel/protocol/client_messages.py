@@ -321,6 +321,15 @@ class FindKeyedRun(Message):
     user: str | None = None  # As in `SubmitRun`.
 
 
+class ReserveKey(Message):
+    """Records on shard 0 the key of a retry that another shard is about to save. Returns None."""
+
+    user: str
+    idempotency_key: str
+    run_id: RunId
+    fingerprint: bytes
+
+
 class WithdrawRun(Message):
     """Returns whether `run_id` is saved. If it is not, no submission in transit can save it."""
 
@@ -442,6 +451,7 @@ RequestBody = (
     SubmitRun
     | RetryRun
     | FindKeyedRun
+    | ReserveKey
     | WithdrawRun
     | WatchRun
     | ListRuns

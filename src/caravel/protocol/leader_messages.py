@@ -1,6 +1,7 @@
 """Messages between the leaders of different shards. They are hints, so any may be lost."""
 
 from caravel.protocol.client_messages import Redirect
+from caravel.protocol.shard_map import ShardVersion
 from caravel.protocol.structs import Message
 
 LEADER_CHANNEL = "leader"
@@ -15,9 +16,17 @@ class BacklogReport(Message):
     backlogs: list[tuple[str, str, int, float, float]]
 
 
+class AddressReport(Message):
+    """The sender's own entry of the shard map. The reply is `Acknowledgement`."""
+
+    shard_index: int
+    addresses: list[str]
+    version: ShardVersion
+
+
 class Acknowledgement(Message):
     """Shows the sender that it still reaches the shard's leader."""
 
 
-LeaderMessage = BacklogReport
+LeaderMessage = BacklogReport | AddressReport
 LeaderReply = Acknowledgement | Redirect

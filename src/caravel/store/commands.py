@@ -5,6 +5,7 @@ import msgspec
 from caravel.protocol.client_messages import (
     DeleteRun,
     PutUser,
+    ReserveKey,
     SetShardAddresses,
     TaskLog,
     WithdrawRun,
@@ -76,6 +77,7 @@ ClientOperation = (
     | PutUser
     | WithdrawRun
     | JoinParts
+    | ReserveKey
 )
 Outcome = RunId | CaravelError | None
 

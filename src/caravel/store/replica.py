@@ -114,9 +114,6 @@ class Replica:
             shard_map.versions.append(version)
         return shard_map
 
-    def get_shards(self) -> list[list[str]]:
-        return self.build_shard_map().shards
-
     def apply_entry(self, index: int, payload: bytes) -> None:
         if self.leader is None:
             effects = self.state.apply_batch(index, decode_batch(payload), is_leader=False)
@@ -192,7 +189,7 @@ class Replica:
                 self.directory,
                 self.state,
                 self.raft,
-                self.get_shards,
+                self.build_shard_map,
                 uses_bucket=self._config.object_storage is not None,
             )
             self.leader.batcher.pause_reads = self.worker_reader.pause_reads

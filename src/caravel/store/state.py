@@ -11,6 +11,7 @@ import msgspec
 from caravel.protocol.client_messages import (
     DeleteRun,
     PutUser,
+    ReserveKey,
     RunResult,
     SetShardAddresses,
     UserInfo,
@@ -241,6 +242,8 @@ class ShardState:
                 return self._apply_operation(decode_joined_operation(parts))
             case WithdrawRun(run_id):
                 return self._withdraw_run(run_id)
+            case ReserveKey():
+                return self._reserve_key(operation)
             case DeleteRun(run_id):
                 return self._delete_run(run_id)
             case SetShardAddresses():
@@ -297,6 +300,15 @@ class ShardState:
             self.history.add_key(
                 index, header.user, key, header.run_id, operation.graph_fingerprint
             )
+
+    def _reserve_key(self, operation: ReserveKey) -> Outcome:
+        user, key, fingerprint = operation.user, operation.idempotency_key, operation.fingerprint
+        if (keyed_run := self.history.get_keyed_run(self.change_index, user, key)) is None:
+            index = self._advance_change_index()
+            self.history.add_key(index, user, key, operation.run_id, fingerprint)
+        elif keyed_run[1] != fingerprint:
+            return build_key_error(keyed_run[0], key)
+        return None
 
     def _withdraw_run(self, run_id: RunId) -> RunId | None:
         """Return `run_id` if it is saved. Otherwise refuse its submission from now on."""

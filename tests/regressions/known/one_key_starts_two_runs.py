@@ -1,5 +1,4 @@
-# known-issue: K78
-"""K78: an idempotency key is unique only per shard, so a keyed retry does not exclude other runs.
+"""K78: a keyed retry must exclude other runs with its key, also on other shards.
 
 With --control, the cluster has one shard.
 """
@@ -17,4 +16,10 @@ with start_cluster(shards=1 if IS_CONTROL else 2) as (cluster, _), cluster.conne
     outcomes = [get_outcome(lambda: run.retry(idempotency_key="daily").id) for run in failed_runs]
     run_ids = {outcome for outcome in outcomes if "Error" not in outcome}
     print(sorted(set(outcomes))[:4])
-exit_with_verdict({"runs with the key": 1}, {"runs with the key": len(run_ids)})
+    client.submit(node, idempotency_key="submitted")
+    outcomes = [get_outcome(lambda: run.retry(idempotency_key="submitted")) for run in failed_runs]
+    last_run = max(failed_runs, key=lambda run: run.id)
+    retry_ids = {last_run.retry(idempotency_key="retried").id for _ in range(2)}
+    outcomes.append(get_outcome(lambda: client.submit(node, idempotency_key="retried")))
+    refusals = {str(outcome).partition(":")[0] for outcome in outcomes}
+exit_with_verdict([1, 1, {"IdempotencyKeyError"}], [len(run_ids), len(retry_ids), refusals])

@@ -1,5 +1,4 @@
-# known-issue: K75
-# marks: slow intermittent
+# marks: slow
 """K75: a submission directly after a shard's silent failure is not moved to the healthy shard.
 
 With --control, the client submits 0.5 s after the failure.

@@ -1,6 +1,5 @@
-# known-issue: N293
 # requires: root
-# marks: slow intermittent
+# marks: slow
 """After a move, files from before `caravel shard add` cannot reach that shard (OPS13).
 
 Adding a shard changes only the files of the operator and of the new machines. The move edits the

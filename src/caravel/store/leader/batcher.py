@@ -149,11 +149,14 @@ class CommandBatcher:
         check_operation(operation)
         return await self._log_operation(operation)
 
-    async def _log_operation(self, operation: ClientOperation) -> RunId | None:
+    def add_operation(self, operation: ClientOperation) -> asyncio.Future[Outcome]:
         request_id = next(self._request_ids)
         future = self._outcomes[request_id] = self._loop.create_future()
         self.add_command(ClientCommand(request_id, operation))
-        outcome: Outcome = await future
+        return future
+
+    async def _log_operation(self, operation: ClientOperation) -> RunId | None:
+        outcome = await self.add_operation(operation)
         if isinstance(outcome, CaravelError):
             raise outcome
         return outcome

@@ -217,6 +217,9 @@ class ClientGateway:
                 require_node(principal, "change the shard map")
                 _check_shard_addresses(body)
                 await self._batcher.execute_operation(body)
+            case messages.ReserveKey():
+                require_node(principal, "reserve an idempotency key")
+                await self._batcher.execute_operation(body)
             case messages.PutUser():
                 require_admin(principal, "manage users")
                 await self._batcher.execute_operation(body)

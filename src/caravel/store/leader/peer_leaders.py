@@ -1,18 +1,22 @@
 """This leader's connections to the leaders of the other shards."""
 
+import contextlib
 from collections.abc import Callable
 
+from caravel.protocol.client_messages import RequestBody
 from caravel.protocol.leader_messages import (
     LEADER_CHANNEL,
     Acknowledgement,
-    BacklogReport,
     LeaderMessage,
     LeaderReply,
 )
+from caravel.store.connection import ShardConnection
 from caravel.store.leader_link import LeaderLink
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Credentials
 from caravel.transport.handshake import get_shard_channel
+
+REQUEST_TIMEOUT_S = 30.0
 
 
 class PeerLeaders:
@@ -27,8 +31,7 @@ class PeerLeaders:
 
     def accept_connection(self, connection: Connection) -> None:
         def handle_message(message: LeaderMessage) -> None:
-            if type(message) is BacklogReport:
-                connection.send(Acknowledgement())
+            connection.send(Acknowledgement())
             self.on_message(message)
 
         connection.on_message = handle_message
@@ -45,7 +48,15 @@ class PeerLeaders:
     def send_message(self, shard_index: int, message: LeaderMessage) -> None:
         """Drop `message` if the shard's leader is not connected."""
         if link := self._links.get(shard_index):
-            link.send(message, expects_reply=type(message) is BacklogReport)
+            link.send(message)
+
+    async def call_shard(self, shard_index: int, body: RequestBody) -> None:
+        """Send a client's request, which unlike a message is repeated until it is answered."""
+        addresses = self._get_shards()[shard_index]
+        with contextlib.closing(
+            ShardConnection(addresses, self._credentials, shard_index=shard_index)
+        ) as connection:
+            await connection.call(body, None, REQUEST_TIMEOUT_S)
 
     def close(self) -> None:
         for link in self._links.values():

@@ -5,8 +5,11 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from caravel.protocol.leader_messages import AddressReport, LeaderMessage
+from caravel.protocol.shard_map import ShardMap
 from caravel.raft.node import RaftNode
 from caravel.store.blobs.client import BlobClient
+from caravel.store.leader.address_exchange import AddressExchange
 from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.client_gateway import ClientGateway
@@ -29,15 +32,21 @@ class LeaderService:
         directory: Path,
         state: ShardState,
         raft: RaftNode,
-        get_shards: Callable[[], list[list[str]]],
+        build_shard_map: Callable[[], ShardMap],
         uses_bucket: bool,
     ) -> None:
+        def get_shards() -> list[list[str]]:
+            return build_shard_map().shards
+
         self.batcher = CommandBatcher(raft, state.count_ready_tasks)
         self.workers = WorkerGateway(state, self.batcher, get_shards)
         # After an election, one loop iteration reads the resent commands of every worker.
         self.workers.on_activity = raft.send_overdue_heartbeats
         self.peers = PeerLeaders(shard_index, raft.credentials, get_shards)
-        self.peers.on_message = self.workers.hints.backlogs.apply_report
+        self.peers.on_message = self._handle_peer_message
+        self._addresses = AddressExchange(
+            shard_index, build_shard_map, self.peers.broadcast_message, self.batcher.add_operation
+        )
         self._shard_index = shard_index
         self._next_report_time = 0.0
         self._has_reported_runs = False
@@ -57,7 +66,7 @@ class LeaderService:
             shard_index, state, lambda: BlobClient(get_shards(), raft.credentials)
         )
         submissions = RunSubmissions(
-            shard_index, state, raft, self.batcher, registry, self.admission, copier
+            shard_index, state, raft, self.batcher, registry, self.admission, copier, self.peers
         )
         self.clients = ClientGateway(state, raft, self.batcher, self.workers, submissions)
         self._schedule_tick()
@@ -86,6 +95,12 @@ class LeaderService:
             self._next_transfer_time = now + FULL_DISK_TRANSFER_INTERVAL_S
             self._raft.transfer_leadership(None)
 
+    def _handle_peer_message(self, message: LeaderMessage) -> None:
+        if isinstance(message, AddressReport):
+            self._addresses.handle_report(message)
+        else:
+            self.workers.hints.backlogs.apply_report(message)
+
     def _exchange_backlogs(self) -> None:
         if (now := time.monotonic()) < self._next_report_time:
             return
@@ -104,4 +119,5 @@ class LeaderService:
         self._schedule_tick()
         self.workers.handle_tick()
         self._exchange_backlogs()
+        self._addresses.send_due_report()
         self.batcher.propose_batches()

@@ -11,6 +11,7 @@ from caravel.protocol import limits
 from caravel.protocol.client_messages import (
     FindKeyedRun,
     RerunReason,
+    ReserveKey,
     RetryRun,
     RunStatus,
     SubmitRun,
@@ -18,6 +19,7 @@ from caravel.protocol.client_messages import (
 )
 from caravel.protocol.errors import (
     CaravelError,
+    ClusterUnavailableError,
     GraphTooLargeError,
     IncompatibleVersionError,
     InvalidArgumentError,
@@ -34,6 +36,8 @@ from caravel.protocol.plan import USER_KEY_SIZE, Plan, TaskTemplate
 from caravel.protocol.resources import parse_pool_name
 from caravel.protocol.run_data_limits import MAX_RERUN_REASON_COUNT
 from caravel.protocol.run_data_messages import RunImports
+from caravel.protocol.shard_map import IDEMPOTENCY_SHARD_INDEX
+from caravel.protocol.usage_messages import ListUsage
 from caravel.protocol.versions import PYTHON_VERSION
 from caravel.raft.node import RaftNode
 from caravel.store.commands import AddRetry, AddRun
@@ -41,6 +45,7 @@ from caravel.store.leader.admission import AdmissionControl
 from caravel.store.leader.batcher import CommandBatcher
 from caravel.store.leader.command_checks import MAX_OPERATION_SIZE
 from caravel.store.leader.output_imports import OutputCopier, validate_imports
+from caravel.store.leader.peer_leaders import PeerLeaders
 from caravel.store.leader.permissions import require_owner
 from caravel.store.leader.sessions import WorkerRegistry, get_minor_version
 from caravel.store.leader.stalls import check_needs
@@ -67,7 +72,9 @@ class RunSubmissions:
         registry: WorkerRegistry,
         admission: AdmissionControl,
         copier: OutputCopier,
+        peers: PeerLeaders,
     ) -> None:
+        self._peers = peers
         self._shard_index = shard_index
         self._state = state
         self._raft = raft
@@ -146,10 +153,20 @@ class RunSubmissions:
 
     async def find_keyed_retry(self, principal: Principal, request: RetryRun) -> RunId | None:
         """Return the retry that has the request's key. Its failed run may have been deleted."""
-        if request.idempotency_key is None:
+        if (key := request.idempotency_key) is None:
             return None
-        keyed_run = await self.find_keyed_run(principal, FindKeyedRun(request.idempotency_key))
-        return keyed_run[0] if keyed_run and keyed_run[1] == request.run_id.encode() else None
+        await self._raft.confirm_read()
+        state, users = self._state, [principal.name]
+        if principal.role != "user" and state.get_history_state(request.run_id) == "deleted":
+            # The key belongs to the failed run's owner, whom only the usage still lists.
+            await state.history.sync()
+            rows, _ = await state.history.read_usage(ListUsage())
+            users += [row.user for row in rows]
+        for user in users:
+            keyed_run = state.history.get_keyed_run(state.change_index, user, key)
+            if keyed_run and keyed_run[1] == request.run_id.encode():
+                return keyed_run[0]
+        return None
 
     async def withdraw_run(self, request: WithdrawRun) -> bool:
         self._check_run_id(request.run_id)
@@ -186,9 +203,20 @@ class RunSubmissions:
             archive = await asyncio.to_thread(zlib.compress, encode_record(retry_record), 1)
             operation = AddRetry(header, archive, 0, key, fingerprint)
             _check_operation_size(operation, limits.MAX_SUBMISSION_SIZE)
+            if key is not None and self._shard_index != IDEMPOTENCY_SHARD_INDEX:
+                await self._reserve_key(ReserveKey(header.user, key, new_run_id, fingerprint))
             return operation
 
         return await self._save_run(header, record.plan, key, fingerprint, prepare_operation)
+
+    async def _reserve_key(self, request: ReserveKey) -> None:
+        try:
+            await self._peers.call_shard(IDEMPOTENCY_SHARD_INDEX, request)
+        except ClusterUnavailableError as error:
+            raise ClusterUnavailableError(
+                f"the run was not saved: shard={IDEMPOTENCY_SHARD_INDEX} records every "
+                f"idempotency_key, and {error}"
+            ) from None
 
     async def _save_run(
         self,

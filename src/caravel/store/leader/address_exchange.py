@@ -1,0 +1,60 @@
+"""Corrects this shard's entries of the shard map, which may come from an outdated cluster file."""
+
+import time
+from collections import defaultdict
+from collections.abc import Callable
+
+from caravel.protocol.client_messages import SetShardAddresses
+from caravel.protocol.leader_messages import AddressReport
+from caravel.protocol.shard_map import ShardMap
+
+REPORT_INTERVAL_S = 1.0
+# An entry stays for this long after a leader has confirmed it.
+CONFIRMATION_LIFETIME_S = 3 * REPORT_INTERVAL_S
+
+
+class AddressExchange:
+    """Each leader reports its own entry to the others, which log it if theirs is outdated.
+
+    A restored copy of a shard reports too, if it reaches the original's other shards.
+    """
+
+    def __init__(
+        self,
+        shard_index: int,
+        build_shard_map: Callable[[], ShardMap],
+        broadcast_report: Callable[[AddressReport], None],
+        log_entry: Callable[[SetShardAddresses], object],
+    ) -> None:
+        self._shard_index = shard_index
+        self._build_shard_map = build_shard_map
+        self._broadcast_report = broadcast_report
+        self._log_entry = log_entry
+        self._next_report_time = start_time = time.monotonic()
+        self._confirmation_times: dict[int, float] = defaultdict(lambda: start_time)
+
+    def send_due_report(self) -> None:
+        if (now := time.monotonic()) < self._next_report_time:
+            return
+        self._next_report_time = now + REPORT_INTERVAL_S
+        index, shard_map = self._shard_index, self._build_shard_map()
+        if index < len(shard_map.shards):  # Otherwise this shard is not added yet.
+            report = AddressReport(index, shard_map.shards[index], shard_map.versions[index])
+            self._broadcast_report(report)
+
+    def handle_report(self, report: AddressReport) -> None:
+        index, shard_map, now = report.shard_index, self._build_shard_map(), time.monotonic()
+        if max(index, self._shard_index) >= len(shard_map.shards):
+            return
+        if report.addresses == shard_map.shards[index]:
+            self._confirmation_times[index] = now
+        if now < self._confirmation_times[index] + CONFIRMATION_LIFETIME_S:
+            return
+        known_version = shard_map.versions[index]
+        # A move raises `address_version` in every node's file. A copy raises only its own.
+        if report.version[0] > max(known_version[0], shard_map.versions[self._shard_index][0]):
+            return
+        # A file has one `address_version` for all shards, also for those that have not moved.
+        version = max(report.version[0], known_version[0]), report.version[1]
+        if version > known_version:
+            self._log_entry(SetShardAddresses(index, report.addresses, version))
