@@ -1,6 +1,7 @@
 """The asyncio client."""
 
 import asyncio
+import collections
 import itertools
 import math
 import sys
@@ -8,6 +9,8 @@ from collections.abc import Generator, Mapping
 from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn, Self
+
+from msgspec.structs import replace
 
 from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
@@ -21,6 +24,7 @@ from caravel.client.options import (
     validate_text,
 )
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.trust import check_imported_outputs, delegated_run_ids
 from caravel.configuration.cluster_file import (
     ClusterConfig,
     load_cluster_config,
@@ -28,7 +32,7 @@ from caravel.configuration.cluster_file import (
 )
 from caravel.protocol.client_messages import ListRuns, RerunReason, RunInfo, RunStatus
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, InvalidArgumentError
-from caravel.protocol.identifiers import parse_run_id
+from caravel.protocol.identifiers import RunId, parse_run_id
 from caravel.protocol.pages import merge_run_pages
 from caravel.protocol.run_data_messages import RunImports
 from caravel.protocol.usage_messages import ListUsage, UserUsage, merge_usage
@@ -154,30 +158,40 @@ class AsyncClient:
         ):
             return AsyncRun(self.router, keyed_run_id, is_repeat=True)
         imports = RunImports(graph.referenced_outputs) if graph.referenced_outputs else None
-        for run_id in {output.run_id for output in graph.referenced_outputs.values()}:
-            await self.get_run(run_id, deadline.remaining_s)  # Raises if it was deleted.
+        outputs_by_run_id = collections.defaultdict(list)
+        for output in graph.referenced_outputs.values():
+            outputs_by_run_id[output.run_id].append(output)
+        for run_id, outputs in outputs_by_run_id.items():
+            info = await self._read_run_info(run_id, deadline)  # Raises if it was deleted.
+            await check_imported_outputs(self.router, info, outputs, deadline)
         reasons: list[RerunReason] = []
         if isinstance(options.reuse, str):
             from caravel.client.reuse import plan_reuse
             from caravel.client.stored_tasks import StoredTasks
 
-            await self.router.locate_run(options.reuse, deadline)
-            info = await AsyncRun(self.router, options.reuse).get_info(deadline.remaining_s)
+            info = await self._read_run_info(options.reuse, deadline)
             source = StoredTasks(self.router, options.reuse, deadline)
             # Readers come first: an active run may replace an output until one has read it.
             await source.read_tasks(range(info.task_count)[::-1])
             graph, imports, reasons = await plan_reuse(graph, source)
+            reused_outputs = replace(imports, referenced_outputs={}).list_outputs()
+            await check_imported_outputs(self.router, info, reused_outputs, deadline)
         graph.plan.random_seeds = seeds
         run_id, is_repeat = await submit_compiled_graph(
             self.router, graph, options, imports, deadline, reasons
         )
+        if options.user is not None and not is_repeat:
+            delegated_run_ids.add(run_id)
         return AsyncRun(self.router, run_id, is_repeat)
+
+    async def _read_run_info(self, run_id: RunId, deadline: Deadline) -> RunInfo:
+        await self.router.locate_run(run_id, deadline)
+        return await AsyncRun(self.router, run_id).get_info(deadline.remaining_s)
 
     async def get_run(self, run_id: str, timeout: float | None = REQUEST_TIMEOUT_S) -> AsyncRun:
         deadline = Deadline(timeout)
         run = AsyncRun(self.router, parse_run_id(run_id))
-        await self.router.locate_run(run.id, deadline)
-        await run.get_info(deadline.remaining_s)
+        await self._read_run_info(run.id, deadline)
         return run
 
     async def list_runs(

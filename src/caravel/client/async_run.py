@@ -11,6 +11,7 @@ from caravel.client.log_stream import POLL_INTERVAL_S, LogStream
 from caravel.client.options import SUBMIT_TIMEOUT_S, validate_idempotency_key, validate_integer
 from caravel.client.progress import ProgressCallback, open_progress_display
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.trust import ValueLoader, create_value_loader, delegated_run_ids
 from caravel.listing_caches import invalidate_listings
 from caravel.protocol.client_messages import (
     DEADLOCK_REASON,
@@ -193,6 +194,8 @@ class AsyncRun:
         key = validate_idempotency_key(idempotency_key)
         request = RetryRun(self.id, generate_retry_run_id(self.id), idempotency_key=key)
         run_id = await send_until_admitted(self._router, request, Deadline(timeout))
+        if self.id in delegated_run_ids:
+            delegated_run_ids.add(run_id)
         return AsyncRun(self._router, run_id, is_repeat=run_id != request.new_run_id)
 
     async def delete(self) -> None:
@@ -297,7 +300,13 @@ class AsyncRun:
             with contextlib.suppress(CaravelError, TimeoutError):
                 async with asyncio.timeout(deadline.remaining_s + WATCH_REPLY_TIME_S):
                     failures = await self.list_failures(MAX_DESCRIBED_FAILURE_COUNT)
-        return DownloadedResult(result, await self.read_outputs(outputs, deadline), failures)
+        loader = self.create_loader(result.info)
+        return DownloadedResult(
+            result, await self.read_outputs(outputs, deadline), failures, loader
+        )
+
+    def create_loader(self, info: RunInfo) -> ValueLoader:
+        return create_value_loader(self._router, info)
 
     async def read_outputs(
         self, outputs: list[OutputReference], deadline: Deadline

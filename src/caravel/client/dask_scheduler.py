@@ -27,7 +27,6 @@ from caravel.listing_caches import invalidate_listings
 from caravel.protocol import limits
 from caravel.protocol.dask_limits import RELEASE_TIMEOUT_S
 from caravel.protocol.errors import CaravelError, ClusterUnavailableError, RunFailedError
-from caravel.serialization.values import deserialize_value
 
 _PERSISTED_RUN_NAME = "dask-persist"
 
@@ -121,7 +120,7 @@ class DaskComputation:
             while batch := self._run_coroutine(outputs.take_batch()):
                 batch.reverse()
                 while batch:
-                    yield deserialize_value(batch.pop())
+                    yield outputs.loader.load_value(batch.pop())
             self._run_coroutine(self._finish_stream()).require_success()
 
         def start_appends() -> bool:

@@ -10,6 +10,7 @@ from caravel.client.async_run import AsyncRun
 from caravel.client.deadline import Deadline
 from caravel.client.progress import ProgressCallback
 from caravel.client.results import DownloadedResult
+from caravel.client.trust import ValueLoader
 from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference
 
@@ -19,6 +20,8 @@ class OutputsReplacedError(Exception):
 
 
 class OrderedOutputs:
+    loader: ValueLoader  # It is set before the first batch.
+
     def __init__(self, task_indices: list[int], waits_for_success: bool) -> None:
         self._task_indices = task_indices
         self._waits_for_success = waits_for_success
@@ -38,6 +41,7 @@ class OrderedOutputs:
             await run.watch_until_final(deadline, on_progress)
         while True:
             result = await run.watch_outputs(position, deadline, on_progress)
+            self.loader = run.create_loader(result.info)
             position += len(result.outputs)
             outputs.update((output.task_index, output) for output in result.outputs)
             while result.info.failure is None and (batch := self._select_batch(outputs)):

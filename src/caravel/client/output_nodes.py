@@ -7,6 +7,7 @@ from typing import Any
 
 from caravel.client.results import build_run_failed_error
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
+from caravel.client.trust import ValueLoader, create_value_loader
 from caravel.graph.metadata import (
     list_run_code,
     load_result_shape,
@@ -31,16 +32,18 @@ class OutputNodes:
             raise RunStateError(f"{run_id=} is {status}; call wait() before get_output()")
         self._router = router
         self._result = result
+        self._loader = create_value_loader(router, result.info)
 
     @functools.cached_property
     def _shape(self) -> Any:
-        return load_result_shape(self._result.metadata)
+        metadata = self._loader.restrict_metadata(self._result.metadata)
+        return load_result_shape(metadata, self._loader.load_value)
 
     @functools.cached_property
     def _nodes(self) -> dict[int, Node[Any]]:
         """Binding captures the context of the calling thread, so it waits for `get_node`."""
         router, result, run_id = self._router, self._result, self._result.info.id
-        code = list_run_code(result.metadata)
+        code = list_run_code(self._loader.restrict_metadata(result.metadata))
         outputs = {
             item.task_index: ImportedOutput(
                 run_id, item, result.read_tokens.get(item.task_index, b"")
@@ -48,7 +51,9 @@ class OutputNodes:
             for item in result.outputs
         }
         sources = [
-            OutputSource(output, functools.partial(_download_output, router, output))
+            OutputSource(
+                output, functools.partial(_download_safe_output, router, self._loader, output)
+            )
             for output in outputs.values()
         ]
         return dict(zip(outputs, create_output_nodes(sources, *code), strict=True))
@@ -71,8 +76,18 @@ class OutputNodes:
 
     def _get_task_node(self, task_index: int) -> Node[Any]:
         if task_index not in self._nodes and (failure := self._result.info.failure):
-            raise build_run_failed_error(self._result, [failure])
+            raise build_run_failed_error(self._result, [failure], self._loader)
         return self._nodes[task_index]
+
+
+def _download_safe_output(
+    router: ShardRouter, loader: ValueLoader, output: ImportedOutput
+) -> bytes:
+    """Its caller loads the data without restrictions."""
+    data = _download_output(router, output)
+    if not loader.is_trusted:
+        loader.load_value(data)
+    return data
 
 
 def _download_output(router: ShardRouter, output: ImportedOutput) -> bytes:

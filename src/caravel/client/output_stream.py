@@ -11,7 +11,6 @@ from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_limits import MAX_STREAMED_OUTPUT_SIZE
 from caravel.protocol.tasks import OutputReference
 from caravel.serialization.class_scope import ClassScope
-from caravel.serialization.values import deserialize_value
 
 OutputPath = tuple[Any, ...]
 
@@ -60,14 +59,16 @@ class OutputStream:
     def load_batch(self, batch: DownloadedResult) -> list[tuple[OutputPath, Any]]:
         if not batch.serialized_outputs:
             return []
-        self._class_scope = self._class_scope or create_run_scope(self._metadata)
+        load_value = batch.loader.load_value
+        if self._class_scope is None:
+            self._metadata = batch.loader.restrict_metadata(self._metadata)
+            self._class_scope = create_run_scope(self._metadata)
         with explain_deserialization_error(self._run.id), self._class_scope:
             if not self._paths:
-                for path, task_index in iterate_leaves(load_result_shape(self._metadata)):
+                shape = load_result_shape(self._metadata, load_value)
+                for path, task_index in iterate_leaves(shape):
                     self._paths[task_index].append(path)
-            values = {
-                key: deserialize_value(data) for key, data in batch.serialized_outputs.items()
-            }
+            values = {key: load_value(data) for key, data in batch.serialized_outputs.items()}
         return [
             (path, value)
             for task_index, value in values.items()

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 from caravel.client.formatting import escape_control_characters
+from caravel.client.trust import UntrustedValueError, ValueLoader
 from caravel.graph.metadata import (
     build_partial_result,
     build_result,
@@ -29,7 +30,6 @@ from caravel.protocol.run_data_limits import MAX_REPORTED_CALL_COUNT
 from caravel.protocol.task_warnings import get_warning_class_name, parse_warnings
 from caravel.serialization.arguments.previews import preview_arguments
 from caravel.serialization.reducers import get_global_name
-from caravel.serialization.values import deserialize_value
 
 _FRAME_WITHOUT_SOURCE = re.compile(r'^  File "(.+)", line (\d{1,9}), in .+\n(?!    )', re.MULTILINE)
 _warning_registry: dict[Any, Any] = {}  # With it, the default filter shows each warning once.
@@ -40,14 +40,19 @@ class DownloadedResult:
     result: RunResult
     serialized_outputs: dict[int, bytes | memoryview]  # By task index.
     failures: list[RunFailure]  # The first few.
+    loader: ValueLoader
 
     def build_value(self) -> Any:
         """Return the outputs in the submitted shape, or raise `RunFailedError`."""
         self.require_success()
-        return build_result(self.result.metadata, list(self._deserialize_outputs().values()))
+        metadata = self.loader.restrict_metadata(self.result.metadata)
+        values = list(self._deserialize_outputs(metadata).values())
+        return build_result(metadata, values, self.loader.load_value)
 
     def build_partial_value(self, default: object) -> Any:
-        return build_partial_result(self.result.metadata, self._deserialize_outputs(), default)
+        metadata = self.loader.restrict_metadata(self.result.metadata)
+        values = self._deserialize_outputs(metadata)
+        return build_partial_result(metadata, values, default, self.loader.load_value)
 
     def require_success(self) -> None:
         """Issue the warnings of the run's Dask tasks, and raise if the run failed."""
@@ -58,13 +63,13 @@ class DownloadedResult:
                 message, category, file_name, item.line_number, registry=_warning_registry
             )
         if self.failures:
-            raise build_run_failed_error(self.result, self.failures)
+            raise build_run_failed_error(self.result, self.failures, self.loader)
 
-    def _deserialize_outputs(self) -> dict[int, Any]:
-        metadata = self.result.metadata
+    def _deserialize_outputs(self, metadata: bytes) -> dict[int, Any]:
+        load_value = self.loader.load_value
         with explain_deserialization_error(self.result.info.id), create_run_scope(metadata):
             return {
-                output.task_index: deserialize_value(self.serialized_outputs[output.task_index])
+                output.task_index: load_value(self.serialized_outputs[output.task_index])
                 for output in self.result.outputs
             }
 
@@ -83,6 +88,8 @@ def _find_warning_class(names: Sequence[str]) -> type[Warning]:
 def explain_deserialization_error(run_id: RunId) -> Iterator[None]:
     try:
         yield
+    except UntrustedValueError:
+        raise
     except Exception as error:
         raise SerializationError(
             f"cannot deserialize the outputs of run {run_id}: {error!r}; they "
@@ -111,8 +118,10 @@ def add_upstream_calls(page: FailurePage) -> list[RunFailure]:
     return page.failures
 
 
-def build_run_failed_error(result: RunResult, failures: Sequence[RunFailure]) -> RunFailedError:
-    failure, metadata = failures[0], result.metadata
+def build_run_failed_error(
+    result: RunResult, failures: Sequence[RunFailure], loader: ValueLoader
+) -> RunFailedError:
+    failure, metadata = failures[0], loader.restrict_metadata(result.metadata)
     task_key = None
     task_keys = get_task_keys(metadata) or []  # The tasks of a returned graph have none.
     if failure.task_index is not None and failure.task_index < len(task_keys):
@@ -122,7 +131,10 @@ def build_run_failed_error(result: RunResult, failures: Sequence[RunFailure]) ->
     if failure.failure.pickled_exception is not None:
         # The message is complete without the cause, whose class may be missing in this process.
         with contextlib.suppress(Exception), create_run_scope(metadata):
-            error.__cause__ = deserialize_value(failure.failure.pickled_exception)
+            try:
+                error.__cause__ = loader.load_value(failure.failure.pickled_exception)
+            except UntrustedValueError as refusal:
+                error.add_note(f"This error has no __cause__: {refusal}")
     return error
 
 

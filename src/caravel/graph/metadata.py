@@ -19,6 +19,8 @@ from caravel.serialization.modules.code_paths import GlobalPath
 from caravel.serialization.task_state.constants import create_client_table
 from caravel.serialization.values import deserialize_value
 
+_Loader = Callable[[bytes], Any]
+
 
 def compress_task_keys(task_keys: list[str]) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(task_keys), level=1)
@@ -63,23 +65,28 @@ def list_run_code(metadata: bytes) -> tuple[dict[str, type], list[type | GlobalP
     return copied_classes, local_roots
 
 
-def load_result_shape(metadata: bytes) -> Any:
+def load_result_shape(metadata: bytes, load_value: _Loader = deserialize_value) -> Any:
     """Return the submitted outputs, with a task index in place of each node."""
     with create_run_scope(metadata):
-        return deserialize_value(decode_metadata(metadata).result_shape)
+        return load_value(decode_metadata(metadata).result_shape)
 
 
-def build_result(metadata: bytes, values: Sequence[Any]) -> Any:
+def build_result(
+    metadata: bytes, values: Sequence[Any], load_value: _Loader = deserialize_value
+) -> Any:
     """Arrange `values`, which are in the order of `Plan.output_indices`, in the submitted shape."""
-    shape = load_result_shape(metadata)
+    shape = load_result_shape(metadata, load_value)
     output_indices = sorted(set(list_leaves(shape)))
     return map_leaves(dict(zip(output_indices, values, strict=True)).__getitem__, shape)
 
 
 def build_partial_result(
-    metadata: bytes, values_by_task_index: Mapping[int, Any], default: object
+    metadata: bytes,
+    values_by_task_index: Mapping[int, Any],
+    default: object,
+    load_value: _Loader = deserialize_value,
 ) -> Any:
-    shape = load_result_shape(metadata)
+    shape = load_result_shape(metadata, load_value)
     return map_leaves(lambda task_index: values_by_task_index.get(task_index, default), shape)
 
 

@@ -20,6 +20,17 @@ class RunMetadata(Record):
     local_paths: list[tuple[str, tuple[str, ...]]] = []
 
 
+def remove_code(metadata: RunMetadata) -> RunMetadata:
+    """Return `metadata` without the owner's definitions, and the names of the owner's globals."""
+    return RunMetadata(
+        metadata.result_shape,
+        metadata.class_tokens,
+        b"",
+        metadata.compressed_task_keys,
+        metadata.local_class_names,
+    )
+
+
 def encode_metadata(metadata: RunMetadata) -> bytes:
     return bytes([_FORMAT_VERSION]) + msgspec.msgpack.encode(metadata)
 

@@ -34,7 +34,9 @@ def reduce_array(value: Any, wrap_buffer: Callable[[memoryview], object]) -> Any
         return build, (wrap_buffer(data.data), dtype, order, *value.shape)
     if isinstance(value, np.generic):
         return operator.getitem, (np.asarray(value), ())
-    if value_type is np.recarray or value_type is np.matrix:
+    if value_type is np.recarray:  # Its module, `numpy.rec`, may not be imported.
+        return build_record_array, (np.asarray(value),)
+    if value_type is np.matrix:
         return np.ndarray.view, (np.asarray(value), value_type)
     return reduce_masked_array(value)
 
@@ -89,6 +91,10 @@ def build_scalar(data: bytes, dtype_code: str) -> Any:
 
 def build_array(buffer: Any, dtype: Any, order: Literal["C", "F"], *shape: int) -> Array:
     return np.ndarray(shape, dtype, buffer, 0, None, order)
+
+
+def build_record_array(array: Array) -> Any:
+    return array.view(np.recarray)
 
 
 def build_transposed_array(

@@ -1,4 +1,3 @@
-# known-issue: K65
 """Reading another user's result runs that user's code in the reader's process.
 
 An ordinary user returns an object whose pickle creates a file, and an admin reads the result.

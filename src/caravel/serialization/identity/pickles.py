@@ -4,6 +4,7 @@ That is the file names and line numbers of code, the order of a set of scalars o
 and which equal ones are one object. Every other instruction counts.
 """
 
+import contextlib
 import hashlib
 import marshal
 import pickletools
@@ -12,7 +13,9 @@ import types
 from collections.abc import Iterable
 
 from caravel.serialization.columns import MARSHAL_VERSION
-from caravel.serialization.values import deserialize_value, split_value
+from caravel.serialization.reducers import _create_code
+from caravel.serialization.restricted.loader import load_restricted_value
+from caravel.serialization.values import split_value
 
 _CODE_PREFIX = re.compile(
     rb"\x02\x80.{1,64}?caravel\.serialization\.reducers.{1,8}_create_code", re.S
@@ -85,7 +88,10 @@ class PickleHasher:
 
     def hash_bytes(self, data: bytes | memoryview) -> bytes:
         if _CODE_PREFIX.match(data):
-            return hashlib.sha256(self._encode_constant(deserialize_value(data))).digest() + b"code"
+            # With `reuse`, `data` may be another user's. Any literal may have that prefix too.
+            with contextlib.suppress(Exception):
+                code = load_restricted_value(data, (_create_code,))
+                return hashlib.sha256(self._encode_constant(code)).digest() + b"code"
         if _NUMBA_PREFIX.match(data):
             data = _NUMBA_ID.sub(b"", data)
         return hashlib.sha256(data).digest()

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from caravel.protocol.client_messages import FailurePage, RunFailure, RunInfo, RunResult, WorkerInfo
 from caravel.protocol.errors import PermissionDeniedError
-from caravel.protocol.run_metadata import decode_metadata, encode_metadata
+from caravel.protocol.run_metadata import decode_metadata, encode_metadata, remove_code
 from caravel.transport.credentials import Principal
 
 ReplyT = TypeVar("ReplyT", RunInfo, RunResult, FailurePage)
@@ -85,15 +85,7 @@ def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
         return replace(reply, failures=failures, calls={})
     if isinstance(reply, RunInfo):
         return replace(reply, failure=reply.failure and _remove_exception(reply.failure))
-    metadata = reply.metadata and encode_metadata(
-        replace(
-            decode_metadata(reply.metadata),
-            class_definitions=b"",
-            constant_names=[],
-            constants_key=b"",
-            local_paths=[],
-        )
-    )
+    metadata = reply.metadata and encode_metadata(remove_code(decode_metadata(reply.metadata)))
     return replace(reply, info=redact_code(principal, owner, reply.info), metadata=metadata)
 
 

@@ -1,0 +1,106 @@
+"""Decides whose code may run in this process, or in its tasks, when they read a run's values."""
+
+import asyncio
+import dataclasses
+import os
+from collections.abc import Iterable
+from typing import Any
+
+from msgspec.structs import replace
+
+from caravel.client.deadline import Deadline
+from caravel.client.router import ShardRouter
+from caravel.protocol.client_messages import RunInfo
+from caravel.protocol.errors import SerializationError
+from caravel.protocol.identifiers import RunId
+from caravel.protocol.run_data_messages import ImportedOutput
+from caravel.protocol.run_metadata import decode_metadata, encode_metadata, remove_code
+
+TRUSTED_USERS_VARIABLE = "CARAVEL_TRUSTED_USERS"
+
+# The runs that this process has submitted with `user=`, and their retries. They have its own code.
+delegated_run_ids: set[RunId] = set()
+
+
+class UntrustedValueError(SerializationError):
+    """A value of an untrusted user is not plain data."""
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class ValueLoader:
+    """Loads the outputs, exceptions and result shape of one run."""
+
+    run_id: RunId
+    owner: str
+    reader: str
+
+    @property
+    def is_trusted(self) -> bool:
+        if self.owner == self.reader or self.run_id in delegated_run_ids:
+            return True
+        names = os.environ.get(TRUSTED_USERS_VARIABLE, "").split(",")
+        return self.owner in map(str.strip, names)
+
+    def load_value(self, data: bytes | memoryview) -> Any:
+        from caravel.serialization.values import deserialize_value
+
+        if self.is_trusted:
+            return deserialize_value(data)
+        from caravel.serialization.restricted.loader import load_restricted_value
+
+        try:
+            return load_restricted_value(data)
+        except ImportError:
+            raise
+        except Exception as error:
+            raise UntrustedValueError(
+                f"a value of run {self.run_id} of user={self.owner!r} is not plain data "
+                f"({ascii(str(error))[1:-1]:.300}), so loading it could run that user's code. For "
+                "instances of your own classes, import their module first. To trust that user "
+                f"with your account, add {self.owner!r} to the comma-separated names in the "
+                f"environment variable {TRUSTED_USERS_VARIABLE}"
+            ) from None
+
+    def restrict_metadata(self, metadata: bytes) -> bytes:
+        """Keep of an untrusted run's definitions only the names of this process's data classes."""
+        if self.is_trusted or not metadata:
+            return metadata
+        from caravel.serialization.restricted.reader_classes import find_token_class
+
+        decoded = remove_code(decode_metadata(metadata))
+        tokens = list(filter(find_token_class, decoded.class_tokens))
+        names = [name for name in decoded.local_class_names if find_token_class(f"{name}--")]
+        return encode_metadata(replace(decoded, class_tokens=tokens, local_class_names=names))
+
+
+def create_value_loader(router: ShardRouter, info: RunInfo) -> ValueLoader:
+    return ValueLoader(info.id, info.user, router.credentials.principal.name)
+
+
+async def check_imported_outputs(
+    router: ShardRouter, info: RunInfo, outputs: Iterable[ImportedOutput], deadline: Deadline
+) -> None:
+    """Raise unless the tasks of a new run, and its readers, can safely load `outputs` of `info`.
+
+    The new run's own code recomputes an output that is not durable.
+    """
+    if (loader := create_value_loader(router, info)).is_trusted:
+        return
+    inline_values, tokens = set(), {}
+    for output in outputs:
+        if output.reference.inline_data is not None:
+            inline_values.add(output.reference.inline_data)
+        elif output.reference.is_stored:
+            tokens[output.reference.get_blob_id(info.id)] = output.read_token
+
+    def check_values(values: Iterable[bytes | memoryview]) -> None:
+        for data in values:
+            loader.load_value(data)
+
+    await asyncio.to_thread(check_values, inline_values)
+    async with router.interrupt_on_deletion(info.id):
+        for blob_id, token in tokens.items():
+            data = await router.blob_client.read_blob(
+                info.id, blob_id, deadline.remaining_s, read_token=token
+            )
+            await asyncio.to_thread(check_values, [data])

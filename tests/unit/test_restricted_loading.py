@@ -1,0 +1,154 @@
+"""A restricted load returns data as an ordinary one does, and refuses whatever could run code."""
+
+import collections
+import dataclasses
+import enum
+import functools
+import itertools
+import marshal
+import operator
+import pathlib
+import pickle
+import sys
+import types
+import typing
+import uuid
+
+import numpy as np
+import pytest
+
+from caravel.serialization.arrays import build_array, build_transposed_array
+from caravel.serialization.columns import load_dict_items
+from caravel.serialization.identity.pickles import PickleHasher
+from caravel.serialization.instances import create_object, fill_object, set_raw_attributes
+from caravel.serialization.reducers import _create_code
+from caravel.serialization.restricted.loader import load_restricted_value
+from caravel.serialization.restricted.placeholders import RestrictedValueError
+from caravel.serialization.values import deserialize_value, serialize_value
+from tests.unit.data_samples import SAMPLE_BUILDERS
+
+
+class Band(enum.Enum):
+    RED = 1
+
+
+class Point(typing.NamedTuple):
+    x: int
+
+
+@dataclasses.dataclass
+class Tile:
+    band: Band
+    children: list
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class TileKey:
+    index: int
+
+
+class ScratchFile:
+    def __del__(self):
+        pass
+
+
+class Command:
+    def __call__(self):
+        pass
+
+
+def serialize(value):
+    return b"".join(serialize_value(value))
+
+
+def serialize_reduction(value):
+    return b"\x02" + pickle.dumps(value, 5)
+
+
+class _Call:
+    def __init__(self, *reduction):
+        self.reduction = reduction
+
+    def __reduce__(self):
+        return self.reduction
+
+
+@pytest.mark.parametrize("build_values", SAMPLE_BUILDERS)
+def test_data_loads_as_without_restrictions(build_values):
+    for data in map(serialize, build_values()):
+        value, expected = load_restricted_value(data), deserialize_value(data)
+        assert type(value) is type(expected)
+        assert serialize(value) == serialize(expected)
+
+
+def test_record_array_keeps_its_class_before_its_module_is_imported(monkeypatch):
+    monkeypatch.delitem(sys.modules, "numpy.rec", raising=False)
+    assert type(deserialize_value(serialize(np.zeros(1, "i4,f8").view(np.recarray)))) is np.recarray
+
+
+def test_data_classes_of_the_reader_load():
+    value = [Tile(Band.RED, []), TileKey(1), Point(1), list(map(Point, range(99)))]
+    assert load_restricted_value(serialize(value)) == value
+    value[0].children.append(value[0])
+    tile = load_restricted_value(serialize(value[0]))
+    assert tile.children[0] is tile
+
+
+def build_unsafe_values(path):
+    touch = _Call(pathlib.Path.touch, (path,))
+    inner_pickle = pickle.dumps(touch)
+    object_state = 3, "|", None, None, None, -1, -1, 0
+    return {
+        "function": touch,
+        "getattr": _Call(getattr, (path, "touch")),
+        "method caller": _Call(operator.methodcaller, ("touch",)),
+        "partial": functools.partial(len),
+        "inner pickle": _Call(pickle.loads, (inner_pickle,)),
+        "lazy inner pickle": _Call(map, (pickle.loads, [inner_pickle])),
+        "lazy call": _Call(itertools.starmap, (pickle.loads, [(inner_pickle,)])),
+        "factory": _Call(collections.defaultdict, (pickle.loads,)),
+        "guarded item": [pickle.loads],
+        "guarded tuple": [(1, (pickle.loads,))],
+        "guarded value": {"a": getattr},
+        "guarded result": pickle.loads,
+        "code": _Call(marshal.loads, (marshal.dumps([serialize.__code__], 2),)),
+        "class": _Call(type, ("Name", (), {})),
+        "finalizer": ScratchFile(),
+        "callable instance": Command(),
+        "constructor": _Call(Tile, (1, 2)),
+        "class attribute": _Call(set_raw_attributes, (uuid.UUID, {"a": 1})),
+        "member attribute": _Call(Band, (1,), {"a": 1}),
+        "member filled": _Call(fill_object, (Band.RED, {"a": 1})),
+        "function attribute": _Call(operator.getitem, ([create_object], 0), {"a": 1}),
+        "class state": _Call(operator.getitem, ([uuid.UUID], 0), (None, {"a": 1})),
+        "items of an instance": _Call(load_dict_items, (uuid.UUID, ([1], [1]))),
+        "special attribute": types.SimpleNamespace(__array_interface__={}),
+        "pointers": _Call(build_array, (bytes(8), "O", "C", 1)),
+        "transposed pointers": _Call(build_transposed_array, ((0,), build_array, b"", "O", "C", 0)),
+        "array constructor": _Call(np.ndarray, (1, "O", bytes(8))),
+        "dtype flags": _Call(np.dtype, ("O8", False, True), object_state),
+        "missing items": _Call(*np.zeros(0).__reduce__()[:2], (1, (9,), np.dtype("O"), False, [])),
+    }
+
+
+@pytest.mark.parametrize("name", build_unsafe_values(pathlib.Path()))
+def test_other_values_are_refused(name, tmp_path):
+    data = serialize_reduction(build_unsafe_values(tmp_path / "marker")[name])
+    with pytest.raises(RestrictedValueError):
+        load_restricted_value(data)
+    assert not (tmp_path / "marker").exists()
+
+
+def test_pickle_imports_no_module(tmp_path, monkeypatch):
+    (tmp_path / "unused_script.py").write_text("class Result: pass")
+    monkeypatch.syspath_prepend(tmp_path)
+    for data in (b"cunused_script\nResult\n.", b"\x8c\x0dunused_script\x8c\x06Result\x93."):
+        with pytest.raises(RestrictedValueError):
+            load_restricted_value(b"\x02\x80\x05" + data)
+    assert "unused_script" not in sys.modules
+
+
+def test_hash_of_stored_code_calls_no_other_function(tmp_path):
+    data = serialize_reduction(_Call(_create_code, (_Call(pathlib.Path.touch, (tmp_path / "a",)),)))
+    assert len(PickleHasher().hash_bytes(data)) == 32
+    assert not (tmp_path / "a").exists()
