@@ -50,6 +50,7 @@ def main():
         assert run.result(timeout=60).tile_count == 3
         output_file = directory / "result.pickle"
         bob_file = issue_user_file(cluster, directory, "bob")
+        os.environ["CARAVEL_TRUSTED_USERS"] = "ada"  # The reader decides this, not the owner.
         run_command(bob_file, "result", run.id, "--output", output_file)
         has_password = (
             output_file.exists() and CATALOG_PASSWORD.encode() in output_file.read_bytes()
