@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).parent
-_HEADER_PATTERN = re.compile(r"^# (known-issue|case|requires|marks): (.+)$", re.MULTILINE)
+_HEADER_PATTERN = re.compile(r"^# (known-issue|case|requires|marks): ?(.*)$", re.MULTILINE)
 
 
 @dataclass(frozen=True)

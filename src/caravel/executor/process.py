@@ -254,7 +254,8 @@ class Executor:
                 raise SystemExit  # A fork must not write to the task's destination.
             error_prefix = "cannot serialize the return value: "
             try:
-                segments = serialize_output(result, task.expected_digest)
+                is_earlier_run = not self.functions.environment_spec.semantics_version
+                segments = serialize_output(result, task.expected_digest, is_earlier_run)
             except GraphError:  # A node refuses to be pickled.
                 segments = []
             if is_graph := not segments:

@@ -25,6 +25,7 @@ from caravel.serialization.arguments.pickler import SharedValue
 from caravel.serialization.arguments.snapshots import ArgumentSnapshot, LinkedArgument
 from caravel.serialization.canonical import ValuePickler
 from caravel.serialization.classes import describe_class_layout, get_package_name
+from caravel.serialization.geometry_objects import GEOMETRY_REDUCERS
 from caravel.serialization.identity.captured_literals import (
     hash_captured_literals,
     is_library_lock,
@@ -397,7 +398,8 @@ def _reduce_object(value: Any) -> object:
     reducers = library_objects.STORAGE_REDUCERS
     if cls.__name__ not in STORAGE_REDUCERS:
         reducers = OUTPUT_REDUCERS_BY_TYPE_NAME
-    reducer = reducers.get(cls.__name__) or copyreg.dispatch_table.get(cls)
+    reducer = None if cls.__name__ in GEOMETRY_REDUCERS else reducers.get(cls.__name__)
+    reducer = reducer or copyreg.dispatch_table.get(cls)
     reduction = NotImplemented if reducer is None else reducer(value)
     if reduction is NotImplemented:
         reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)

@@ -12,6 +12,7 @@
 import contextlib
 import functools
 import io
+import itertools
 import pickle
 import re
 import struct
@@ -124,18 +125,25 @@ def _build_segments(chunks: list[bytes], buffers: list[memoryview]) -> list[byte
     return segments
 
 
-def serialize_output(value: Any, expected_digest: bytes | None) -> list[bytes | memoryview]:
+def serialize_output(
+    value: Any, expected_digest: bytes | None, is_earlier_run: bool = False
+) -> list[bytes | memoryview]:
     """Like `serialize_value`, but a recomputed output keeps the format of its commit.
 
     It also sets `output_stability.is_verified`.
     """
+    earlier_forms = _iterate_earlier_forms(value)
+    if is_earlier_run and expected_digest is not None:
+        # Pickling can change an object, such as by creating its `__dict__`, so 0.4.0 comes first.
+        with contextlib.suppress(Exception):
+            earlier_forms = itertools.chain([next(earlier_forms)], earlier_forms)
     output_stability.is_verified = True
     segments = serialize_value(value, is_output=True)
     output_stability.check_segments(segments)
     if expected_digest is None or compute_segments_digest(segments) == expected_digest:
         return segments
     with contextlib.suppress(Exception):  # An earlier release may be unable to pickle `value`.
-        for old_segments in _iterate_earlier_forms(value):
+        for old_segments in earlier_forms:
             if compute_segments_digest(old_segments) == expected_digest:
                 return old_segments
     return segments

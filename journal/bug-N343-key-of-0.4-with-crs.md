@@ -1,0 +1,25 @@
+# N343: A key of 0.4.0 refuses its repeat if an argument is a CRS or a geometry
+
+## Found by
+
+A model tester. It is a regression of the fixes of K83 and N211.
+
+## How it showed
+
+After the upgrade, an unchanged keyed program got `IdempotencyKeyError`.
+
+## Cause
+
+The hasher for stored fingerprints used the current reducers, which have gained those of geometries and coordinate systems.
+
+## Fix
+
+That hasher skips them.
+
+## Test
+
+`tests/regressions/operator/upgrade_refuses_key_with_crs.py`.
+
+## Cost
+
+None.
