@@ -97,6 +97,37 @@ def test_file_that_is_replaced_after_bind_fails_its_reader(client, tmp_path, sou
         assert client.submit(task.bind(array.load())).result(TIMEOUT_S) == 16
 
 
+@pytest.mark.parametrize("source_name", SOURCES)
+def test_lazy_output_never_reads_the_file_that_replaced_its_own(client, tmp_path, source_name):
+    write_file, open_array = SOURCES[source_name]
+    write_file(path := tmp_path / "scene.data", 1)
+    write_file(tmp_path / "new.data", 2)
+    run = client.submit(caravel.task(lambda: open_array(path)).bind())
+    with run.result(TIMEOUT_S) as array:
+        assert int(array.sum()) == 16
+    (tmp_path / "new.data").replace(path)
+    with pytest.raises(OSError, match="is not the file that was open"):
+        client.get_run(run.id).result(TIMEOUT_S).load()
+
+
+@pytest.mark.parametrize("name", ["netcdf:{}:rain", 'NETCDF:"{}":rain', "GTIFF_DIR:1:{}"])
+@pytest.mark.parametrize("is_relative", [False, True])
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+def test_subdataset_keeps_its_file(client, tmp_path, monkeypatch, name, is_relative):
+    write_file = write_raster if "TIFF" in name else SOURCES["scipy"][0]
+    write_file(path := tmp_path / "scene.data", 1)
+    write_file(tmp_path / "new.data", 2)
+    monkeypatch.chdir(tmp_path)
+    name = name.format(path.name if is_relative else path)
+    with rasterio.open(name) as dataset, rioxarray.open_rasterio(name, chunks=2) as array:
+        task = caravel.task(lambda: int(dataset.read().sum()), retries=0)
+        assert client.submit(task.bind()).result(TIMEOUT_S) == int(array.sum()) == 16
+        (tmp_path / "new.data").replace(path)
+        assert int(array.sum()) == 16
+        with pytest.raises(caravel.RunFailedError, match="has been replaced"):
+            client.submit(task.bind()).result(TIMEOUT_S)
+
+
 @pytest.mark.parametrize(
     ("write_file", "open_dataset", "read_values"),
     [
@@ -305,6 +336,11 @@ def test_submitted_write_refuses_what_it_would_lose(client, tmp_path):
     writes = da.store([da.ones(2)] * 2, targets, regions=regions, lock=False, compute=False)
     with pytest.raises(caravel.RunFailedError, match="one region at a time"):
         client.submit(writes).result(TIMEOUT_S)
+    assert not zarr.open_array(path)[:].any()
+    other_array = zarr.create_array(tmp_path / "b", shape=4, chunks=(4,), dtype=float)
+    sources, targets[1] = [da.ones(2)] * 2, other_array
+    client.submit(da.store(sources, targets, False, regions, compute=False)).result(TIMEOUT_S)
+    assert [*zarr.open_array(path)[:], *other_array[:]] == [1, 1, 0, 0, 0, 0, 1, 1]
 
 
 def test_listings_include_the_files_that_tasks_wrote(client, tmp_path):
@@ -329,12 +365,12 @@ def test_listings_include_the_files_that_tasks_wrote(client, tmp_path):
 
 
 @pytest.mark.parametrize("source_name", SOURCES)
-def test_output_does_not_depend_on_the_inode_of_its_file(tmp_path, source_name):
+def test_loaded_output_does_not_depend_on_the_inode_of_its_file(tmp_path, source_name):
     write_file, open_array = SOURCES[source_name]
     path, outputs = tmp_path / "scene.data", set()
     write_file(path, 1)
     for _ in range(2):
         shutil.copy(path, tmp_path / "copy.data").replace(path)
         with open_array(path) as array:
-            outputs.add(b"".join(serialize_value(array)))
+            outputs.add(b"".join(serialize_value(array.load())))
     assert len(outputs) == 1

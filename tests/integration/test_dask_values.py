@@ -5,6 +5,8 @@ import dataclasses
 import itertools
 import socket
 import sqlite3
+import sys
+import tracemalloc
 import urllib.error
 
 import dask
@@ -16,6 +18,7 @@ import pydantic
 import pytest
 
 import caravel
+from caravel.graph import dask_item_history
 from caravel.graph.dask_iterators import materialize_iterators
 
 TABLE = pd.DataFrame({"area": range(4)})
@@ -38,6 +41,12 @@ def refill_buffer(buffer, wrap_buffer):
         yield wrap_buffer(buffer)
 
 
+def refill_object(item, change_item):
+    for index in range(20):
+        change_item(item, index)
+        yield item
+
+
 @pytest.mark.parametrize(
     "create_iterator",
     [
@@ -47,12 +56,72 @@ def refill_buffer(buffer, wrap_buffer):
         lambda: refill_buffer(bytearray(1), lambda buffer: {"data": buffer}),
         lambda: refill_buffer(np.zeros(4), lambda buffer: buffer[:2]),
         lambda: csv.reader(["a,b", "c,d"]),
+        lambda: refill_object(Reading(None), lambda item, x: setattr(item, "values", x)),
+        lambda: refill_object(Reading([]), lambda item, x: item.values.append(x)),
+        lambda: refill_object(Reading(np.zeros(2)), lambda item, x: item.values.fill(x)),
+        lambda: refill_object(TABLE.copy(), lambda item, x: item.loc.__setitem__((0, "area"), x)),
+        lambda: refill_object(np.zeros(2**17), lambda item, x: item[2:-9].fill(x // 5)),
+        lambda: refill_object({"a": np.zeros(2)}, lambda item, x: item["a"].fill(x // 5)),
     ],
 )
 def test_materialized_item_has_its_state_at_the_yield(create_iterator):
     expected = list(map(repr, create_iterator()))
     assert list(map(repr, materialize_iterators(create_iterator()))) == expected
     assert list(map(repr, materialize_iterators((0, create_iterator()))[1])) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="N110: a reused container in a tuple has its last state")
+def test_reused_list_in_a_tuple_has_its_state_at_the_yield():
+    items = materialize_iterators(refill_buffer([0], lambda buffer: ("tile", buffer)))
+    assert [item[1][0] for item in items] == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("wrap_group", "get_group"),
+    [
+        (lambda group: (0, map(str.upper, group)), lambda item: item[1]),
+        (lambda group: (0, zip(itertools.count(), group)), lambda item: item[1]),
+        (lambda group: (0, itertools.chain("x", filter(None, group))), lambda item: item[1]),
+        (lambda group: [0, group], lambda item: item[1]),
+        (lambda group: {"groups": [group]}, lambda item: item["groups"][0]),
+        (Reading, lambda item: item.values),
+    ],
+)
+def test_wrapped_group_has_its_items(wrap_group, get_group):
+    def iterate_groups():
+        return (wrap_group(group) for _, group in itertools.groupby("aab"))
+
+    expected = [list(get_group(item)) for item in iterate_groups()]
+    assert [list(get_group(item)) for item in materialize_iterators(iterate_groups())] == expected
+
+
+def test_map_reads_its_loop_variable_and_an_endless_one_stays_lazy():
+    offset = 0
+    endless = map(lambda x: x + offset, itertools.count())  # noqa: C417
+    generator = ((map(lambda x: x * gain, [1, 2]), endless) for gain in (1, 2))  # noqa: C417
+    got = [(list(first), next(second)) for first, second in materialize_iterators(generator)]
+    assert got == [([1, 2], 0), ([2, 4], 1)]
+
+
+def test_shared_array_is_not_compared_at_each_yield(monkeypatch):
+    def compare_bytes(*buffers):
+        comparisons.append(None)
+        return has_equal_bytes(*buffers)
+
+    has_equal_bytes, comparisons, mask = dask_item_history._has_equal_bytes, [], np.ones(2**17)
+    monkeypatch.setattr(dask_item_history, "_has_equal_bytes", compare_bytes)
+    assert all(item[1] is mask for item in materialize_iterators((x, mask) for x in range(100)))
+    assert len(comparisons) < 5
+
+
+def test_shared_table_is_not_copied_at_each_yield():
+    table = dict.fromkeys(range(2000))
+    tracemalloc.start()
+    try:
+        assert all(item is table for item in materialize_iterators(table for _ in range(300)))
+        assert tracemalloc.get_traced_memory()[1] < 60 * sys.getsizeof(table)
+    finally:
+        tracemalloc.stop()
 
 
 def test_unchanged_item_keeps_its_identity():

@@ -30,6 +30,7 @@ from caravel.graph.dask_partitions import PersistedPartition
 from caravel.graph.dask_runtime import run_steps
 from caravel.graph.dask_shuffles import replace_disk_shuffles
 from caravel.graph.dask_steps import LocalStepError, Register, SideEffects, StepBuilder
+from caravel.graph.dask_targets import add_target_check
 from caravel.graph.dask_updates import separate_updated_reads
 from caravel.graph.keyed import return_value
 from caravel.graph.nodes import Node, Task
@@ -82,7 +83,8 @@ def compile_dask_graph(
             source, flatten_keys(run_keys), task_options, overrides_by_key, side_effects
         )
         converter.add_marker_removal(flatten_keys(run_keys))
-        side_effects.zarr_writes.finish_regions()
+        if not side_effects.has_target_check:
+            side_effects.zarr_writes.finish_regions()
         return map_keys(converter.build_output, run_keys), steps
 
     def split_graph(tests_pickling: bool) -> tuple[Any, ClientSteps | None]:
@@ -101,6 +103,7 @@ def compile_dask_graph(
         replace_disk_shuffles(editor, classifier)
         checkpoint_keys = separate_updated_reads(editor, classifier)
         checkpoint_keys |= add_marker_barriers(editor, classifier, side_effects.markers, has_client)
+        side_effects.has_target_check = not has_client and add_target_check(editor, classifier)
         steps = extract_client_steps(editor, output_keys, classifier, has_client)
         source = editor.build_graph(steps.input_keys if steps else output_keys)
         return convert_graph(source, steps, checkpoint_keys)

@@ -1,119 +1,115 @@
-"""Reads a lazy partition that leaves its task. It does not import Dask.
+"""Reads a lazy partition that leaves its task. It does not import Dask."""
 
-An iterator may reuse an item's memory for the next item, as `itertools.groupby` and a reader with
-one buffer do. It may also complete an item after its yield. So an item is copied at its yield, and
-the copy is used only if the same memory is yielded again and changes, or if it is emptied.
-"""
-
-import array
-import collections
-import copy
+import functools
+import gc
 import itertools
-from collections.abc import Hashable, Iterator
-from typing import Any, NamedTuple
+import types
+from collections.abc import Iterator
+from typing import Any
 
-from caravel.serialization.classes import get_package_name
+from caravel.graph.dask_item_history import ItemHistory, has_same_items, is_record_class
+from caravel.serialization.instances import set_raw_attributes
+from caravel.serialization.task_state.state_reducers import collect_attributes
 
 _LAZY_ITERATOR_MODULES = ("builtins", "itertools", "cytoolz.itertoolz", "_csv")
 _INFINITE_ITERATOR_TYPES = (itertools.count, itertools.cycle, itertools.repeat)
 _UNPORTABLE_ITERATOR_NAMES = frozenset(
     {("builtins", "generator"), ("itertools", "_grouper"), ("_csv", "reader")}
 )
-_CONTAINER_TYPES = frozenset({list, dict, set, collections.deque})
+_SCALAR_TYPES = frozenset({bool, bytes, float, int, str, type(None)})
+_MAX_SEARCH_DEPTH = 8
+_MAX_SOURCE_COUNT = 1000
 
 
 def materialize_iterators(value: Any) -> Any:
     """A lazy partition, such as a generator, becomes an iterator that can be pickled."""
-    cls = type(value)
+    cls: Any = type(value)
     if cls is tuple:
-        return _materialize_members(value, {})
+        return _MemberReader(searches_mutable_objects=False).read_members(value)
     if cls is list and value and isinstance(value[0], Iterator):
         return list(map(materialize_iterators, value))
-    is_lazy = cls.__module__ in _LAZY_ITERATOR_MODULES and isinstance(value, Iterator)
-    if not is_lazy or isinstance(value, _INFINITE_ITERATOR_TYPES):
+    if not _is_lazy_class(cls) or cls in _INFINITE_ITERATOR_TYPES:
         return value
-    history = _History()
-    records = [history.record_item(materialize_iterators(item)) for item in value]
+    history, reader = ItemHistory(), _MemberReader(searches_mutable_objects=True)
+    records = []
+    for item in value:
+        if type(item) in _SCALAR_TYPES:
+            records.append(item)
+        elif (record := history.find_unchanged_record(item)) is not None:
+            records.append(record)
+        else:
+            item = item if type(item) is tuple else materialize_iterators(item)
+            records.append(history.record_yield(reader.read_members(item)))
     return iter(list(map(history.build_item, records)))
 
 
-def _materialize_members(members: tuple[Any, ...], results: dict[int, Any]) -> tuple[Any, ...]:
-    """Read only the iterators that a pickle cannot keep. Any other may be shared or endless."""
-    for member in members:
-        cls = type(member)
-        if id(member) not in results:
-            if cls is tuple:
-                results[id(member)] = _materialize_members(member, results)
-            elif (cls.__module__, cls.__name__) in _UNPORTABLE_ITERATOR_NAMES:
-                results[id(member)] = materialize_iterators(member)
-    items = tuple(results.get(id(member), member) for member in members)
-    return members if _has_same_items(items, members) else items
+@functools.lru_cache
+def _is_lazy_class(cls: type) -> bool:
+    return cls.__module__ in _LAZY_ITERATOR_MODULES and issubclass(cls, Iterator)
 
 
-class _Snapshot(NamedTuple):
-    source: Any
-    memory_key: Hashable
-    state: Any  # A shallow copy, whose buffers are snapshots.
+class _MemberReader:
+    """Reads the iterators inside an item, before the next item can invalidate them."""
 
+    def __init__(self, searches_mutable_objects: bool) -> None:
+        self._searches_mutable_objects = searches_mutable_objects
+        self._results: dict[int, tuple[object, Any]] = {}  # By `id`: a member and its replacement.
 
-class _History:
-    def __init__(self) -> None:
-        self._yield_counts = collections.Counter[Hashable]()
-        self._buffers: dict[int, _Snapshot] = {}  # The latest, by the `id` of its source.
-
-    def record_item(self, item: Any) -> Any:
-        if (cls := type(item)) is tuple:
-            # A container in a tuple is usually a table that all items share.
-            parts = [
-                (self.record_item if type(x) is tuple else self._record_buffer)(x) for x in item
-            ]
-            return _Snapshot(item, None, parts)
-        if cls not in _CONTAINER_TYPES:
-            return self._record_buffer(item)
-        self._yield_counts[id(item)] += 1
-        if cls is dict:
-            state: Any = {key: self._record_buffer(value) for key, value in item.items()}
-        else:
-            state = list(map(self._record_buffer, item))
-        return _Snapshot(item, id(item), state)
-
-    def _record_buffer(self, value: Any) -> Any:
-        is_array = type(value).__name__ == "ndarray" and get_package_name(type(value)) == "numpy"
-        if not is_array and type(value) not in (bytearray, array.array):
+    def read_members(self, value: Any, depth: int = 0) -> Any:
+        """Return a new tuple, or change a mutable `value` in place."""
+        cls: Any = type(value)
+        if cls is tuple or (issubclass(cls, tuple) and hasattr(cls, "_fields")):
+            items = [self._read_member(item, depth) for item in value]
+            return value if has_same_items(items, value) else tuple.__new__(cls, items)
+        if not self._searches_mutable_objects:
             return value
-        key = ("address", value.__array_interface__["data"][0]) if is_array else id(value)
-        self._yield_counts[key] += 1
-        latest = self._buffers.get(id(value))
-        if latest is None or not _has_equal_bytes(latest.state, value):
-            latest = self._buffers[id(value)] = _Snapshot(value, key, copy.copy(value))
-        return latest
-
-    def build_item(self, record: Any) -> Any:
-        if type(record) is not _Snapshot:
-            return record
-        source, key, state = record
-        is_reused = self._yield_counts[key] > 1
-        if type(state) not in (list, dict):
-            return state if is_reused and not _has_equal_bytes(state, source) else source
-        is_dict = type(state) is dict
-        parts = state.values() if is_dict else state
-        items = list(map(self.build_item, parts))
-        if is_reused or not source:
-            is_current = _has_same_items(items, source.values() if is_dict else source)
-            is_current = is_current and (not is_dict or list(state) == list(source))
+        if cls is list or cls is dict:
+            members = value
+        elif is_record_class(cls):
+            members = collect_attributes(value)
         else:
-            sources = [part.source if type(part) is _Snapshot else part for part in parts]
-            is_current = _has_same_items(items, sources)
-        if is_current:
-            return source
-        return dict(zip(state, items, strict=True)) if is_dict else type(source)(items)
+            return value
+        if not _SCALAR_TYPES.issuperset(map(type, value if cls is list else members.values())):
+            for key, item in list(enumerate(value) if cls is list else members.items()):
+                if (replacement := self._read_member(item, depth)) is item:
+                    continue
+                if members is value:
+                    value[key] = replacement
+                else:
+                    set_raw_attributes(value, {str(key): replacement})
+        return value
+
+    def _read_member(self, member: Any, depth: int) -> Any:
+        cls: Any = type(member)
+        if cls in _SCALAR_TYPES or depth == _MAX_SEARCH_DEPTH:
+            return member
+        if id(member) not in self._results:
+            self._results[id(member)] = member, member
+            if not _is_lazy_class(cls):
+                self._results[id(member)] = member, self.read_members(member, depth + 1)
+            elif _needs_reading(member):
+                self._results[id(member)] = member, materialize_iterators(member)
+        return self._results[id(member)][1]
 
 
-def _has_same_items(first: Any, second: Any) -> bool:
-    return list(map(id, first)) == list(map(id, second))
-
-
-def _has_equal_bytes(first: Any, second: Any) -> bool:
-    if isinstance(first, bytearray):
-        return bool(first == second)
-    return bool(first.tobytes() == second.tobytes())
+def _needs_reading(iterator: Any) -> bool:
+    """Whether a later pickle would fail, or give other items. Others may be shared or endless."""
+    parts, has_closure, is_finite = [iterator], False, True
+    for part in itertools.islice(parts, _MAX_SOURCE_COUNT):
+        cls: Any = type(part)
+        if (cls.__module__, cls.__name__) in _UNPORTABLE_ITERATOR_NAMES:
+            return True
+        if cls in _INFINITE_ITERATOR_TYPES or cls.__name__ == "callable_iterator":
+            is_finite = False
+        elif cls is types.FunctionType:  # It may read the variable of a loop.
+            has_closure |= part.__closure__ is not None
+        elif cls is tuple:  # `map` and `zip` hold their sources in one.
+            parts += [item for item in part if isinstance(item, Iterator)]
+        elif not _is_lazy_class(cls):
+            is_finite &= not issubclass(cls, Iterator)
+        elif cls is itertools.chain:  # It holds an iterator over its sources.
+            parts += (sources := gc.get_referents(part))
+            parts += [item for item in gc.get_referents(*sources) if type(item) is tuple]
+        elif not cls.__name__.endswith("iterator"):  # Those of containers have no source.
+            parts += gc.get_referents(part)
+    return has_closure and is_finite and len(parts) <= _MAX_SOURCE_COUNT

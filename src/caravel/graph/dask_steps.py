@@ -45,6 +45,7 @@ class SideEffects:
     classifier: OperandClassifier = dataclasses.field(default_factory=OperandClassifier)
     markers: DirectoryMarkers = dataclasses.field(default_factory=DirectoryMarkers)
     has_writes: bool = False
+    has_target_check: bool = False  # A task compares the writes to the targets that tasks open.
     file_systems: dict[int, Any] = dataclasses.field(default_factory=dict)  # Of writers, by `id`.
     # By the `id` of their operands, which each entry holds. The encoder pickles a list only once.
     steps: dict[Hashable, tuple[Step, object]] = dataclasses.field(default_factory=dict)

@@ -52,6 +52,15 @@ class ZarrWrites:
                 regions.append(_ANY_REGION)
 
 
+def check_zarr_writes(*writes_by_target: list[Any]) -> None:
+    """Each argument has a target, and then the index, region and lock of each write to it."""
+    checked_writes = ZarrWrites()
+    for target, *writes in writes_by_target:
+        for index, region, lock in writes:
+            if is_unlocked_zarr_write(target, lock) and locate_array(target):
+                checked_writes.add_write(target, index, region)
+
+
 def check_zarr_write(
     target: Any, index: tuple[slice, ...], region: Any, regions: list[Any]
 ) -> None:

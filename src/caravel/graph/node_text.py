@@ -15,8 +15,8 @@ def _guard_method(method: Callable[..., Any]) -> Any:
         code = sys._getframe(1).f_code
         if is_user_file(code.co_filename) and code.co_name != "write":  # `print` calls `write`.
             raise GraphError(
-                f"str(node) is the label {str.__str__(text)!r}, not the task's output; pass the "
-                "node to a task that converts the value, or use repr(node) for its label"
+                f"{str.__str__(text)!r} has the label from str(node), not the task's output; pass "
+                "the node to a task that converts the value, or use repr(node) for its label"
             )
         return method(text, *args, **kwargs)
 
@@ -33,6 +33,12 @@ class NodeText(str):
     partition, rpartition = _guard_method(str.partition), _guard_method(str.rpartition)
     replace = _guard_method(str.replace)
     split, rsplit = _guard_method(str.split), _guard_method(str.rsplit)
+
+    def __add__(self, other: str) -> str:
+        return NodeText("".join((self, other))) if isinstance(other, str) else NotImplemented
+
+    def __radd__(self, other: str) -> str:
+        return NodeText("".join((other, self))) if isinstance(other, str) else NotImplemented
 
     def __reduce__(self) -> tuple[Any, ...]:
         return str, (str.__str__(self),)

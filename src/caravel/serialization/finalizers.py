@@ -17,13 +17,15 @@ import sys
 import types
 import weakref
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
 from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
 from caravel.serialization.arguments.running_task import running_task
 from caravel.serialization.context.user_code import is_user_file, iterate_frames
 from caravel.serialization.instances import has_plain_instances
 from caravel.serialization.task_state.live_state import active
+
+_T = TypeVar("_T")
 
 _MAX_TEMPORARY_PATH_COUNT = 10_000
 _DELETION_EVENTS = frozenset({"os.remove", "os.rmdir"})
@@ -136,7 +138,13 @@ def _detach_finalizers(value: object) -> None:
                 finalizer.detach()
 
 
-def create_copy(constructor: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
-    guard = _get_guard()
-    guard.add_object(value := constructor(*arguments), next(guard.sequence_numbers))
+def guard_copy(value: _T) -> _T:
+    """`value` is the new and still empty copy of an object."""
+    cls: Any = type(value)
+    if _has_finalizer(cls):
+        _get_guard().add_object(value, next(_get_guard().sequence_numbers))
     return value
+
+
+def create_copy(constructor: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    return guard_copy(constructor(*arguments))

@@ -8,6 +8,7 @@ import contextlib
 import importlib
 import math
 import os
+import re
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
@@ -15,6 +16,8 @@ from typing import Any, NamedTuple
 from caravel.protocol.errors import SerializationError
 from caravel.protocol.identifiers import compute_digest
 
+# Listing the files of a remote dataset sends requests. HDF5 has "://" after the file's name.
+_URL_PATTERN = re.compile(r"/vsi|(^|[:\"])[a-z0-9+]+://")
 _SAMPLE_COUNT = 16
 _SAMPLE_SIZE = 4096
 _COMPARED_ITEM_COUNT = 2**22
@@ -41,19 +44,21 @@ class VerifyingOpener(NamedTuple):
 
     opener: Callable[..., Any]
     identity: FileIdentity | None  # None if no path names the file.
+    file_path: str | None = None  # Set if the opener takes the name of a GDAL subdataset.
 
     def __call__(self, path: Any, *args: Any, **kwargs: Any) -> Any:
         if self.identity is None:
             raise SerializationError(
                 f"{describe_missing_file(path)}; load the data before you send it, or open it again"
             )
-        self.identity.verify_file(os.fspath(path))
+        self.identity.verify_file(self.file_path or os.fspath(path))
         return self.opener(path, *args, **kwargs)
 
 
 class DatasetFile(NamedTuple):
     path: str
     identity: FileIdentity
+    name: str  # The path, or the name of a GDAL subdataset that contains it.
 
 
 # By the `id` of a live dataset. Only the first search has to guess from the open descriptors.
@@ -76,6 +81,21 @@ def is_local_file_name(name: str) -> bool:
     return os.path.isfile(name) or not (is_special or os.path.exists(name))
 
 
+def _split_dataset_name(dataset: Any, name: str) -> tuple[str, str, str] | None:
+    """Return the path of the dataset's local file, and the text of `name` before and after it."""
+    if is_local_file_name(name):
+        return "", name, ""
+    if ":" in name and not name.startswith("<") and not _URL_PATTERN.search(name):
+        for path in getattr(dataset, "files", [])[:1]:
+            if (start := name.find(path, name.index(":"))) > 0 and is_local_file_name(path):
+                return name[:start], path, name[start + len(path) :]
+    return None
+
+
+def has_local_file(dataset: Any, name: str) -> bool:
+    return id(dataset) in _dataset_files or _split_dataset_name(dataset, name) is not None
+
+
 def make_absolute(path: str) -> str:
     """A link stays one, since readers look for sidecar files beside it."""
     if os.path.isabs(path):
@@ -92,8 +112,11 @@ def find_dataset_file(
         weakref.finalize(dataset, _dataset_files.pop, key, None)
     elif (file := _dataset_files[key]) is None or _has_inode(file):
         return file
-    path = _search_file(dataset, name, open_copy)
-    file = _dataset_files[key] = DatasetFile(path, _read_identity(path)) if path else None
+    prefix, path, suffix = _split_dataset_name(dataset, name) or ("", name, "")
+    file = None
+    if found_path := _search_file(dataset, path, lambda x: open_copy(prefix + x + suffix)):
+        file = DatasetFile(found_path, _read_identity(found_path), prefix + found_path + suffix)
+    _dataset_files[key] = file
     return file
 
 
@@ -129,7 +152,9 @@ def _search_file(dataset: Any, name: str, open_copy: Callable[[str], Any]) -> st
             return path
         paths = [path, *(item for item in paths if item != real_path)]
     for candidate in dict.fromkeys(paths):
-        with contextlib.suppress(Exception), contextlib.closing(open_copy(candidate)) as copy:
+        # GDAL's netCDF driver would return its handle of the old file for an equal name.
+        alias = os.path.join(os.path.dirname(candidate), os.curdir, os.path.basename(candidate))
+        with contextlib.suppress(Exception), contextlib.closing(open_copy(alias)) as copy:
             if _has_equal_contents(dataset, copy, is_open):
                 return candidate
     return None

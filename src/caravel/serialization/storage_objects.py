@@ -13,13 +13,14 @@ from caravel.serialization.classes import get_package_name
 from caravel.serialization.open_datasets import (
     VerifyingOpener,
     find_dataset_file,
+    has_local_file,
     is_dataset,
-    is_local_file_name,
     make_absolute,
 )
 
 _is_accessible = os.access  # Before `WorkingDirectory` wraps it: an unused store is no error.
 _PATH_TYPES = str, os.PathLike
+_FILE_MANAGER_NAMES = "CachingFileManager", "URIManager"
 _GLOBAL_LOCK_NAMES = (
     ("rioxarray._io", "RASTERIO_LOCK"),
     ("xarray.backends.locks", "HDF5_LOCK"),
@@ -90,16 +91,18 @@ def _find_manager_source(manager: Any) -> tuple[Any, Any]:
     dataset = _get_open_dataset(manager) if is_reader and "memory" not in manager._kwargs else None
     path = make_absolute(name) if os.path.isabs(name) or os.path.exists(name) else name
     # A closed manager opens its path again in this process too.
-    if is_dataset(dataset) and is_local_file_name(name):
+    if is_dataset(dataset) and has_local_file(dataset, name):
         options = manager._kwargs | ({"mode": manager._mode} if has_mode else {})
         file = find_dataset_file(dataset, name, lambda x: opener(x, *arguments[1:], **options))
-        opener, path = VerifyingOpener(opener, file and file.identity), file.path if file else name
+        file_path = file.path if file and file.path != file.name else None
+        opener = VerifyingOpener(opener, file and file.identity, file_path)
+        path = file.name if file else name
     return opener, arguments if path == name else (path, *arguments[1:])
 
 
 def is_file_replaced(manager: Any) -> bool:
     """Whether only this process can read the file that an xarray file manager has open."""
-    if type(manager).__name__ not in ("CachingFileManager", "URIManager"):
+    if type(manager).__name__ not in _FILE_MANAGER_NAMES:
         return False
     opener, _ = _find_manager_source(manager)
     return type(opener) is VerifyingOpener and opener.identity is None
@@ -122,6 +125,29 @@ def reduce_file_manager_without_id(manager: Any) -> Any:
         opener = opener.opener
     manager_id = getattr(manager, "_manager_id", None)
     return constructor, arguments, (opener, *(None if x is manager_id else x for x in state))
+
+
+def get_array_manager(array: Any) -> Any:
+    """Return the file manager of an xarray `BackendArray`, or None."""
+    manager = getattr(array, "manager", None)
+    return manager or getattr(getattr(array, "datastore", None), "_manager", None)
+
+
+def _reduce_lazy_array(array: Any) -> Any:
+    """In an output, only unread data has its file's identity. Such an output is stored durably."""
+    manager = get_array_manager(array) if _is_from_package(array, "xarray", "rioxarray") else None
+    if type(manager).__name__ not in _FILE_MANAGER_NAMES:
+        return NotImplemented
+    if type(opener := _find_manager_source(manager)[0]) is not VerifyingOpener:
+        return NotImplemented
+    constructor, arguments, *remainder = array.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+    return create_lazy_array, (constructor, arguments, manager, opener[1:]), *remainder
+
+
+def create_lazy_array(constructor: Any, arguments: Any, manager: Any, identity: Any) -> Any:
+    if type(manager._opener) is not VerifyingOpener:
+        manager._opener = VerifyingOpener(manager._opener, *identity)
+    return constructor(*arguments)
 
 
 def _find_global_lock_name(lock: Any) -> str:
@@ -170,8 +196,12 @@ STORAGE_REDUCERS: dict[str, Callable[[Any], Any]] = {
     "AsyncGroup": _reduce_zarr_node,
     "CachingFileManager": _reduce_file_manager,
     "CombinedLock": _reduce_combined_lock,
+    "H5NetCDFArrayWrapper": _reduce_lazy_array,
     "LocalStore": _reduce_local_store,
     "MemoryFileSystem": _reduce_memory_file_system,
+    "NetCDF4ArrayWrapper": _reduce_lazy_array,
+    "RasterioArrayWrapper": _reduce_lazy_array,
+    "ScipyArrayWrapper": _reduce_lazy_array,
     "SerializableLock": _reduce_lock,
     "URIManager": _reduce_file_manager,
     "ZipFileSystem": _reduce_zip_file_system,

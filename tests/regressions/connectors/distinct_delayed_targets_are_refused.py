@@ -1,4 +1,3 @@
-# known-issue: N284
 """A submitted graph with one write to each of two different Zarr arrays fails as an overlap.
 
 Each write covers a part of one chunk. 0.4.0 is right. With --control, each covers the whole chunk.

@@ -1,6 +1,6 @@
 # case: K21 known-issue: K21
 # case: K24 known-issue: K24
-# case: K35 known-issue: K35
+# case: K35
 # case: N59 known-issue: N59
 # case: N60 known-issue: N60
 # case: N69

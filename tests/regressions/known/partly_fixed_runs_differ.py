@@ -1,6 +1,6 @@
 # case: K25_seed_before_import
-# case: N64 known-issue: N64
-# case: N110 known-issue: N110
+# case: N64
+# case: N110
 # case: N145
 # case: N254 known-issue: N254
 # case: N255

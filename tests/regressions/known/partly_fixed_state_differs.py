@@ -1,6 +1,6 @@
 # case: K23 known-issue: K23
 # case: K28 known-issue: K28
-# case: K31 known-issue: K31
+# case: K31
 # case: K79 known-issue: K79
 # case: N54
 # case: N56 known-issue: N56

@@ -14,7 +14,7 @@ from caravel.serialization.open_datasets import (
     FileIdentity,
     describe_missing_file,
     find_dataset_file,
-    is_local_file_name,
+    has_local_file,
 )
 from caravel.serialization.resource_types.base import (
     ResourceStateError,
@@ -108,8 +108,11 @@ def _read_raster(dataset: Any) -> Settings:
     require_state("/vsimem/" not in dataset.name, "its file is in memory")
     path, identity = dataset.name, None
     options = {"driver": dataset.driver, **dataset.options}
-    if is_local_file_name(path):
-        path, identity = _require_dataset_file(dataset, path, lambda x: _open_raster(x, **options))
+    if has_local_file(dataset, path):
+        file = _require_dataset_file(dataset, path, lambda x: _open_raster(x, **options))
+        path, identity = file.name, file.identity
+        if file.path != path:
+            options["file_path"] = file.path
     elif os.path.exists(path):
         path = os.path.abspath(path)
     return {"fp": path, "file_identity": identity, "grid": _describe_grid(dataset), **options}
@@ -124,11 +127,15 @@ def _describe_grid(dataset: Any) -> str:
 
 
 def _open_raster(
-    fp: str, file_identity: FileIdentity | None = None, grid: str | None = None, **options: Any
+    fp: str,
+    file_identity: FileIdentity | None = None,
+    grid: str | None = None,
+    file_path: str | None = None,
+    **options: Any,
 ) -> Any:
     """A dataset does not record the GDAL options of its `open`, so this tries the likely ones."""
     if file_identity is not None:
-        file_identity.verify_file(fp)
+        file_identity.verify_file(file_path or fp)
     rasterio, grids = importlib.import_module("rasterio"), []
     for gdal_options in _GRID_OPTIONS:
         with rasterio.Env(**gdal_options) if gdal_options else contextlib.nullcontext():

@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from caravel.serialization.content_digests import ContentDigester, compute_function_digest
+from caravel.serialization.finalizers import guard_copy
 from caravel.serialization.instances import set_raw_attributes
 from caravel.serialization.task_state.live_state import find_constant_table, get_active_state
 
@@ -56,7 +57,7 @@ class ConstantTable:
         reference = self._copies.get((name, digest)) if is_shared else None
         if reference is not None and type(value := reference()) is cls:
             return value
-        value = object.__new__(cls)
+        value = guard_copy(object.__new__(cls))
         self._empty_ids.add(id(value))
         if is_shared:
             reference = weakref.ref(value) if cls.__weakrefoffset__ else lambda: value
@@ -75,7 +76,9 @@ class ConstantTable:
 
 def load_constant(name: str, digest: bytes, is_unchanged: bool, cls: type) -> object:
     table = find_constant_table()
-    return table.load_constant(name, digest, is_unchanged, cls) if table else object.__new__(cls)
+    if table:
+        return table.load_constant(name, digest, is_unchanged, cls)
+    return guard_copy(object.__new__(cls))
 
 
 def fill_constant(value: object, attributes: dict[str, Any]) -> None:

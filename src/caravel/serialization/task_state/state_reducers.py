@@ -21,6 +21,7 @@ from typing import Any
 from caravel.serialization.annotations import get_annotations, set_annotations
 from caravel.serialization.classes import get_package_name
 from caravel.serialization.container_views import reduce_dict_view
+from caravel.serialization.finalizers import guard_copy
 from caravel.serialization.task_state.live_state import assign_global, get_active_state
 
 _PICKLING_METHOD_NAMES = (
@@ -99,7 +100,7 @@ def reduce_instance(value: Any) -> Any:
 
 
 def create_instance(cls: Any) -> object:
-    return (dict if issubclass(cls, dict) else object).__new__(cls)
+    return guard_copy((dict if issubclass(cls, dict) else object).__new__(cls))
 
 
 def set_instance_state(value: Any, state: tuple[Any, Any]) -> None:
