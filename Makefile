@@ -7,7 +7,7 @@ demo: .venv/installed-examples
 	$(BIN)/python examples/satellite_maps.py $(if $(SCENE),"$(SCENE)")
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12 --dist worksteal -m 'not slow'
+	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal -m 'not slow'
 
 test-slow: .venv/installed-dev
 	$(BIN)/pytest --numprocesses auto --maxprocesses 6 --dist worksteal -m slow
