@@ -136,7 +136,6 @@ class ScenePath(pathlib.PurePosixPath):
     pass
 
 
-@pytest.mark.xfail(strict=True, reason="N211: the pickle of a path omits its attributes")
 def test_path_subclass_keeps_its_attributes():
     path = ScenePath("scene.tif")
     path.sensor = "oli"

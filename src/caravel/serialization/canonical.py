@@ -41,7 +41,7 @@ from caravel.serialization.library_objects import find_stable_reducer
 from caravel.serialization.nan_objects import NanTable, has_nan
 from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences
-from caravel.serialization.set_layout import find_insertion
+from caravel.serialization.set_layout import reduce_ordered_set
 from caravel.serialization.set_order import SetSorter, sort_large_set
 from caravel.serialization.shared_state import shared_state
 from caravel.serialization.task_classes import fill_class_constant, load_class_constant
@@ -306,9 +306,8 @@ class ValuePickler(CanonicalPickler):
     def _replace_collection(self, value: Any) -> object:
         # The bytes of an output must not depend on the order of a set.
         is_sent_set = self.references is not None and type(value) is not tuple
-        if is_sent_set and (insertion := find_insertion(value)):
-            keys = Reduction(dict.fromkeys, (insertion.items,))
-            return Reduction(type(value), (keys if insertion.is_presized else insertion.items,))
+        if is_sent_set and (call := reduce_ordered_set(value)):
+            return call
         if len(value) < MIN_COLUMN_LENGTH:
             return super()._replace_collection(value)
         cls: type = type(value)

@@ -77,13 +77,54 @@ def load_and_release_items(load: Callable[..., Any], *arguments: Any) -> Any:
 
 
 def _release_held_items(item_lists: list[list[object]]) -> None:
-    list_counts = collections.Counter(id(item) for items in item_lists for item in items)
-    (own_count,) = map(sys.getrefcount, [object()])  # That of an item of one list.
+    """Retain the items that the garbage collector would free without `item_lists`."""
+    referent_ids, external_ids = _trace_references(item_lists)
+    held_ids: set[int] = set()
+
+    def hold_objects(pending_ids: list[int]) -> None:
+        while pending_ids:
+            if (key := pending_ids.pop()) not in held_ids:
+                held_ids.add(key)
+                pending_ids += referent_ids[key]
+
+    hold_objects(external_ids)
+    referenced_ids = set(itertools.chain.from_iterable(referent_ids.values()))
+    retained_ids = set()
+    # An item that a retained one holds needs no further reference.
+    for key in sorted(map(id, itertools.chain(*item_lists)), key=referenced_ids.__contains__):
+        if key not in held_ids:
+            retained_ids.add(key)
+            hold_objects([key])
     for items in item_lists:
-        counts = zip(list(map(sys.getrefcount, items)), map(id, items), strict=True)
-        is_retained = [count - own_count < list_counts[key] for count, key in counts]
-        list_counts.subtract(id(x) for x, flag in zip(items, is_retained, strict=True) if not flag)
-        items[:] = itertools.compress(items, is_retained)
+        items[:] = [item for item in items if id(item) in retained_ids]
+
+
+def _trace_references(item_lists: list[list[object]]) -> tuple[dict[int, list[int]], list[int]]:
+    """Return by `id` what each object below the items refers to, and which have other holders."""
+    list_ids = set(map(id, item_lists))
+    counts = collections.Counter(map(id, itertools.chain(*item_lists)))
+    objects = list({id(item): item for item in itertools.chain(*item_lists)}.values())
+    item_ids = set(counts)
+
+    def is_traced(value: object) -> bool:
+        is_global = issubclass(type(value), type | types.ModuleType) or (
+            type(value) is dict and ("__builtins__" in value or "__build_class__" in value)
+        )
+        is_local = gc.is_tracked(value) and not is_global and id(value) not in list_ids
+        return is_local or id(value) in item_ids
+
+    def add_referents(value: object) -> list[int]:
+        referents = list(filter(is_traced, gc.get_referents(value)))
+        for item in referents:
+            if id(item) not in counts:
+                objects.append(item)
+            counts[id(item)] += 1
+        return list(map(id, referents))
+
+    referent_ids = dict(zip(map(id, objects), map(add_referents, objects), strict=True))
+    (own_count,) = map(sys.getrefcount, [object()])  # That of an item of one list.
+    pairs = zip(referent_ids, list(map(sys.getrefcount, objects)), strict=True)
+    return referent_ids, [key for key, count in pairs if count - own_count > counts[key]]
 
 
 def _reduce_memory_view(view: memoryview) -> Any:

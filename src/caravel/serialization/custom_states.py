@@ -1,28 +1,35 @@
-"""Keeps what an object shares although its own pickling methods copy or consume it.
+"""Keeps what an object shares although its own pickling methods copy, consume or omit it.
 
 Stored pickles call `set_shared_state` and `set_linked_state` by name.
 """
 
 import copyreg
+import functools
 import gc
 import itertools
 import sys
 from typing import Any
 
+from caravel.protocol.limits import MAX_CODE_CACHE_ENTRY_COUNT
+from caravel.serialization.classes import get_package_name, is_copied_class
+from caravel.serialization.instances import set_raw_attributes
 from caravel.serialization.modules.locations import USER_KINDS, get_module_kind
+from caravel.serialization.optional_attributes import is_picklable
 
 _CONTAINER_TYPES = frozenset({dict, list, set, tuple})
 _MUTABLE_TYPES = _CONTAINER_TYPES - {tuple}
+_SCALAR_TYPES = frozenset({type(None), bool, bytes, float, int, str})
+_VALUE_MODULE_NAMES = frozenset({"datetime", "decimal", "fractions", "pathlib"})
 _MAX_COMPARED_DEPTH = 8
 _ORIGINALS_KEY = "caravel.originals"  # In a state, the attributes of which it has copies.
 
 
 def reduce_custom_state(value: Any) -> Any:
-    """Return `NotImplemented` unless the user has defined `__getstate__` or `__setstate__`."""
+    """Return `NotImplemented` unless the pickle of a user's class copies or omits attributes."""
     cls: Any = type(value)
     set_state = getattr(cls, "__setstate__", None)
     if not (_is_user_method(cls.__getstate__) or _is_user_method(set_state)):
-        return NotImplemented
+        return _reduce_value_subclass(value) if _omits_attributes(cls) else NotImplemented
     has_own_reduction = any(
         getattr(cls, name) is not getattr(object, name) for name in ("__reduce__", "__reduce_ex__")
     )
@@ -47,6 +54,35 @@ def reduce_custom_state(value: Any) -> Any:
         # The original stands in for its copy, so it loads as one object with its other holders'.
         return constructor, arguments, state | originals, *items
     return constructor, arguments, state | {_ORIGINALS_KEY: originals}, *items, set_linked_state
+
+
+@functools.lru_cache(MAX_CODE_CACHE_ENTRY_COUNT)
+def _omits_attributes(cls: type) -> bool:
+    """Return whether `cls` is the user's, and inherits a pickle that has only a value."""
+    is_user_class = get_module_kind(cls.__module__) in USER_KINDS or is_copied_class(cls)
+    if not is_user_class or cls in copyreg.dispatch_table:
+        return False
+    owners = (item for item in cls.__mro__ if vars(item).keys() & {"__reduce__", "__reduce_ex__"})
+    return get_package_name(next(owners)) in _VALUE_MODULE_NAMES
+
+
+def _reduce_value_subclass(value: Any) -> Any:
+    """The constructor may create an unpicklable attribute again, so that one stays omitted."""
+    cls: type = type(value)
+    library_classes = (
+        item for item in cls.__mro__ if get_package_name(item) in _VALUE_MODULE_NAMES
+    )
+    library_names = set[str]().union(*map(vars, library_classes))
+    state: Any = object.__getstate__(value)
+    all_attributes = {**(state[0] or {}), **state[1]} if type(state) is tuple else state or {}
+    attributes = {
+        name: item
+        for name, item in all_attributes.items()
+        if name not in library_names and (type(item) in _SCALAR_TYPES or is_picklable(item))
+    }
+    if not attributes or len(reduction := value.__reduce_ex__(4)) != 2:
+        return NotImplemented
+    return *reduction, attributes, None, None, set_raw_attributes
 
 
 def _is_user_method(method: object) -> bool:

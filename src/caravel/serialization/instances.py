@@ -1,11 +1,12 @@
 """Copies an instance without calling its class's hooks, which have already run for the original.
 
 Pickle calls `__new__`, `__init__`, `__setitem__`, `append` or `__setattr__`, depending on the base
-class, and looks up `__setstate__` on the empty instance. Stored pickles call `create_object` and
-`fill_object` by name.
+class, and looks up `__setstate__` on the empty instance. Stored pickles call `create_object`,
+`fill_object`, `load_interned` and `set_raw_attributes` by name.
 """
 
 import collections
+import contextlib
 import copyreg
 import datetime
 import enum
@@ -77,7 +78,12 @@ def reduce_without_hooks(value: Any, keeps_interning: bool = False) -> Any:
         return NotImplemented
     may_be_interned = "__new__" in hook_names and hook_names.isdisjoint(_LOOKUP_HOOK_NAMES)
     if keeps_interning and may_be_interned and _is_interned(value, base):
-        return NotImplemented
+        _, (_, *new_arguments), *remainder = value.__reduce_ex__(2)
+        return (
+            load_interned,
+            (cls, tuple(new_arguments), _split_content(value, base)[0]),
+            *remainder,
+        )
     state: Any = object.__getstate__(value)
     slots = state[1] if type(state) is tuple else {}
     # Another object may refer to the dict itself, or it may be `value`.
@@ -172,6 +178,16 @@ def _list_exception_fields(base: type) -> list[str]:
     """Like pickle, omit the `obj` of an `AttributeError`, and the traceback, cause and context."""
     names = [name for name, _ in inspect.getmembers(base, inspect.ismemberdescriptor)]
     return ["args", *(name for name in names if name != "obj" and not name.startswith("_"))]
+
+
+def load_interned(cls: Any, new_arguments: tuple[Any, ...], arguments: tuple[Any, ...]) -> Any:
+    """Return the reader's own instance, unless `__new__` refuses or converts `new_arguments`."""
+    base: Any = next(filter(is_native_class, cls.__mro__))
+    with contextlib.suppress(Exception):
+        value = cls.__new__(cls, *new_arguments)
+        if type(value) is cls and _split_content(value, base)[0] == arguments:
+            return value
+    return base.__new__(cls, *arguments)
 
 
 def create_object(cls: type, arguments: tuple[Any, ...], attributes: dict[str, Any] | None) -> Any:

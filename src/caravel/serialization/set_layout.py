@@ -1,43 +1,116 @@
-"""Finds an order of insertion with which a copy of a set iterates as the original does.
+"""Copies a set so that it iterates as the original does. Stored pickles call `build_set` by name.
 
-That matters only for numbers, since the hashes of other items differ between processes.
+That is possible only for numbers, since the hashes of other items differ between processes.
 """
 
+import array
+import ctypes
 import itertools
+import numbers
 import operator
 from collections.abc import Set
-from typing import Any, NamedTuple
+from typing import Any
 
-_NUMBER_TYPES = frozenset({bool, float, int})
+from caravel.serialization.task_state.state_reducers import Call
+
 _MAX_REPAIR_COUNT = 64
 _MAX_INSERTION_COUNT = 100_000  # For all attempts after the first.
+_DELETED_HASH = -1
+_MIN_SLOT_COUNT = 8
+_MIN_RESIZING_LENGTH = 5
+_PLACEHOLDER_OFFSET = 1 << 60  # Added to the index of a slot, it gives an `int` with that slot.
 
 
-class Insertion(NamedTuple):
-    items: list[Any]
-    is_presized: bool  # A set that is built from a dict gets its final table at once.
+class _SetHeader(ctypes.Structure):
+    """The fields of CPython's `PySetObject`. Each slot of `table` has a pointer and a hash."""
+
+    _fields_ = (
+        *((name, ctypes.c_ssize_t) for name in ("fill", "used", "mask")),
+        ("table", ctypes.POINTER(ctypes.c_ssize_t)),
+    )
 
 
-def find_insertion(original: Set[Any]) -> Insertion | None:
+def reduce_ordered_set(original: Set[Any]) -> Call | None:
     """Return None if the order depends on the process, or if no attempt has reproduced it."""
-    expected_items = list(original)
-    if len(expected_items) < 2 or not _has_portable_hashes(expected_items):
+    items = list(original)
+    if len(items) < 2 or not _has_portable_hashes(items):
         return None
+    if has_pickle_order(original):
+        return Call(type(original), items)
+    if type(original) is set:
+        layout = _read_layout(original)
+        if _find_difference(build_set(items, *layout), items) is None:
+            return Call(build_set, items, *layout)
+    return _search_insertion_order(type(original), items)
+
+
+def has_pickle_order(original: Set[Any]) -> bool:
+    """Return whether pickle's own copy of `original` iterates as it does, in this process."""
+    items = list(original)
+    return _find_difference(set(items), items) is None
+
+
+def _find_difference(copy: Set[Any], expected_items: list[Any]) -> int | None:
+    if len(copy) != len(expected_items):
+        return 0
+    differences = map(operator.is_not, copy, expected_items)
+    return next(itertools.compress(itertools.count(), differences), None)
+
+
+def _search_insertion_order(cls: type, expected_items: list[Any]) -> Call | None:
+    """A `frozenset` cannot remove placeholders. One built from a dict is sized at once."""
     for is_presized in (False, True):
         items = expected_items.copy()
         for _ in range(1 + min(_MAX_REPAIR_COUNT, _MAX_INSERTION_COUNT // len(items))):
             copy = set(dict.fromkeys(items) if is_presized else items)
-            differences = map(operator.is_not, copy, expected_items)
-            if (index := next(itertools.compress(itertools.count(), differences), None)) is None:
-                return Insertion(items, is_presized)
+            if (index := _find_difference(copy, expected_items)) is None:
+                return Call(cls, Call(dict.fromkeys, items) if is_presized else items)
             # The missing item has taken a slot in which it collided with another in the original.
             items.remove(expected_items[index])
             items.append(expected_items[index])
     return None
 
 
+def _read_layout(original: Set[Any]) -> tuple[int, bytes]:
+    """Return the other arguments of `build_set`."""
+    header = _SetHeader.from_address(id(original) + object.__basicsize__)
+    # One native call reads the size and then the table, so that no thread frees it in between.
+    sizes = map(operator.mul, map(operator.add, map(getattr, [header], ["mask"]), [1]), [2])
+    (words,) = map(operator.getitem, map(getattr, [header], ["table"]), map(slice, sizes))
+    pointers, hashes = words[::2], words[1::2]
+    slots = list(itertools.compress(itertools.count(), pointers))
+    slots.sort(key=[item == _DELETED_HASH for item in hashes].__getitem__)
+    return len(pointers), array.array("I", slots).tobytes()
+
+
+def build_set(items: list[Any], slot_count: int, slot_data: bytes) -> set[Any]:
+    """Fill the used slots with placeholders, and then replace each with its item.
+
+    `slot_data` has the slots of `items`, then those of deleted entries. An item takes the slot of
+    the only deleted entry that it collides with.
+    """
+    slots = dict.fromkeys(array.array("I", slot_data))
+    # A set that is built from a dict of this length has `slot_count` slots.
+    length = max(slot_count // 4, _MIN_RESIZING_LENGTH) if slot_count > _MIN_SLOT_COUNT else 0
+    free_slots = itertools.filterfalse(slots.__contains__, range(slot_count))
+    padding = itertools.islice(free_slots, max(0, length - len(slots)))
+    placeholders = [_PLACEHOLDER_OFFSET + index for index in itertools.chain(slots, padding)]
+    result: set[Any] = set(dict.fromkeys(placeholders[:length]))
+    result.update(placeholders[length:])
+    for item, placeholder in zip(items, placeholders, strict=False):
+        result.discard(placeholder)
+        result.add(item)
+    for placeholder in placeholders[len(items) :]:
+        result.discard(placeholder)
+    return result
+
+
 def _has_portable_hashes(items: list[Any]) -> bool:
     item_types = set(map(type, items))
     if item_types == {tuple}:
         return _has_portable_hashes(list(itertools.chain.from_iterable(items)))
-    return item_types <= _NUMBER_TYPES and all(map(operator.eq, items, items))
+    return all(map(_is_number_type, item_types)) and all(map(operator.eq, items, items))
+
+
+def _is_number_type(cls: type) -> bool:
+    return cls.__module__ in ("builtins", "numpy") and issubclass(cls, numbers.Number)

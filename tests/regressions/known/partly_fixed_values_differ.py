@@ -8,7 +8,7 @@
 # case: N58 known-issue: N58
 # case: N61 known-issue: N61
 # case: N77
-# case: N80 known-issue: N80
+# case: N80
 # case: N101 known-issue: N101
 """The remaining forms of partly fixed bugs, in which a task differs from the direct call.
 

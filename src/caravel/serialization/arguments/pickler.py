@@ -18,6 +18,7 @@ from caravel.serialization.nan_objects import NanTable
 from caravel.serialization.pandas_blocks import BlockSeparator
 from caravel.serialization.pickler import PICKLE_PROTOCOL, CodePickler, CodeReferences, Dependency
 from caravel.serialization.reducers import get_global_name
+from caravel.serialization.set_layout import has_pickle_order, reduce_ordered_set
 from caravel.serialization.task_state.buffers import is_array, is_buffer_type
 from caravel.serialization.task_state.references import ReferenceCollector
 from caravel.serialization.task_state.state_reducers import Call
@@ -61,6 +62,7 @@ class ArgumentPickler(CodePickler):
         self._block_separator: BlockSeparator | None = None
         self._pandas_objects: list[object] = []
         self._replacements: dict[int, Call | None] = {}
+        self._set_calls: dict[int, Call | None] = {}  # By the `id` of a set in `objects`.
         self.objects: dict[int, object] = {}  # By `id`, those of the last argument, except scalars.
         self.arrays: list[weakref.ref[Any]] = []  # Those of the last argument.
         self.has_buffers = False  # Whether `is_buffer_type` is true for one of `objects`.
@@ -145,6 +147,7 @@ class ArgumentPickler(CodePickler):
         self.memo: dict[int, object] = {}
         self._chunks.clear()
         self._part_indices.clear()
+        self._set_calls.clear()
         self._parts, self._tensor_reducer = [], None
         return result
 
@@ -157,6 +160,8 @@ class ArgumentPickler(CodePickler):
             value_type is str and len(value) <= MAX_INLINE_LITERAL_SIZE
         ):
             return None
+        if (value_type is set or value_type is frozenset) and (call := self._replace_set(value)):
+            return call
         if (
             value_type in _COLLECTION_TYPES
             and len(value) < MIN_SHARED_COLLECTION_LENGTH
@@ -179,6 +184,17 @@ class ArgumentPickler(CodePickler):
         if index == len(self._parts):
             self._parts.append(value)
         return index
+
+    def _replace_set(self, value: Any) -> Call | None:
+        """Return None if `value` is a part, has an override, or keeps its order anyway."""
+        if id(value) not in self._set_calls:
+            if self._replacements.get(id(value)) or (
+                id(value) not in self._replacements and self.is_shareable(value)
+            ):
+                return None
+            call = None if has_pickle_order(value) else reduce_ordered_set(value)
+            self.objects[id(value)], self._set_calls[id(value)] = value, call
+        return self._set_calls[id(value)]
 
     def is_shareable(self, value: Any) -> bool:
         """Return whether `value` may be large and can be pickled apart from its container."""
