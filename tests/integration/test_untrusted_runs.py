@@ -13,7 +13,9 @@ import caravel
 from caravel.client import trust
 from caravel.client.async_client import AsyncClient
 from caravel.configuration.cluster_file import load_cluster_config
+from caravel.protocol.client_messages import RunResult, WatchRun
 
+PASSWORD = "example-password"
 REFUSAL = "user='ada' is not plain data.*CARAVEL_TRUSTED_USERS"
 
 
@@ -50,6 +52,17 @@ def build_data(size):
 @caravel.task
 def add_values(data):
     return int(data[0].sum()) + data[1].tile_count
+
+
+@caravel.task
+def build_function(kind, padding_size):
+    @dataclasses.dataclass
+    class Session:
+        def get_password(self):
+            return PASSWORD
+
+    functions = {"method": Session(), "lambda": lambda: PASSWORD, "no globals": lambda: np.pi}
+    return bytes(padding_size), functions[kind]
 
 
 @pytest.fixture
@@ -127,6 +140,33 @@ def test_class_definitions_of_another_user_are_not_loaded(cluster, client, tmp_p
     process = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
     assert process.returncode and "CARAVEL_TRUSTED_USERS" in process.stderr
     assert not path.exists()
+
+
+@pytest.mark.parametrize("padding_size", [0, 300_000])
+@pytest.mark.parametrize("kind", ["method", "lambda"])
+def test_globals_in_an_output_are_not_shared(cluster, ada, client, monkeypatch, kind, padding_size):
+    monkeypatch.setenv("CARAVEL_TRUSTED_USERS", "ada")
+    node = build_function.bind(kind, padding_size)
+    outputs = [node, caravel.task(tuple).bind(node), build_function.bind("no globals", 0)]
+    (run := ada.submit(outputs, shared=True)).wait(60)
+    for value in (run.result()[0][1], client.get_run(run.id).result()[1][1]):
+        assert getattr(value, "get_password", value)() == PASSWORD
+    with cluster.connect(user="bob") as bob:
+        shared_run = bob.get_run(run.id)
+        for read_value in (
+            shared_run.result,
+            lambda: list(shared_run.iter_completed()),
+            lambda: shared_run.get_output(0),
+            lambda: shared_run.get_output(1),
+        ):
+            with pytest.raises(caravel.PermissionDeniedError, match="with the globals"):
+                read_value()
+        assert bob.submit(shared_run.get_output(2)).result(60)[1]() == np.pi
+        reusing_run = bob.submit(outputs, reuse=shared_run)
+        assert (reusing_run.wait(60), reusing_run.get_info().reused_count) == ("completed", 1)
+        request = WatchRun(run.id, 0.0, True)
+        result = bob._run_coroutine(bob._async_client.router.call(0, request, RunResult, 30))
+        assert not result.read_tokens and PASSWORD not in repr(result)
 
 
 def test_admin_gets_only_a_plain_cause(ada, client, tmp_path):

@@ -40,6 +40,9 @@ class ScriptedRouter:
         self.upload_count += 1
         return [BlobReceipt(0, 0, gc_epoch=self.upload_count)]
 
+    def list_read_tokens(self, blob_ids):
+        return []
+
     async def call(self, shard_index, request, result_type, timeout_s):
         self.submissions.append((shard_index, request.run_id, request.receipts[0].gc_epoch))
         if self.errors:

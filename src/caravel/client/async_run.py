@@ -11,7 +11,12 @@ from caravel.client.log_stream import POLL_INTERVAL_S, LogStream
 from caravel.client.options import SUBMIT_TIMEOUT_S, validate_idempotency_key, validate_integer
 from caravel.client.progress import ProgressCallback, open_progress_display
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
-from caravel.client.trust import ValueLoader, create_value_loader, delegated_run_ids
+from caravel.client.trust import (
+    ValueLoader,
+    create_value_loader,
+    delegated_run_ids,
+    require_readable_output,
+)
 from caravel.listing_caches import invalidate_listings
 from caravel.protocol.client_messages import (
     DEADLOCK_REASON,
@@ -317,6 +322,8 @@ class AsyncRun:
             if output.inline_data is not None
         }
         stored_outputs = [output for output in outputs if output.inline_data is None]
+        for output in stored_outputs:
+            require_readable_output(self.id, output)
 
         async def read_remaining_outputs() -> None:
             while stored_outputs:

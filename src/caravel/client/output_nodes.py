@@ -7,7 +7,7 @@ from typing import Any
 
 from caravel.client.results import build_run_failed_error
 from caravel.client.router import REQUEST_TIMEOUT_S, ShardRouter
-from caravel.client.trust import ValueLoader, create_value_loader
+from caravel.client.trust import ValueLoader, create_value_loader, require_readable_output
 from caravel.graph.metadata import (
     list_run_code,
     load_result_shape,
@@ -32,6 +32,7 @@ class OutputNodes:
             raise RunStateError(f"{run_id=} is {status}; call wait() before get_output()")
         self._router = router
         self._result = result
+        self._references = {item.task_index: item for item in result.outputs}
         self._loader = create_value_loader(router, result.info)
 
     @functools.cached_property
@@ -77,6 +78,7 @@ class OutputNodes:
     def _get_task_node(self, task_index: int) -> Node[Any]:
         if task_index not in self._nodes and (failure := self._result.info.failure):
             raise build_run_failed_error(self._result, [failure], self._loader)
+        require_readable_output(self._result.info.id, self._references[task_index])
         return self._nodes[task_index]
 
 

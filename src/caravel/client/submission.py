@@ -95,6 +95,8 @@ async def submit_compiled_graph(
         rerun_reasons=list(rerun_reasons),
     )
     while True:
+        if graph.stored_blobs:
+            request.read_tokens = router.blob_client.list_read_tokens(graph.plan.stored_blob_ids)
         try:
             run_id = await _send_submission(router, request, deadline)
             return run_id, run_id != request.run_id

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from caravel.client.deadline import Deadline
 from caravel.client.router import ShardRouter
 from caravel.protocol.client_messages import RunInfo
-from caravel.protocol.errors import SerializationError
+from caravel.protocol.errors import PermissionDeniedError, SerializationError
 from caravel.protocol.identifiers import RunId
 from caravel.protocol.run_data_messages import ImportedOutput
 from caravel.protocol.run_metadata import decode_metadata, encode_metadata, remove_code
+from caravel.protocol.tasks import OutputReference
 
 TRUSTED_USERS_VARIABLE = "CARAVEL_TRUSTED_USERS"
 
@@ -71,6 +72,16 @@ class ValueLoader:
         tokens = list(filter(find_token_class, decoded.class_tokens))
         names = [name for name in decoded.local_class_names if find_token_class(f"{name}--")]
         return encode_metadata(replace(decoded, class_tokens=tokens, local_class_names=names))
+
+
+def require_readable_output(run_id: RunId, output: OutputReference) -> None:
+    """The store withholds the data of such a result from other users."""
+    if output.has_globals and not output.is_durable:
+        raise PermissionDeniedError(
+            f"the output of task_index={output.task_index} of run {run_id} holds a function or "
+            "method with the globals that it reads, which only the run's owner and admins may "
+            "read; ask the owner to return data, or instances of top-level classes"
+        )
 
 
 def create_value_loader(router: ShardRouter, info: RunInfo) -> ValueLoader:

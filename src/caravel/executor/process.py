@@ -263,14 +263,13 @@ class Executor:
                 segments = [self._serialize_graph(result)]
             size, is_stable = sum(map(len, segments)), output_stability.is_verified
             mask = 0 if is_pure else task_seeder.find_drawn_mask()
+            flags = is_graph, is_stable, mask, output_stability.has_globals
             if size <= MAX_HEAP_OBJECT_SIZE:
                 data = b"".join(segments)
                 if is_pure:
                     self._pure_function = function
                 digest = compute_digest(data)
-                return TaskSucceeded(
-                    digest, size, data, started_at, duration_s, False, is_graph, is_stable, mask
-                )
+                return TaskSucceeded(digest, size, data, started_at, duration_s, False, *flags)
             error_prefix = f"cannot store the return value of size={size}: "
             self._last_output_size = size
             destination = task.destination
@@ -279,9 +278,7 @@ class Executor:
             destination.size = size
             self._flush_streams()  # A kill during the write would lose an unterminated log line.
             digest = self._writer.write_output(segments, destination)
-            return TaskSucceeded(
-                digest, size, None, started_at, duration_s, False, is_graph, is_stable, mask
-            )
+            return TaskSucceeded(digest, size, None, started_at, duration_s, False, *flags)
         except BaseException as error:
             if getpid() != self.pid:
                 exit_forked_child(error)

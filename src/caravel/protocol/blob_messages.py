@@ -31,9 +31,13 @@ class ReadChunk(Message):
 
 
 class FindBlobs(Message):
-    """Returns `BlobsSaved` for those of `blob_ids` that are already durable."""
+    """Returns `BlobsSaved` for those of `blob_ids` that are already durable.
+
+    The role "user" learns this only of the blobs that it has uploaded before.
+    """
 
     blob_ids: BlobIdBatch
+    read_tokens: dict[CheckedBlobId, bytes] = {}
 
 
 class WriteBlobs(Message):
@@ -50,6 +54,7 @@ class UploadBlob(Message):
     blob_size: PositiveSize
     available_size: Size
     is_background: bool
+    read_token: bytes = b""  # Without it, the role "user" must also send a blob that is stored.
 
 
 class RelayBlob(Message):
@@ -132,6 +137,7 @@ class SignedUpload(Message):
 class BlobsSaved(Message):
     blob_ids: BlobIdBatch
     receipt: BlobReceipt
+    read_tokens: dict[CheckedBlobId, bytes] = {}  # For the role "user", whose plans need them.
 
 
 class SoleRecipientRequired(Message):

@@ -304,6 +304,8 @@ class SubmitRun(Message):
     imports: RunImports | None = None
     reuse_of: RunId | None = None
     rerun_reasons: list[RerunReason] = []
+    # Required of the role "user": that of each of `plan.stored_blob_ids`, from its upload.
+    read_tokens: list[bytes] = []
 
 
 class RetryRun(Message):

@@ -102,6 +102,7 @@ class TaskSucceeded(Message):
     is_graph: bool = False  # The output is a `ReturnedGraph` and its stored blobs.
     is_stable: bool = True  # A deterministic function would give these bytes in any executor.
     drawn_mask: int = 0  # See `TaskOutput`.
+    has_globals: bool = False  # See `TaskOutput`.
 
 
 class ExecutorChanged(Message):

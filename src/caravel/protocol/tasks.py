@@ -40,6 +40,7 @@ class OutputReference(Record):
     is_stored: bool  # A durable blob under `get_blob_id` holds the output.
     reader_count: int = 1  # The number of successors, or 1 if there is none.
     source_run_id: RunId | None = None  # The run that stored the output, if that is another one.
+    has_globals: bool = False  # See `TaskOutput`.
 
     def __post_init__(self) -> None:
         if not 0 <= self.size <= MAX_OUTPUT_SIZE:
@@ -129,6 +130,8 @@ class TaskOutput(Record):
     returned_graph: ReturnedGraph | None = None  # Then `receipts` are those of its stored blobs.
     package_versions: str = ""  # The worker's, of the packages that the run had not pinned.
     drawn_mask: int = 0  # A bit for each global generator that it drew from, in the seeds' order.
+    # It holds a function with the values of its globals, so only the owner and admins may read it.
+    has_globals: bool = False
 
     def __post_init__(self) -> None:
         clamp_execution_times(self)

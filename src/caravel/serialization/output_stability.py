@@ -45,6 +45,7 @@ _STABLE_CLASS_NAMES = {
 class OutputStability:
     def __init__(self) -> None:
         self.is_verified = True  # Of the output that this executor has serialized last.
+        self.has_globals = False  # Likewise. See `TaskOutput`.
         self._package_pattern: re.Pattern[bytes] | None = None
 
     def set_package_directories(self, directories: Iterable[bytes]) -> None:

@@ -36,6 +36,7 @@ from caravel.serialization.reducers import (
     SINGLE_DISPATCH_CODE,
     extend_enum_reduction,
     get_global_name,
+    is_installed,
     reduce_single_dispatch,
 )
 from caravel.serialization.task_classes import fill_task_class, load_task_class
@@ -61,6 +62,7 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """`references` is None for a task's output, which can add no code to its run."""
 
     linker: Any = None  # The `OutputLinker` of a task's output.
+    has_globals = False  # Whether it has copied a global of the user's with a function.
 
     def __init__(
         self,
@@ -121,6 +123,8 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _reduce_function_value(self, function: types.FunctionType) -> Any:
         reduction = self._dynamic_function_reduce(evaluate_annotations(function))
+        if self.references is None and not self.has_globals:
+            self.has_globals = _has_private_globals(function, reduction[2][1]["__globals__"])
         return reduce_function_value(function, reduction, self.linker)
 
     def _reduce_class(self, cls: type) -> Any:
@@ -138,6 +142,20 @@ class CodePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _assign_class_token(self, cls: type) -> str | None:
         """Return the identity of an unregistered `cls`, or None if each load creates a copy."""
         return None
+
+
+def _has_private_globals(function: types.FunctionType, own_globals: dict[str, Any]) -> bool:
+    """A pickle only names modules, top-level classes and installed functions."""
+    module_name = str(function.__globals__.get("__name__"))
+    if (
+        module_name.startswith("namedtuple_")
+        or get_module_kind(module_name) is ModuleKind.INSTALLED
+    ):
+        return False
+    return not all(
+        issubclass(type(value), types.ModuleType | type) or is_installed(value)
+        for value in own_globals.values()
+    )
 
 
 def _is_importable_class(cls: type) -> bool:

@@ -103,6 +103,7 @@ def _pickle_object(
         return _pickle_object(value, references, linker, aliases)
     if references is None:
         output_stability.check_objects(pickler.object_types, pickler.definitions)
+        output_stability.has_globals |= pickler.has_globals
         output_stability.is_verified &= not pickler.set_sorter.has_ties
         # A cache inside a library's object may count as a change of the state in one execution.
         output_stability.is_verified &= linker is None or linker.is_state_unchanged is None
@@ -130,14 +131,14 @@ def serialize_output(
 ) -> list[bytes | memoryview]:
     """Like `serialize_value`, but a recomputed output keeps the format of its commit.
 
-    It also sets `output_stability.is_verified`.
+    It also sets `is_verified` and `has_globals` of `output_stability`.
     """
     earlier_forms = _iterate_earlier_forms(value)
     if is_earlier_run and expected_digest is not None:
         # Pickling can change an object, such as by creating its `__dict__`, so 0.4.0 comes first.
         with contextlib.suppress(Exception):
             earlier_forms = itertools.chain([next(earlier_forms)], earlier_forms)
-    output_stability.is_verified = True
+    output_stability.is_verified, output_stability.has_globals = True, False
     segments = serialize_value(value, is_output=True)
     output_stability.check_segments(segments)
     if expected_digest is None or compute_segments_digest(segments) == expected_digest:

@@ -5,11 +5,13 @@ A follower can lag behind the leader that reported the run as final, so a lookup
 
 import functools
 import hmac
+import itertools
 from collections.abc import Callable
 
 import msgspec
 
-from caravel.protocol.client_messages import RunResult
+from caravel.protocol.client_messages import RunResult, SubmitRun
+from caravel.protocol.errors import PermissionDeniedError
 from caravel.protocol.identifiers import BlobId
 from caravel.transport.credentials import Principal
 
@@ -40,6 +42,16 @@ def add_read_tokens(cluster_secret: bytes, principal: Principal, result: RunResu
         if output.is_stored
     }
     return msgspec.structs.replace(result, read_tokens=read_tokens)
+
+
+def require_plan_tokens(cluster_secret: bytes, principal: Principal, request: SubmitRun) -> None:
+    """A run may read the blobs of its plan, so knowing an ID must not be enough to list it."""
+    tokens = itertools.chain(request.read_tokens, itertools.repeat(b""))
+    for blob_id, token in zip(request.plan.stored_blob_ids, tokens, strict=False):
+        if not may_read_blob(cluster_secret, principal, blob_id, token):
+            raise PermissionDeniedError(
+                f"user={principal.name!r} has not uploaded blob_id={blob_id[:64].hex()}"
+            )
 
 
 def may_read_blob(

@@ -1,4 +1,3 @@
-# known-issue: K66
 """A replica tells a user whether another user's private run has a literal with guessed bytes.
 
 With --control the guess is wrong.

@@ -1,4 +1,3 @@
-# known-issue: N162
 """The result of a shared run reveals a password that no task prints, returns, takes or raises.
 
 The task returns `Statistics(3)`, an instance of a class that it defines. A method of that class

@@ -9,7 +9,7 @@ import math
 import random
 import time
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from caravel.protocol.blob_messages import BlobsSaved, SignedUpload, SignUpload
@@ -51,6 +51,7 @@ _MAX_RETRY_DELAY_S = 1.0
 _MAX_BUCKET_RETRY_DELAY_S = 3600.0
 _BUCKET_WINDOW_PART_COUNT = 8
 _MAX_LAG_COUNT = 4096
+_MAX_READ_TOKEN_COUNT = 100_000  # A blob whose token was dropped is uploaded again.
 
 
 @dataclasses.dataclass(slots=True)
@@ -122,6 +123,14 @@ class BlobClient:
             group.caller_count -= 1
             if group.caller_count == 0:
                 group.task.cancel()
+
+    def list_read_tokens(self, blob_ids: Iterable[BlobId]) -> list[bytes]:
+        """Return the proofs that this user has uploaded `blob_ids`. Other roles have none."""
+        tokens = self._links.read_tokens
+        listed_tokens = [tokens.get(blob_id, b"") for blob_id in blob_ids] if tokens else []
+        while len(tokens) > _MAX_READ_TOKEN_COUNT + len(listed_tokens):
+            tokens.popitem(last=False)
+        return listed_tokens
 
     def prepare_upload(self, shard_index: int) -> None:
         """Start to connect to the replicas of the next upload, which saves it three round trips."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import OrderedDict
 from collections.abc import Callable
 
 from caravel.protocol import limits
@@ -23,6 +24,7 @@ from caravel.protocol.errors import (
     ClusterUnavailableError,
     IncompatibleVersionError,
 )
+from caravel.protocol.identifiers import BlobId
 from caravel.transport.connection import CONNECT_ERRORS, Connection, open_connection
 from caravel.transport.credentials import Credentials
 from caravel.transport.handshake import get_shard_channel
@@ -42,6 +44,8 @@ class BlobLink:
 
     def __init__(self, address: str, credentials: Credentials, shard_index: int = 0) -> None:
         self.address = address
+        # Of a user's uploads, the least recently used first. The links of a pool share them.
+        self.read_tokens = OrderedDict[BlobId, bytes]()
         self._channel = get_shard_channel(BLOB_CHANNEL, shard_index)
         self.read_slots = asyncio.Semaphore(limits.MAX_BLOB_READS_PER_CONNECTION)
         self.failure_count = 0
@@ -209,6 +213,7 @@ class LinkPool:
 
     def __init__(self, credentials: Credentials) -> None:
         self._credentials = credentials
+        self.read_tokens = OrderedDict[BlobId, bytes]()
         self._links: dict[tuple[int, int], BlobLink] = {}
         self._is_closed = False
 
@@ -220,6 +225,7 @@ class LinkPool:
             if link is not None:
                 link.close()
             link = BlobLink(address, self._credentials, shard_index)
+            link.read_tokens = self.read_tokens
             self._links[shard_index, replica_index] = link
         return link
 

@@ -115,6 +115,7 @@ class ReplicaUpload:
         body = messages.UploadBlob(
             upload_id, source.blob_id, source.blob_size, available_size, self.is_background
         )
+        body.read_token = link.read_tokens.get(source.blob_id, b"")
 
         async def announce_data(announced_size: int) -> None:
             while announced_size < source.blob_size:
@@ -160,7 +161,8 @@ class ReplicaUpload:
 
     async def _send_batch(self, batch: Batch) -> None:
         if sum(map(len, batch.values())) > MAX_UNCONDITIONAL_BATCH_SIZE:
-            result = await self._send_request(messages.FindBlobs(list(batch)))
+            tokens = {key: token for key in batch if (token := self.link.read_tokens.get(key))}
+            result = await self._send_request(messages.FindBlobs(list(batch), tokens))
             saved_ids = self._record_result(result)
             batch = {blob_id: data for blob_id, data in batch.items() if blob_id not in saved_ids}
         if batch:
@@ -178,4 +180,7 @@ class ReplicaUpload:
         if not isinstance(result, messages.BlobsSaved) or not result.blob_ids:
             return set()
         self._receipts.add(result.receipt)
+        for blob_id, token in result.read_tokens.items():
+            self.link.read_tokens[blob_id] = token
+            self.link.read_tokens.move_to_end(blob_id)
         return set(result.blob_ids)

@@ -6,6 +6,7 @@ import functools
 import math
 import socket
 import struct
+from collections import deque
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any
@@ -25,7 +26,7 @@ from caravel.store.blobs.reader import BlobReader
 from caravel.store.blobs.sending import ReplicaUpload
 from caravel.store.blobs.storage import BlobStorage
 from caravel.store.blobs.uploads import IncomingUpload, RelaySource
-from caravel.store.read_tokens import may_read_blob
+from caravel.store.read_tokens import create_read_token, may_read_blob
 from caravel.transport.connection import Connection
 from caravel.transport.credentials import Principal
 from caravel.transport.handshake import get_shard_channel
@@ -49,6 +50,21 @@ class _Session:
     uploads: dict[int, IncomingUpload] = field(default_factory=dict)  # By upload ID.
     upload_tasks: dict[int, asyncio.Task[None]] = field(default_factory=dict)
     pending_count: int = 0
+    # A relay may be requested just after its upload has ended.
+    uploaded_ids: deque[BlobId] = field(
+        default_factory=lambda: deque(maxlen=limits.MAX_PENDING_BLOB_UPLOADS)
+    )
+
+    def may_read_blob(self, blob_id: BlobId, read_token: bytes) -> bool:
+        connection = self.connection
+        return may_read_blob(connection.signing_key, connection.principal, blob_id, read_token)
+
+    def confirm_blobs(self, blob_ids: list[BlobId], receipt: BlobReceipt) -> messages.BlobsSaved:
+        """The peer has shown that it has the content of `blob_ids`."""
+        key, principal = self.connection.signing_key, self.connection.principal
+        token_ids = blob_ids if principal.role == "user" else []
+        tokens = {blob_id: create_read_token(key, principal, blob_id) for blob_id in token_ids}
+        return messages.BlobsSaved(blob_ids, receipt, tokens)
 
 
 class BlobServer:
@@ -126,8 +142,8 @@ class BlobServer:
 
     def _handle_request(self, session: _Session, request: messages.BlobRequest) -> None:
         body, principal = request.body, session.connection.principal
-        if isinstance(body, messages.ReadChunk) and not may_read_blob(
-            session.connection.signing_key, principal, body.blob_id, body.read_token
+        if isinstance(body, messages.ReadChunk) and not session.may_read_blob(
+            body.blob_id, body.read_token
         ):
             refusal = messages.RequestRefused(f"user={principal.name!r} has no valid read_token")
             session.connection.send(messages.BlobReply(request.request_id, refusal))
@@ -194,8 +210,10 @@ class BlobServer:
             return messages.SoleRecipientRequired()
         if isinstance(body, messages.FindBlobs):
             _check_write_permission(principal, body.blob_ids)
-            durable_ids = await self._storage.find_durable_blobs(body.blob_ids)
-            return messages.BlobsSaved(durable_ids, receipt)
+            tokens = body.read_tokens
+            known_ids = [x for x in body.blob_ids if session.may_read_blob(x, tokens.get(x, b""))]
+            durable_ids = await self._storage.find_durable_blobs(known_ids) if known_ids else []
+            return session.confirm_blobs(durable_ids, receipt)
         if isinstance(body, messages.WriteBlobs):
             blob_ids: list[BlobId] = list(body.blobs)
             _check_write_permission(principal, blob_ids)
@@ -203,7 +221,7 @@ class BlobServer:
                 await self._storage.write_blobs(body.blobs)
             finally:
                 self._collector.add_unclaimed(blob_ids)
-            return messages.BlobsSaved(blob_ids, receipt)
+            return session.confirm_blobs(blob_ids, receipt)
         if isinstance(body, messages.SignUpload):
             # A replica cannot verify these bytes, and runs share a user's code and literals.
             if principal.role != "node":
@@ -213,7 +231,7 @@ class BlobServer:
             return messages.SignedUpload(await self._storage.sign_upload(body.blob_id), receipt)
         _check_write_permission(principal, [body.blob_id])
         await self._receive_blob(session, body)
-        return messages.BlobsSaved([body.blob_id], receipt)
+        return session.confirm_blobs([body.blob_id], receipt)
 
     async def _receive_blob(self, session: _Session, body: messages.UploadBlob) -> None:
         _check_request_count(session)
@@ -229,7 +247,8 @@ class BlobServer:
         )
         upload = session.uploads[body.upload_id] = IncomingUpload(body, self._scheduler, flow)
         try:
-            await upload.save_blob(self._storage)
+            await upload.save_blob(self._storage, session.may_read_blob(blob_id, body.read_token))
+            session.uploaded_ids.append(blob_id)
         finally:
             session.uploads.pop(body.upload_id, None)
             self._collector.add_unclaimed([blob_id])
@@ -237,7 +256,25 @@ class BlobServer:
     async def _relay_blob(self, session: _Session, body: messages.RelayBlob) -> messages.BlobResult:
         _check_request_count(session)
         uploads = (upload for upload in session.uploads.values() if upload.blob_id == body.blob_id)
-        source = RelaySource(self._storage, body.blob_id, body.blob_size, next(uploads, None))
+        upload = next(uploads, None)
+        # Its success would tell a user who has not uploaded the blob that it is stored.
+        refusal = messages.RelayFailed("this connection has not uploaded the blob")
+        is_uploaded = (
+            session.may_read_blob(body.blob_id, b"") or body.blob_id in session.uploaded_ids
+        )
+        if upload is None and not is_uploaded:
+            return refusal
+        result = await self._send_to_peer(body, upload)
+        if upload is None or is_uploaded:
+            return result
+        while not upload.is_finished:
+            await upload.has_progress.wait()
+        return result if body.blob_id in session.uploaded_ids else refusal
+
+    async def _send_to_peer(
+        self, body: messages.RelayBlob, upload: IncomingUpload | None
+    ) -> messages.BlobResult:
+        source = RelaySource(self._storage, body.blob_id, body.blob_size, upload)
         try:
             for link in self._get_peer_links():
                 if link.address == body.peer_address:

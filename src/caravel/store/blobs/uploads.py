@@ -9,6 +9,7 @@ from caravel.protocol.identifiers import BlobId
 from caravel.protocol.limits import BLOB_CHUNK_SIZE
 from caravel.store.blobs.link_scheduler import Flow, LinkScheduler
 from caravel.store.blobs.storage import BlobStorage, BlobWriter
+from caravel.store.blobs.verification import VerifyingWriter
 
 
 class IncomingUpload:
@@ -42,11 +43,17 @@ class IncomingUpload:
         if flow.received_size == self.blob_size:  # The link is free while the disk syncs.
             self._scheduler.close_flow(flow)
 
-    async def save_blob(self, storage: BlobStorage) -> None:
+    async def save_blob(self, storage: BlobStorage, may_skip_data: bool = True) -> None:
+        """Without `may_skip_data`, the sender must prove that it has a blob that is durable."""
         try:
-            if not await storage.find_durable_blobs([self.blob_id]):
+            is_durable = bool(await storage.find_durable_blobs([self.blob_id]))
+            if not (is_durable and may_skip_data):
                 if self.blob_size > BLOB_CHUNK_SIZE:
-                    self.writer = storage.open_writer(self.blob_id, self.blob_size)
+                    self.writer = (
+                        VerifyingWriter(self.blob_id)
+                        if is_durable
+                        else storage.open_writer(self.blob_id, self.blob_size)
+                    )
                 with self._scheduler.open_flow(self._flow):
                     await self._write_chunks(storage)
         except BaseException:

@@ -1,5 +1,6 @@
 """Checks a blob against its ID one chunk at a time."""
 
+import asyncio
 import hashlib
 
 import xxhash
@@ -28,6 +29,26 @@ class BlobVerifier:
                 f"the data has digest={self._hash.hexdigest()}, but its blob ID has "
                 f"digest={self._expected_digest.hex():.64}; the buffer changed during the upload"
             )
+
+
+class VerifyingWriter:
+    """The `BlobWriter` of a blob that is already durable. It stores nothing."""
+
+    def __init__(self, blob_id: BlobId) -> None:
+        self._verifier = BlobVerifier(blob_id)
+
+    async def write_chunks(self, chunks: list[memoryview]) -> None:
+        for chunk in chunks:
+            await asyncio.to_thread(self._verifier.add_chunk, chunk)
+
+    def read_range(self, offset: int, size: int) -> bytes:
+        raise FileNotFoundError  # The caller then reads the durable blob.
+
+    async def commit_blob(self) -> None:
+        self._verifier.check_digest()
+
+    async def abort_blob(self) -> None:
+        pass
 
 
 def check_blob(blob_id: BlobId, data: memoryview) -> None:

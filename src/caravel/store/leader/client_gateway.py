@@ -35,7 +35,7 @@ from caravel.store.leader.run_queries import RunQueries
 from caravel.store.leader.submissions import RunSubmissions
 from caravel.store.leader.usage_queries import UsageQueries
 from caravel.store.leader.worker_gateway import WorkerGateway
-from caravel.store.read_tokens import add_read_tokens, create_read_token
+from caravel.store.read_tokens import add_read_tokens, create_read_token, require_plan_tokens
 from caravel.store.runs.reports import list_logs, list_tasks
 from caravel.store.runs.task_reports import list_failures, list_task_calls, read_task_definitions
 from caravel.store.state import ShardState
@@ -145,6 +145,7 @@ class ClientGateway:
         issue_token = functools.partial(create_read_token, connection.signing_key, principal)
         match body:
             case messages.SubmitRun():
+                require_plan_tokens(connection.signing_key, principal, body)
                 return await self._submissions.submit_run(principal, body, issue_token)
             case messages.FindKeyedRun():
                 return await self._submissions.find_keyed_run(principal, body)

@@ -77,6 +77,7 @@ def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
 
     A class definition has its attributes and its methods' globals. An HTTP error has its request.
     Encoded arguments have the code and the state of callables, such as those of a Dask graph.
+    An output that holds a function has the globals of that function.
     """
     if may_read_code(principal, owner):
         return reply
@@ -86,7 +87,12 @@ def redact_code(principal: Principal, owner: str, reply: ReplyT) -> ReplyT:
     if isinstance(reply, RunInfo):
         return replace(reply, failure=reply.failure and _remove_exception(reply.failure))
     metadata = reply.metadata and encode_metadata(remove_code(decode_metadata(reply.metadata)))
-    return replace(reply, info=redact_code(principal, owner, reply.info), metadata=metadata)
+    outputs = [
+        replace(item, inline_data=None, is_stored=False) if item.has_globals else item
+        for item in reply.outputs
+    ]
+    info = redact_code(principal, owner, reply.info)
+    return replace(reply, info=info, outputs=outputs, metadata=metadata)
 
 
 def _remove_exception(item: RunFailure) -> RunFailure:

@@ -118,7 +118,9 @@ def commit_restore(
             output = replace(output, is_stored=True, source_run_id=None)
         faults.restore_count += 1
         if result.digest != output.digest:
-            output = replace(output, digest=result.digest, size=result.size)
+            output = replace(
+                output, digest=result.digest, size=result.size, has_globals=result.has_globals
+            )
             run.record.commits[task_index] = Commit(
                 worker_id,
                 0,

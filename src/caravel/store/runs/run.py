@@ -202,6 +202,7 @@ class ActiveRun:
             output.inline_data,
             is_stored,
             record.pending_reader_counts[task_index] or 1,
+            has_globals=output.has_globals,
         )
         self.record_commit(command, reference)
         ready_indices = self.decrement_successors(task_index, worker_id)

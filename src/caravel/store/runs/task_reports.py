@@ -40,6 +40,8 @@ def read_task_definitions(
             graph.get_parent_index(task_index),
             graph.get_random_seed(task_index) if may_read_code else b"",
         )
+        if task.output and task.output.reference.has_globals and not may_read_code:
+            task.output = None
         if task.output:
             task.output.random_seed = task.random_seed or task_index.to_bytes(4, "little")
         page.tasks.append(task)

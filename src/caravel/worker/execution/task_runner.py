@@ -322,7 +322,7 @@ class TaskRunner:
         output = TaskOutput(
             result.digest, result.size, None, result.started_at, result.duration_s, None, log_text
         )
-        output.drawn_mask = result.drawn_mask
+        output.drawn_mask, output.has_globals = result.drawn_mask, result.has_globals
         if required_text := spec.template.package_versions:
             output.package_versions = self._packages.describe_unpinned_versions(required_text)
         if fetch_durations := self._fetch_durations.get(spec.run_id):
