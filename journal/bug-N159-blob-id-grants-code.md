@@ -19,8 +19,8 @@ Other users get a SHA-256 of each ID, and only listed fields of a template. With
 graph to find the equal blobs, so reuse of a shared run works as before. The hash needs no key, since the ID is itself a SHA-256
 of the content.
 
-Binding tokens to a run would not have helped: the reader can name their own run. A proof of possession at upload would also stop
-a user who noted an ID under 0.4.0. It changes the blob protocol, and was not built. The changelog says to delete such runs.
+Binding tokens to a run would not have helped: the reader can name their own run. A user who noted an ID under 0.4.0 is stopped by the
+proof of possession that [K66](bug-K66-guess-of-literal-is-confirmed.md) added.
 
 ## Test
 
