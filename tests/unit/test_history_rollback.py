@@ -50,7 +50,7 @@ def read_decisions(history, change_index):
 
 
 @pytest.mark.parametrize("is_forked", [False, True])
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(20))
 def test_rolled_back_history_equals_one_without_the_lost_changes(tmp_path, seed, is_forked):
     generator = random.Random(seed)
     common = generate_changes(generator, [], 20)
@@ -64,9 +64,13 @@ def test_rolled_back_history_equals_one_without_the_lost_changes(tmp_path, seed,
         await apply_changes(expected, common)
         history.roll_back(len(common))
         for index, change in enumerate(final[len(common) :], start=len(common) + 1):
-            for item in (history, expected):
-                await apply_changes(item, [change])
+            await apply_changes(expected, [change])
+            getattr(history, change[0])(*change[2])
             assert read_decisions(history, index) == read_decisions(expected, index)
+            if generator.random() < 0.3:  # Other changes stay unwritten.
+                await history.sync()
+                assert read_decisions(history, index) == read_decisions(expected, index)
+        await history.sync()
         history.open(min_index=len(final))
         # The result of a run that was deleted among the lost changes is gone.
         erased_ids = {run_id for name, run_id, _ in lost[len(common) :] if name == "delete_run"}

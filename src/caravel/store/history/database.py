@@ -517,6 +517,11 @@ def _find_referenced_batch(
         ) OR EXISTS (
             SELECT 1 FROM released_references AS reference {{released_references}}
             WHERE reference.blob_id = column1 AND deleted_index > ?1 AND finished_index <= ?1
+            -- The log has repeated a deletion that `roll_back_changes` had undone.
+            AND finished_index NOT IN (
+                SELECT finished_index FROM json_each(?2)
+                CROSS JOIN tombstones {{tombstones}} ON run_id = value
+            )
         )"""
     parameters = [change_index, json.dumps(list(excluded_run_ids)), *blob_ids]
     return {blob_id for (blob_id,) in _select_mirrored(connection, statement, parameters)}
